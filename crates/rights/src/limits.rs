@@ -164,7 +164,7 @@ pub const MAX_FIRST_TABLES_BYTES: usize = MAX_TABLES_BYTES / 4 * 3;
 pub const MAX_SUBSCRIPTIONS_BYTES: usize = 48 * KIB;
 /// Each of the three ledgers of recent requests, which then holds about 2,000. The oldest make room.
 pub const MAX_LEDGER_BYTES: usize = 48 * KIB;
-/// The lineage and the marks, which no caller can make grow: a list of nodes, a fault, and some numbers.
+/// The lineage, the marks and the tables' followers: a list of nodes, a fault, 64 clients at most, and some numbers.
 pub const MAX_OTHER_BYTES: usize = 24 * KIB;
 
 const _: () = assert!(MAX_AMENDMENTS_BYTES <= MAX_PACKED_PROGRAM_BYTES - 3 * MAX_PLAN_BYTES);

@@ -1,50 +1,102 @@
 """The nodes keep each version of a table until `retune tables --save DIR --follow` has saved it."""
 
 import signal
+import tempfile
+import time
 
 import numpy as np
 import pytest
 
 import retune
 from edge_tools import launch, mark
-from testbed import Call, eventually, require
+from testbed import Call, Reader, eventually, require
+from witness import assert_in_time
 
 GAIN = 'frame = {frame}\n[inputs]\nx = "f32[lane={lanes}]"\n[stages.gain]\nfrom = "x"\n[outputs]\nout = "gain"\n'
+LARGE = """
+from retune.language import *
+@stage(independent="lane")
+def large(x: Read(f32["lane"]), y: Write(f32["lane"]), t: Table(f32["k=10485760"])):
+    y[0] = x[0] * t[0]
+"""
+GUEST = '[inputs]\nx = "f32[lane=4]"\n[stages.s]\nkind = "large.py:large"\nfrom = "x"\nt = {value}.0\n[outputs]\nout = "s"\n'
+SAMPLES = np.ones((4096, 4), np.float32)
+WAIT_FOR_A_FOLLOWER_SECONDS = 5
 
 
-def pause_a_follower(bed, frame, lanes):
+def start_a_follower(bed, frame, lanes, **options):
     (bed.folder / "gain.toml").write_text(GAIN.format(frame=frame, lanes=lanes))
-    bed.cluster.submit(retune.Program.load(bed.folder / "gain.toml"))
+    bed.cluster.submit(retune.Program.load(bed.folder / "gain.toml"), **options)
     follower = launch(bed, "follower", "tables", "--save", bed.folder / "history", "--follow")
     require(eventually((bed.folder / "history/history.toml").exists, 30), "a first save")
+    return follower
+
+
+def pause_a_follower(bed, frame, lanes, **options):
+    follower = start_a_follower(bed, frame, lanes, **options)
     follower.send_signal(signal.SIGSTOP)
     return follower
 
 
-@pytest.mark.parametrize("then", ["nothing", "a_new_leader", "a_stop"])
-def test_a_follower_gets_the_versions_that_output_passed_while_it_was_not_looking(bed, then):
-    cluster, samples = bed.start(2), np.ones((4096, 4), np.float32)
-    follower = pause_a_follower(bed, frame=64, lanes=4)
+def change_the_leader(bed):
+    bed.processes["controller"].kill()
+    bed.processes["controller"].wait()
+    bed.spawn("controller", bed.processes["controller"].args)
+
+
+def set_three_versions(bed):
     for step in (2, 1, 3):
-        cluster.set_table("gain.gains", np.full(4, step + 1, np.float32), at=step * 512)
-    if then == "a_new_leader":
-        bed.processes["controller"].kill()
-        bed.processes["controller"].wait()
-        bed.spawn("controller", bed.processes["controller"].args)
-    cluster.feed("x", samples, close=True)
-    output = cluster.read("out").all()
+        bed.cluster.set_table("gain.gains", np.full(4, step + 1, np.float32), at=step * 512)
+
+
+def pass_all_versions(bed):
+    bed.cluster.feed("x", SAMPLES, close=True)
+    output = bed.cluster.read("out").all()
     require(eventually(lambda: mark(bed, "floor") > 2048, 30), "output to pass all versions")
+    return output
+
+
+def assert_the_history_replays(bed, follower, output):
+    assert follower.wait(60) == 0, follower.stderr.read()
+    np.save(bed.folder / "in.npy", SAMPLES)
+    files = ["--input", f"x={bed.folder}/in.npy", "--output", f"out={bed.folder}/again.npy"]
+    replay = bed.run("reference", bed.folder / "gain.toml", "--history", bed.folder / "history", *files)
+    assert replay.returncode == 0 and np.array_equal(np.load(bed.folder / "again.npy"), output), replay.stderr
+
+
+@pytest.mark.parametrize("then", ["nothing", "a_new_leader", pytest.param("a_stop", marks=pytest.mark.timed(anywhere=True))])
+def test_a_follower_gets_the_versions_that_output_passed_while_it_was_not_looking(bed, then):
+    cluster = bed.start(2)
+    follower = pause_a_follower(bed, frame=64, lanes=4)
+    set_three_versions(bed)
+    if then == "a_new_leader":
+        change_the_leader(bed)
+    output = pass_all_versions(bed)
     if then == "a_stop":
-        stop = Call(cluster.stop)
+        began, stop = time.monotonic(), Call(lambda: (cluster.stop(), time.monotonic()))
         stop.ends_within(0.5)
 
     follower.send_signal(signal.SIGCONT)
 
-    assert follower.wait(60) == 0, follower.stderr.read()
-    np.save(bed.folder / "in.npy", samples)
-    files = ["--input", f"x={bed.folder}/in.npy", "--output", f"out={bed.folder}/again.npy"]
-    replay = bed.run("reference", bed.folder / "gain.toml", "--history", bed.folder / "history", *files)
-    assert replay.returncode == 0 and np.array_equal(np.load(bed.folder / "again.npy"), output), replay.stderr
+    if then == "a_stop" and follower.wait(60) != 0:
+        # The machine can be to blame only if the stop waited for as long as it should.
+        require(stop.ends_within(60), "the stop to end")
+        _, ended = stop.result()
+        assert_in_time(ended - began < WAIT_FOR_A_FOLLOWER_SECONDS, f"the follower was too late: {follower.stderr.read()}", (began, ended))
+    assert_the_history_replays(bed, follower, output)
+
+
+@pytest.mark.open_bug("B30")
+def test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions(bed):
+    cluster = bed.start(2)
+    follower = pause_a_follower(bed, frame=64, lanes=4)
+    set_three_versions(bed)
+    output = pass_all_versions(bed)
+    Call(cluster.stop).ends_within(30)
+
+    follower.send_signal(signal.SIGCONT)
+
+    assert_the_history_replays(bed, follower, output)
 
 
 def test_a_follower_that_hangs_prevents_neither_an_update_nor_a_stop(bed):
@@ -60,3 +112,66 @@ def test_a_follower_that_hangs_prevents_neither_an_update_nor_a_stop(bed):
 
     cluster.set_table("gain.gains", np.zeros(lanes, np.float32))
     cluster.stop()
+
+
+@pytest.mark.parametrize("event", ["a_new_leader", "SIGINT", "SIGTERM", "an_error"])
+def test_versions_are_not_kept_for_a_follower_that_has_them_or_has_left(bed, event):
+    """They would take the room of updates and guests for a minute."""
+    bed.start(2)
+    follower = start_a_follower(bed, frame=64, lanes=4)
+    if event == "a_new_leader":
+        change_the_leader(bed)
+    elif event == "an_error":
+        (bed.folder / "other").mkdir()
+        (bed.folder / "other/history.toml").write_text("rubbish")
+        require(bed.run("tables", "--save", bed.folder / "other", "--follow").returncode == 1, "a second follower to fail")
+    else:
+        follower.send_signal(signal.Signals[event])
+        assert follower.wait(30) == -signal.Signals[event]
+    set_three_versions(bed)
+    pass_all_versions(bed)
+
+    def are_gone():
+        return "gone" in bed.run("tables", "--save", tempfile.mkdtemp(dir=bed.folder)).stderr
+
+    assert eventually(are_gone, 30)
+
+
+def test_a_follower_that_hangs_prevents_no_guest(bed):
+    """The nodes have room for two tables of 40 MiB, but not for three."""
+    cluster = bed.start(2)
+    pause_a_follower(bed, frame=4096, lanes=4, lead=1)
+    bed.keep_feeding(SAMPLES, times_a_second=10)
+    Reader(cluster)
+    (bed.folder / "large.py").write_text(LARGE)
+
+    def has_joined(value):
+        (bed.folder / "guest.toml").write_text(GUEST.format(value=value))
+        try:
+            cluster.add(retune.Program.load(bed.folder / "guest.toml"), f"g{value}", best_effort=True)
+        except retune.ClusterError as error:
+            require("room for" in str(error), f"no other refusal than for room, not {error}")
+            return False
+        cluster.remove(f"g{value}")
+        return True
+
+    require(has_joined(2) and has_joined(3), "two guests to join")
+
+    # It is rightly refused until one of those has retired.
+    assert eventually(lambda: has_joined(4), 30)
+
+
+@pytest.mark.timed
+def test_the_earliest_position_allows_for_the_wait_for_a_follower(bed):
+    cluster = bed.start(2)
+    pause_a_follower(bed, frame=4096, lanes=4, lead=1)
+    set_three_versions(bed)
+    bed.keep_feeding(SAMPLES, times_a_second=10)
+    Reader(cluster)
+    require(eventually(lambda: mark(bed, "floor") > 50 * len(SAMPLES), 30), "output to flow")
+
+    began, at = time.monotonic(), mark(bed, "earliest_update")
+    time.sleep(WAIT_FOR_A_FOLLOWER_SECONDS)
+    update = Call(cluster.set_table, "gain.gains", np.zeros(4, np.float32), at=at)
+
+    assert_in_time(update.ends_within(30) and not update.error, f"{update.error}", (began, time.monotonic()))

@@ -6,12 +6,16 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{Client, Error, SavedHistory};
 use retune_formats::history::Folder;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::low_level::emulate_default_handler;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::ClusterArgs;
 use crate::progress::waiting;
 use crate::text::{columns, print};
 
 const SAVE_EVERY: Duration = Duration::from_millis(500);
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Tables {
@@ -47,16 +51,33 @@ impl Tables {
     }
 }
 
+/// Follows the history. However that ends, the controller is told, so that the nodes keep no more versions for us.
+async fn follow(client: &Client, folder: &Folder) -> Result<SavedHistory> {
+    let mut interrupt = signal(SignalKind::interrupt()).into_diagnostic()?;
+    let mut terminate = signal(SignalKind::terminate()).into_diagnostic()?;
+    let mut next_signal =
+        async || tokio::select! { _ = interrupt.recv() => SIGINT, _ = terminate.recv() => SIGTERM };
+    let outcome = tokio::select! {
+        saved = save_until_final(client, folder) => Ok(saved),
+        signal = next_signal() => Err(signal),
+    };
+    // If this fails, or another signal cuts it short, the controller gives us up after a minute.
+    tokio::select! { _ = tokio::time::timeout(LEAVE_TIMEOUT, client.leave_history()) => {}, _ = next_signal() => {} }
+    match outcome {
+        Ok(saved) => saved.into_diagnostic(),
+        Err(signal) => {
+            emulate_default_handler(signal).into_diagnostic()?;
+            bail!("interrupted")
+        }
+    }
+}
+
 /// Saves the history again and again until it is final. The controller hears how far it has got.
-async fn follow(client: &Client, folder: &Folder) -> Result<SavedHistory, Error> {
+async fn save_until_final(client: &Client, folder: &Folder) -> Result<SavedHistory, Error> {
     client.follow_history(None).await?;
     loop {
         match client.save_history(folder).await {
-            Ok(saved) if saved.is_final => {
-                // This only spares a `stop` its wait, so it does not matter if it fails.
-                _ = client.leave_history().await;
-                return Ok(saved);
-            }
+            Ok(saved) if saved.is_final => return Ok(saved),
             Ok(saved) => match client.follow_history(Some(&saved)).await {
                 Ok(()) | Err(Error::Unreachable { .. }) => {}
                 Err(error) => return Err(error),
@@ -69,8 +90,12 @@ async fn follow(client: &Client, folder: &Folder) -> Result<SavedHistory, Error>
 }
 
 async fn save(client: &Client, folder: &Folder, follows: bool) -> Result<()> {
-    let saved = if follows { follow(client, folder).await } else { client.save_history(folder).await };
-    let lost = saved.into_diagnostic()?.lost;
+    let saved = if follows {
+        follow(client, folder).await
+    } else {
+        client.save_history(folder).await.into_diagnostic()
+    };
+    let lost = saved?.lost;
     if !lost.is_empty() {
         let places = lost.iter().map(|it| format!("{}, once {}", folder.path(it).display(), it.origin));
         bail!(

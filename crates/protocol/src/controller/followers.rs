@@ -1,7 +1,7 @@
 //! The clients that save each version of the tables (`tables --follow`). The nodes keep a version until they have it.
 //!
 //! A follower needs only the right to watch, and may be killed at any time. So every wait for one has a bound.
-//! The control store says only whether there are any. A new leader then assumes that they have saved nothing.
+//! The control store says only who they are. A new leader assumes that each has saved nothing, until it hears from it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,14 +11,16 @@ use super::requests::{DONE, Outcome};
 use super::{Controller, Pending};
 use crate::Time;
 use crate::machine::ms;
-use crate::view::TableEntry;
+use crate::view::{Following, TableEntry};
 
 /// How long a follower has to save a version, and how long one that is silent still counts.
 const FOLLOWER_TIMEOUT: Duration = ms(60_000);
 /// How long a request waits for the followers, if it would take versions away from them.
-const REQUEST_TIMEOUT: Duration = ms(5000);
+pub(super) const REQUEST_TIMEOUT: Duration = ms(5000);
 /// Any beyond these count as having saved nothing.
 const MAX_FOLLOWERS: usize = 64;
+/// What a follower says that it has saved when it leaves.
+const ALL: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(super) struct Followers {
@@ -31,14 +33,26 @@ pub(super) struct Followers {
 }
 
 impl Followers {
-    pub fn of_new_leader(is_followed: bool, now: Time) -> Followers {
-        Followers { unknown: is_followed.then_some(now), ..Followers::default() }
+    pub fn of_new_leader(following: &Following, now: Time) -> Followers {
+        Followers {
+            known: following.clients.iter().map(|&client| (client, (0, now))).collect(),
+            unknown: following.has_others.then_some(now),
+            updates: BTreeMap::new(),
+        }
+    }
+
+    fn following(&self) -> Following {
+        let staying = self.known.iter().filter(|(_, (saved, _))| *saved != ALL);
+        Following {
+            clients: staying.map(|(&client, _)| client).collect(),
+            has_others: self.unknown.is_some(),
+        }
     }
 
     fn hear(&mut self, now: Time, client: u64, saved: u64) {
         if self.known.len() < MAX_FOLLOWERS || self.known.contains_key(&client) {
             self.known.insert(client, (saved, now));
-        } else {
+        } else if saved != ALL {
             self.unknown = Some(now);
         }
     }
@@ -68,25 +82,31 @@ impl Controller {
     pub(super) fn hear_follower(&mut self, pending: &Pending, saved: u64) -> Outcome {
         self.current(pending.origin.run)?;
         self.followers.hear(self.now, pending.origin.client, saved);
-        if !*self.view().is_followed {
-            *edit!(self, is_followed) = true;
+        self.record_followers();
+        DONE
+    }
+
+    fn record_followers(&mut self) {
+        let following = self.followers.following();
+        if *self.view().following != following {
+            *edit!(self, following) = following;
             // Nobody is sent that section, and the version must show in one that is sent.
             edit!(self, marks);
         }
-        DONE
+    }
+
+    pub(super) fn is_followed(&self) -> bool {
+        *self.view().following != Following::default()
     }
 
     /// Lets go of the versions that were kept only for followers, as those save them or run out of time.
     pub(super) fn review_followers(&mut self) {
-        if !*self.view().is_followed {
+        if self.followers.saved().is_none() && !self.is_followed() {
             return;
         }
         let kept = self.log.draft.view.tables.iter().filter(|entry| entry.is_kept());
         self.followers.tick(self.now, self.log.next(), kept.map(|entry| entry.update));
-        if self.followers.saved().is_none() {
-            *edit!(self, is_followed) = false;
-            edit!(self, marks);
-        }
+        self.record_followers();
         if self.log.draft.run.is_some() {
             self.expire_tables(self.view().marks.floor);
         }
@@ -97,7 +117,7 @@ impl Controller {
     pub(super) fn is_kept_for_followers(&self, entry: &TableEntry) -> bool {
         let is_no_later =
             |old: &&TableEntry| old.is_kept() && old.table == entry.table && old.from <= entry.from;
-        *self.view().is_followed
+        self.is_followed()
             && self
                 .view()
                 .tables
@@ -136,8 +156,20 @@ mod tests {
     }
 
     #[test]
+    fn a_new_leader_waits_only_for_the_followers_that_have_neither_left_nor_spoken() {
+        let mut old = Followers::default();
+        [(1, 5), (2, 5), (3, ALL)].into_iter().for_each(|(client, saved)| old.hear(ms(0), client, saved));
+        let mut new = Followers::of_new_leader(&old.following(), ms(0));
+        new.hear(ms(1000), 1, 7);
+        assert_eq!(new.saved(), Some(0));
+        new.hear(ms(1000), 2, 6);
+        assert_eq!(new.saved(), Some(6));
+    }
+
+    #[test]
     fn followers_that_are_not_known_count_as_having_saved_nothing() {
-        let mut followers = Followers::of_new_leader(true, ms(0));
+        let mut followers =
+            Followers::of_new_leader(&Following { clients: vec![0], has_others: true }, ms(0));
         followers.hear(ms(1000), 0, 7);
         assert_eq!(followers.saved(), Some(0));
         followers.tick(ms(60_000), 8, [].into_iter());

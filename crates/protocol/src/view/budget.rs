@@ -78,7 +78,7 @@ impl View {
             control_ledger,
             feed_ledger,
             read_ledger,
-            is_followed,
+            following,
         } = self;
         at_most("the size of the roster", encoded_bytes(&**roster), MAX_ROSTER_BYTES)?;
         run.iter().try_for_each(check_packed_run)?;
@@ -93,7 +93,7 @@ impl View {
         }
         at_most(
             "the size of the rest of the view",
-            encoded_bytes(&(lineage, marks, is_followed)),
+            encoded_bytes(&(lineage, marks, following)),
             MAX_OTHER_BYTES,
         )
     }

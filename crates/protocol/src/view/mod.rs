@@ -141,9 +141,17 @@ sections! {
     control_ledger: Ledger,
     feed_ledger: Ledger,
     read_ledger: Ledger,
-    // Whether any client saves the history of the tables. Only the next leader needs it, and reads it from the store.
+    // Only the next leader needs it, and reads it from the store.
     #[serde(skip)]
-    is_followed: bool,
+    following: Following,
+}
+
+/// The clients that save the history of the tables.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Following {
+    pub clients: Vec<u64>,
+    /// Whether there are more than the leader keeps track of.
+    pub has_others: bool,
 }
 
 impl View {

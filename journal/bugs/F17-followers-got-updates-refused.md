@@ -1,0 +1,26 @@
+# F17: versions that were kept for a follower got updates and guests refused
+
+**Status.** Fixed.
+
+**How it showed.** Found by an independent tester of the fix of [B30](B30-follower-lost-versions.md), which caused it.
+The leader changed under a healthy follower, or a follower was ended by Ctrl-C. In a series of large updates, each a second beyond
+`earliest_update`, one then waited for 5 s and was refused as too late. The third of three guests with a large table was refused for
+lack of room, although the others had retired.
+
+**Cause.** There were four.
+
+1. A new leader knew only that there were followers. It kept all versions for a minute, even once it had heard from the only one.
+2. A follower took its leave only at the end of the stream.
+3. `earliest_update` did not allow for the wait for a follower.
+4. The tables of retired stages were never given up for room.
+
+**Fix.** The control store names the followers, 64 at most. A follower also leaves on SIGINT, SIGTERM and an error. While versions
+are kept only for followers, `earliest_update` lies 5 s later. Retired tables give way as passed versions do.
+
+**Tests.** The last three in `tests/regressions/clients/test_followers.py`, and one in `controller/followers.rs`.
+
+**Cost.** A commit when a follower comes or goes. With no controller, a follower takes up to 10 s to end, unless it gets a second
+signal. Nothing is kept between a follower's end and the start of the next.
+
+**What was tried and failed.** Nothing. To count the 5 s from a follower's last word was weighed. A healthy one is silent while it
+fetches large versions, and would have lost them.
