@@ -199,6 +199,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F14](F14-two-nodes-with-one-name.md) | Two live nodes with one name, host and path displaced each other for ever | 9af0d118 | [a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one](../../crates/protocol/src/controller/membership.rs) | None |
 | [F15](F15-save-of-an-array.md) | `tables --save` did not name a lost first table that had been given as an array | 633a895d | [test_a_save_names_a_first_table_that_was_given_as_an_array_and_is_gone](../../tests/regressions/clients/test_history.py) | None |
 | [F16](F16-history-after-a-removal.md) | A history could not be replayed after the last stage with a table had been removed | 633a895d | [test_a_history_replays_after_an_output_was_removed](../../tests/regressions/clients/test_history.py) | Earlier releases refuse a history that has `removed` |
+| [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_left](../../tests/regressions/clients/test_followers.py) | A commit when a follower comes or goes |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/regressions/outside/test_starved_loop.py) | That of C43 |
