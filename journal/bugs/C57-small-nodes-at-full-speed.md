@@ -1,11 +1,11 @@
 # C57: in plain use at full speed, a small node goes beyond its memory
 
-**Status.** Open, and mended in part by the fix of [C56](C56-numpy-in-a-node.md).
+**Status.** Open. [C56](C56-numpy-in-a-node.md) was a part of it.
 
 **How it showed.** Found by an independent tester of the core.
 Three nodes ran a loop of four stages, which was fed at full speed for 20 s and read at once, with no fault.
 Nodes of 48 MiB peaked at 53 to 57 MiB, of 128 MiB at up to 148 MiB, and of 256 MiB once at 278 MiB.
-Since C56, nodes of 48 MiB peak at up to 53 MiB, and in one run stayed within 48. Those that the Python package starts peak at 59 MiB, and at 138 MiB of 128.
+Since C56, those that the Python package starts peak at 67 MiB of 48, and at 139 MiB of 128, in one run each.
 All of these were development builds, on cores that other work shared.
 
 **Cause.** The mappings of the nodes were read at their peaks, before C56 was fixed. In MiB:

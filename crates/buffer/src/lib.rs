@@ -13,8 +13,6 @@
 
 #![allow(unsafe_code)] // This crate hands out raw memory.
 
-#[cfg(target_os = "linux")]
-mod code;
 mod pool;
 mod region;
 
@@ -24,8 +22,6 @@ use std::ptr::NonNull;
 
 use bytes::Bytes;
 
-#[cfg(target_os = "linux")]
-pub use code::trim_code;
 pub use pool::{Usage, limit, reserve, usage};
 
 /// The alignment of every buffer, and the unit of its capacity. It suits direct disk I/O and any SIMD load.

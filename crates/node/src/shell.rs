@@ -63,7 +63,6 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         disk_trouble: None,
         peak_client_bytes: 0,
     };
-    retune_buffer::trim_code();
     Ok(shell.run().await)
 }
 
