@@ -17,10 +17,12 @@ Zeros went only as far as another source's acknowledged tokens. The sparse token
 ## Fix
 
 A sparse source that says it is waiting, and whose next token lies beyond the limit of ingress, counts as having got to that token (`controller/absence.rs`). One that rests does not.
+Its word counts only for half a second, for that very token, and once it has finished opening.
 
 ## Tests
 
 `test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold` (`tests/regressions/clients/test_sparse_inputs.py`). Both cases failed without the fix.
+`test_a_sparse_token_that_had_to_wait_has_nobody_filled_once_it_is_stored` failed with its first form.
 
 ## Cost
 
@@ -28,4 +30,4 @@ None.
 
 ## What was tried and failed
 
-Nothing.
+The first form believed a source's latest report for good. An independent tester found that this brought B31 back: a `feed` that ended with the awaited token never said so, and a whole period of the other input became zeros.

@@ -74,6 +74,18 @@ def test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_d
     assert eventually(lambda: of_z.tokens == 1, 120), bed.waiting_for()
 
 
+def test_a_sparse_token_that_had_to_wait_has_nobody_filled_once_it_is_stored(bed):
+    """Its source ends with it, and so never says that it waits no more."""
+    every = 512 * FRAME
+    cluster = submit(bed, every, lanes=64, disk="32MiB", fill_after=8)
+    of_x, of_z, x = Reader(cluster, "of_x"), Reader(cluster, "of_z"), cluster.source("x")
+    Call(cluster.feed, "z", ones(1))
+    x.send(ones((every, 64))), x.flush()
+    require(eventually(lambda: of_z.tokens == 1, 120), "the first period")
+    time.sleep(12)
+    assert not cluster.status()["run"]["filled"] and of_x.tokens <= every
+
+
 @pytest.mark.parametrize("frames", [256, 16, pytest.param(1, id="control")])
 def test_a_sparse_input_can_be_fed_before_the_other(bed, frames):
     every, total = frames * FRAME, 512 * FRAME

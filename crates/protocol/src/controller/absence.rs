@@ -6,7 +6,7 @@
 //! A source's silence makes it only a suspect, since it may have lost nothing but its link to this leader. It is
 //! absent once a [census](crate::census) shows that it has stored no more, and is not waiting for the nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use crate::limits::MAX_FILLS;
 use crate::machine::ms;
 use crate::node::beat_interval;
 use crate::outlook::Running;
+use crate::report::SourceReport;
 use crate::view::{OPEN_END, RunId};
 
 /// Sources may take this long to find a new leader, which is not held against them.
@@ -39,8 +40,8 @@ pub(super) struct Absences {
     excused_until: BTreeMap<SourceId, Time>,
     /// When each was last known to be waiting for the cluster.
     waited: BTreeMap<SourceId, Time>,
-    /// Those that said so in their latest reports.
-    busy: BTreeSet<SourceId>,
+    /// For those that said so in their latest reports: when, and with how many tokens acknowledged.
+    busy: BTreeMap<SourceId, (Time, u64)>,
     /// How many tokens of each the nodes have shown, be it only on one of them.
     stored: BTreeMap<SourceId, u64>,
     /// No time before this is held against any source.
@@ -67,12 +68,12 @@ impl Absences {
         self.excused_until.insert(source, now);
     }
 
-    pub fn hear(&mut self, now: Time, source: SourceId, is_busy: bool) {
-        if is_busy {
-            self.busy.insert(source);
-            self.note_waiting(now, source);
+    pub fn hear(&mut self, now: Time, report: &SourceReport) {
+        if report.is_busy {
+            self.busy.insert(report.source, (now, report.acknowledged));
+            self.note_waiting(now, report.source);
         } else {
-            self.busy.remove(&source);
+            self.busy.remove(&report.source);
         }
     }
 
@@ -103,6 +104,15 @@ impl Controller {
         shown.div_ceil(run.graph.frame).max(owed / run.graph.frame)
     }
 
+    /// Whether a source that has finished opening is waiting with its next token. One that has gone says nothing more.
+    fn holds_next_token(&self, run: &Running, source: SourceId) -> bool {
+        let is_current = |&(heard, tokens): &(Time, u64)| {
+            self.now < heard + MIN_ABSENCE && tokens == self.acknowledged(run, source)
+        };
+        self.view().sources[source].is_decided()
+            && self.flow.absences.busy.get(&source).is_some_and(is_current)
+    }
+
     /// How far the tokens of the sources that are present show the stream to have got.
     fn furthest_shown(&self, run: &Running) -> u64 {
         let shown = |source| {
@@ -110,7 +120,7 @@ impl Controller {
             // The next token of a sparse input may find room only once the others have been filled nearly up to it.
             let is_out_of_reach =
                 owed >= self.view().marks.limit.0 && owed.saturating_sub(shown) >= run.graph.frame;
-            if is_out_of_reach && self.flow.absences.busy.contains(&source) { owed } else { shown }
+            if is_out_of_reach && self.holds_next_token(run, source) { owed } else { shown }
         };
         self.present_sources().map(shown).max().unwrap_or(0)
     }

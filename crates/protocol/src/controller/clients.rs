@@ -102,7 +102,7 @@ impl Controller {
             {
                 let believed = source.acknowledged.min(self.credible(source.source));
                 let acknowledged = self.flow.acknowledged.entry(source.source).or_default();
-                self.flow.absences.hear(self.now, source.source, source.is_busy);
+                self.flow.absences.hear(self.now, source);
                 if believed > *acknowledged {
                     self.flow.absences.excuse(self.now, source.source);
                 }
