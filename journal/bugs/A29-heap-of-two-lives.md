@@ -28,8 +28,9 @@ A sender that starts again still passes for one that stalled if it names the tim
 
 ## Cost
 
-A sender's very first heap becomes flagged zeros if it pauses for `--wait`, unless each packet has the timestamp. B29's test of slow packets therefore slows heaps 2 to 5, and not 1 to 4, in case the machine stretches a gap.
+Unless each packet has the timestamp, a heap that pauses for `--wait` becomes flagged zeros in two cases that look like a restart: if its number is 0 or 1, and if another digitiser on the same port then begins a lower number.
+So that much of B29 is back, as the price of no wrong samples. B29's test of slow packets therefore slows heaps 2 to 5, and not 1 to 4, in case the machine stretches a gap.
 
 ## What was tried and failed
 
-Giving up every such heap lost those of digitisers that share a port, although each of their packets had the timestamp. Two tests of B29 showed that.
+Giving up every such heap lost those of digitisers that share a port, although each of their packets had the timestamp. Two tests of B29 showed that. Those with timestamps in all packets are now kept.

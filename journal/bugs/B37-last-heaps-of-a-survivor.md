@@ -16,16 +16,16 @@ A dead digitiser counts as live for one `--wait`. What the survivor sends meanwh
 
 ## Fix
 
-If no quorum is live, the cut goes on through all heaps that follow without a long gap (`spead/window.rs`).
+The clock notes how much of its lead each digitiser gained while the quorum stood still, and the cut goes that much further (`spead/clock.rs`). A lead that it had before is still not believed.
 
 ## Tests
 
-`a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor` (`crates/formats/tests/main/spead.rs`), which failed without the fix. The tester's six cases on real processes pass.
+`a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor` (`crates/formats/tests/main/spead.rs`), which failed without the fix. `a_receiver_that_ends_does_not_follow_a_survivor_whose_clock_is_ahead` is its counterpart. Both testers' cases on real processes pass.
 
 ## Cost
 
-If the survivor's clock really is a little ahead, and the others come back just as a successor takes over, they are late by that much.
+None.
 
 ## What was tried and failed
 
-Nothing. To leave such a lead out of the error would have shortened the time for which the other digitisers may stall, so it was not tried.
+The first form went on through all heaps without a long gap, if no quorum was live. Another independent tester found that it missed digitisers that stop less than `--wait` apart, as at the end of an observation: 44 heaps were lost.

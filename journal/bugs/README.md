@@ -63,7 +63,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A26](A26-reopened-source.md) | A reopened Python source said that nothing was acknowledged | ff835b1e | [test_a_reopened_source_knows_what_is_acknowledged](../../tests/regressions/clients/test_python_edges.py) | None |
 | [A27](A27-dada-endian-and-sideband.md) | A DADA header's `ENDIAN` and a negative `BW` were ignored | 3dee0b86 | [values_in_another_byte_order_are_refused](../../crates/formats/tests/main/dada.rs) | Such files must be rewritten |
 | [A28](A28-digest-of-a-slice.md) | Small files of a slice were taken for one another | 3dee0b86 | [small_files_of_a_slice_of_a_large_token_are_told_apart](../../crates/client/src/samples.rs) | A large file of whole tokens is read once more if its slice has under 64 MiB |
-| [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797 | [a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again](../../crates/formats/tests/main/spead.rs) | A sender's first heap may not outlast a pause |
+| [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797 | [a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again](../../crates/formats/tests/main/spead.rs) | A heap that pauses is lost if that looks like a restart |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/regressions/clients/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/regressions/flow/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/regressions/outside/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -97,7 +97,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` is refused until the repair has ended; `status` stays unclear after two losses |
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
-| [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797 | [a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor](../../crates/formats/tests/main/spead.rs) | None, unless that one's clock is ahead |
+| [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797 | [a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor](../../crates/formats/tests/main/spead.rs) | None |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |

@@ -43,6 +43,8 @@ struct Sender {
     ends: [u64; 2],
     /// How far it was ahead of the last quorum. This is never believed.
     error: u64,
+    /// The part of that which it gained, without a jump, while the quorum stood still.
+    gain: u64,
     /// How far it has jumped ahead since then, and when.
     jump: u64,
     jumped_at: Duration,
@@ -154,14 +156,15 @@ impl Clock {
 
     /// How far every sender had got that was live when the last heap came. Zero, unless they were a quorum.
     pub fn reached_by_all(&self) -> u64 {
-        let live = self.heard_at.into_iter().flat_map(|then| self.live(then));
-        let reached = live.map(|sender| sender.ends[0].max(sender.ends[1])).min();
-        reached.filter(|_| self.has_quorum()).unwrap_or(0)
+        let live = || self.heard_at.into_iter().flat_map(|then| self.live(then));
+        let reached = live().map(|sender| sender.ends[0].max(sender.ends[1])).min();
+        reached.filter(|_| self.is_quorum(live().count())).unwrap_or(0)
     }
 
-    /// Whether a quorum was live when the last heap came.
-    pub fn has_quorum(&self) -> bool {
-        self.heard_at.is_some_and(|then| self.is_quorum(self.live(then).count()))
+    /// How far the senders had got that outlasted the others. The clock trails them, as those counted for a while more.
+    pub fn reached_by_survivors(&self) -> u64 {
+        let live = self.heard_at.into_iter().flat_map(|then| self.live(then));
+        live.map(|sender| sender.vote() + sender.gain.min(sender.error)).max().unwrap_or(0)
     }
 
     /// Half of the digitisers, but never one alone among several.
@@ -187,7 +190,10 @@ impl Clock {
             // A sender's first heap after a break still counts at its old position, and that outvotes nobody.
             if agreed >= self.position {
                 live.for_each(|sender| {
-                    (sender.error, sender.jump) = (sender.position().saturating_sub(agreed), 0)
+                    let error = sender.position().saturating_sub(agreed);
+                    let gain = sender.gain + error.saturating_sub(sender.error + sender.jump);
+                    (sender.error, sender.jump) = (error, 0);
+                    sender.gain = if agreed > self.agreed { 0 } else { gain };
                 });
             }
             self.agreed = self.agreed.max(agreed);

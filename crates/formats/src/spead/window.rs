@@ -338,15 +338,8 @@ impl Window {
             }
             self.clock.believe_jumps();
         }
-        let mut end = self.last_heard().max(self.clock.position);
-        // The clock trails the survivors by all that they sent while the dead still counted.
-        while !self.clock.has_quorum()
-            && let next = self.last_heard_by(end + LAST_HEAPS * self.longest_heap)
-            && next > end
-        {
-            end = next;
-        }
-        self.cut = Some(end);
+        let near = self.near_end().max(self.clock.reached_by_survivors() + LAST_HEAPS * self.longest_heap);
+        self.cut = Some(self.last_heard_by(near).max(self.clock.position));
     }
 
     pub fn has_reached_cut(&mut self, now: Duration) -> bool {

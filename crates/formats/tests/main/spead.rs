@@ -340,15 +340,24 @@ fn a_receiver_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds() {
 
 #[test]
 fn a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor() {
-    for is_end_of_stream in [false, true] {
+    for (is_end_of_stream, heaps) in [(false, 200), (true, 200), (false, 40), (true, 40)] {
         let mut array = Array::new(2, 0);
         array.receiver =
             Receiver::new(Settings { wait: Duration::from_millis(50), ..array.settings.clone() }, 0);
         array.run(100, |_| Some(0));
-        array.run(200, |antenna| (antenna == 1).then_some(0));
+        array.run(heaps, |antenna| (antenna == 1).then_some(0));
         end(&mut array, is_end_of_stream, |_| None);
-        assert!(array.has_kept(0..300));
+        assert!(array.has_kept(0..100 + heaps));
     }
+}
+
+#[test]
+fn a_receiver_that_ends_does_not_follow_a_survivor_whose_clock_is_ahead() {
+    let mut array = Array::new(2, 0);
+    array.run(100, |antenna| Some(60 * antenna as i64));
+    array.run(100, |antenna| (antenna == 1).then_some(60));
+    end(&mut array, false, |_| None);
+    assert!(array.flags.len() as u64 <= 2 * (200 + 16) * HEAP / STRETCH, "its successor would be late");
 }
 
 #[test]
