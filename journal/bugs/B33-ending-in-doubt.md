@@ -17,7 +17,8 @@ A gateway that ends settles nothing that is over 16 heaps ahead of its clock, si
 ## Fix
 
 `Window::cut_off` first has the doubt decided. At the end of the stream it believes a jump that nobody has contradicted, since nobody can be made late any more.
-After a signal it goes on listening until the jump is believed or contradicted, and believes it after a minute at most. To believe it at once could make the other digitisers late for its successor.
+After a signal it goes on listening until the jump is believed or contradicted, for a minute at most. To believe it at once could make the other digitisers late for its successor.
+At first it believed any jump after that minute, which was [B38](B38-strays-at-a-stop.md).
 
 ## Tests
 

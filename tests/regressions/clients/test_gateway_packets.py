@@ -67,3 +67,28 @@ def test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds(bed
     assert gateway.process.wait(180) == 0
     assert eventually(lambda: gateway.counts["real_samples"] == 4 * 40 * HEAP, 10), gateway.counts
     assert np.array_equal(stored(bed, "antennas", 100 * HEAP, len(data))[:, :4], data[100 * HEAP :])
+
+
+def test_two_strays_before_a_restart_cost_the_others_nothing(bed):
+    """In a break, one digitiser comes up with a wrong clock, and is switched off."""
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 4), voltages(HEAP, antennas=4).tobytes()
+
+    def send(to, numbers, antennas):
+        heard = to.counts.get("packets", 0) + len(numbers) * len(antennas)
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            for number in numbers:
+                for antenna in antennas:
+                    sender.sendto(heap(2 * number + antenna // 4, {0x1600: number * HEAP, 0x3101: antenna}, data), to.address)
+        require(eventually(lambda: to.counts.get("packets") == heard, 30), "all heaps to be heard")
+
+    send(gateway, range(8), [0, 4])
+    time.sleep(1)
+    send(gateway, [20_000, 20_001], [4])
+    gateway.process.terminate()
+    assert gateway.process.wait(180) == 0
+
+    successor = Gateway(bed, "successor", "--heap-antennas", 4)
+    send(successor, range(100, 108), [0, 4])
+    assert successor.counts["late"] == 0
+    assert gateway.counts["held_samples"] == 4 * 2 * HEAP

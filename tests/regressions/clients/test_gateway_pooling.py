@@ -134,6 +134,18 @@ def test_a_standby_that_is_told_to_stop_first_hands_over_what_only_it_has_heard(
     assert_all_is_stored(bed, array, array.sent)
 
 
+def test_a_standby_that_is_told_to_stop_counts_what_the_cluster_has_not_taken(bed):
+    _, standby, array = start(bed)
+
+    bed.signal([name for name in bed.processes if name not in ["active", "standby"]], signal.SIGSTOP)
+    send_heaps(array, 10)
+    array.routes = {}
+    standby.process.terminate()
+
+    assert standby.process.wait(2 * PATIENCE) == 0
+    assert eventually(lambda: standby.counts["held_samples"] >= 5 * ANTENNAS * HEAP, 10), standby.counts
+
+
 def test_the_stream_ends_with_the_last_heaps_that_either_gateway_heard(bed):
     """The active gateway misses them, and hears the stop."""
     active, standby, array = start(bed, "--close")

@@ -75,6 +75,11 @@ impl Backlog {
         self.rows().any(|row| row.contains(&1))
     }
 
+    /// How many samples of single antennas were heard.
+    pub fn real_samples(&self) -> u64 {
+        self.rows().flatten().filter(|&&flag| flag == 1).count() as u64 * self.stretch
+    }
+
     pub fn push(&mut self, now: Duration, settled: Settled) {
         let start = self.end;
         self.end += (settled.samples.len() / self.token_bytes()) as u64;

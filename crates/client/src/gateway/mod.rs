@@ -385,6 +385,7 @@ impl Post {
             // One that is told to stop stays until the cluster has its samples, which the active gateway may lack.
             let is_done = pool.look(|pool| pool.has_ended() && !pool.backlog.has_real_samples());
             if monitor.was_stopped() && (is_done || stopped_at.get_or_insert(last).elapsed() > PEER_TIMEOUT) {
+                monitor.count_abandoned(pool.look(|pool| pool.backlog.real_samples()));
                 break;
             }
             let progress = probes.recv().await.expect("probing never ends");

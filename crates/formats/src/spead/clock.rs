@@ -48,6 +48,9 @@ struct Sender {
     /// How far it has jumped ahead since then, and when.
     jump: u64,
     jumped_at: Duration,
+    /// When it was first heard, and how many samples it has sent since.
+    began_at: Duration,
+    sent: u64,
 }
 
 impl Sender {
@@ -58,6 +61,14 @@ impl Sender {
     /// Its position, less what is not believed.
     fn vote(&self) -> u64 {
         self.position().saturating_sub(self.error + self.jump)
+    }
+
+    /// Whether a right clock would have gone as far as its jump since it was last heard.
+    ///
+    /// The pace is the least that it can have had, if no heap was held up for over `wait`.
+    fn is_overtaken(&self, now: Duration, wait: Duration) -> bool {
+        let pace = self.sent as f64 / (self.heard_at - self.began_at + wait).as_secs_f64();
+        pace * now.saturating_sub(self.heard_at).as_secs_f64() >= self.jump as f64
     }
 
     /// Disbelieves less, as far as `position` has been shown to be true.
@@ -87,9 +98,12 @@ impl Clock {
     /// `sender` has sent a heap of `length` samples, which ends at `end`.
     pub fn hear(&mut self, now: Duration, sender: usize, end: u64, length: u64) {
         let is_alone = self.senders.len() == 1;
-        let sender = self.senders[sender].get_or_insert_default();
+        let sender = self.senders[sender].get_or_insert(Sender { began_at: now, ..Sender::default() });
         if end == sender.ends[1] {
             return;
+        }
+        if sender.ends[1] > 0 && end > sender.ends[0].max(sender.ends[1]) {
+            sender.sent += length;
         }
         let before = sender.position();
         (sender.heard_at, sender.ends, self.heard_at) = (now, [sender.ends[1], end], Some(now));
@@ -120,10 +134,30 @@ impl Clock {
             self.read_at = Some(now);
             self.read(heard_at);
         }
+        // The greatest time asks for all that is settled, and is no time that has passed.
+        if now < Duration::MAX {
+            self.believe_overtaken_jumps(now);
+        }
         while let Some((_, position)) =
             self.readings.pop_front_if(|(then, _)| now.saturating_sub(*then) >= self.wait)
         {
             self.overdue = position;
+        }
+    }
+
+    /// Heaps beyond a jump that silence has followed may be strays. They are believed when that can make nobody late.
+    fn believe_overtaken_jumps(&mut self, now: Duration) {
+        let wait = self.wait;
+        let Some(then) = self.heard_at.filter(|&then| now.saturating_sub(then) > wait) else { return };
+        let mut has_changed = false;
+        for sender in self.senders.iter_mut().flatten().filter(|it| it.jump > 0 && then - it.heard_at <= wait)
+        {
+            if now - sender.jumped_at >= LONE_JUMP_TIMEOUT && sender.is_overtaken(now, wait) {
+                (sender.jump, has_changed) = (0, true);
+            }
+        }
+        if has_changed {
+            self.read(then);
         }
     }
 

@@ -38,6 +38,8 @@ pub struct Counts {
     pub missing_samples: u64,
     /// Those of the missing that another gateway has supplied.
     pub supplied_samples: u64,
+    /// Heard, and not settled yet. What a gateway still holds at its end is dropped.
+    pub held_samples: u64,
     pub packets: u64,
     pub malformed_packets: u64,
     /// From addresses that may not send.
@@ -138,8 +140,8 @@ impl Receiver {
     /// Settles nothing beyond the newest heap so far. Heaps before that still get their time to arrive, so a
     /// gateway that stops puts no zeros where its successor has samples.
     ///
-    /// If it holds heaps beyond a jump that is in doubt, call it again until that is decided, which takes a minute at
-    /// most. At the end of the stream the jump is believed at once, since nobody can be made late any more.
+    /// If it holds heaps beyond a jump that is in doubt, call it again until that is decided, or a minute has passed.
+    /// At the end of the stream the jump is believed at once, since nobody can be made late any more.
     pub fn cut_off(&mut self, now: Duration, is_end_of_stream: bool) {
         self.window.cut_off(now, is_end_of_stream);
     }

@@ -238,7 +238,10 @@ impl Window {
         {
             if first >= self.settled {
                 has_room &= self.make_room(first / self.settings.frame, counts);
-                is_used |= has_room && self.put(first, column, samples);
+                if has_room && self.put(first, column, samples) {
+                    is_used = true;
+                    counts.held_samples += stretch * self.settings.heap_antennas as u64;
+                }
             }
         }
         if is_used {
@@ -263,6 +266,7 @@ impl Window {
             };
             let frame = last.remove();
             let samples = (frame.flags.len() - frame.lacking) as u64 * self.settings.stretch;
+            counts.held_samples -= samples;
             let heaps = (samples / self.settings.heap_antennas as u64 / self.longest_heap).min(counts.heaps);
             (counts.heaps, counts.overflowed) = (counts.heaps - heaps, counts.overflowed + heaps);
         }
@@ -332,11 +336,12 @@ impl Window {
         }
         self.clock.advance(now);
         if self.clock.doubts_beyond(self.near_end()) {
-            // To believe it sooner than usual could make the other digitisers late for our successor.
-            if !is_end_of_stream && now - *self.ending_since.get_or_insert(now) < LONE_JUMP_TIMEOUT {
+            if is_end_of_stream {
+                self.clock.believe_jumps();
+            } else if now - *self.ending_since.get_or_insert(now) < LONE_JUMP_TIMEOUT {
+                // A signal decides nothing: to believe strays would make every digitiser late for our successor.
                 return;
             }
-            self.clock.believe_jumps();
         }
         let near = self.near_end().max(self.clock.reached_by_survivors() + LAST_HEAPS * self.longest_heap);
         self.cut = Some(self.last_heard_by(near).max(self.clock.position));
@@ -401,6 +406,7 @@ impl Window {
         }
         let real = settled.flags.iter().filter(|&&flag| flag == 1).count() as u64;
         counts.real_samples += real * self.settings.stretch;
+        counts.held_samples -= real * self.settings.stretch;
         counts.missing_samples += (settled.flags.len() as u64 - real) * self.settings.stretch;
         self.settled = end;
         Some(settled)
