@@ -98,6 +98,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
 | [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797 | [a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor](../../crates/formats/tests/main/spead.rs) | None |
+| [B38](B38-strays-at-a-stop.md) | A gateway that was stopped believed stray heaps, and its successor found all digitisers late | 058f2b07 | [test_two_strays_before_a_restart_cost_the_others_nothing](../../tests/regressions/clients/test_gateway_packets.py) | A right jump that looks like strays is dropped at a stop, and counted |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
