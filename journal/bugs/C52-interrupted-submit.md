@@ -12,8 +12,7 @@ gone, and sources did not wait for the run to start.
 **Fix.** A client opens no source while the run is loading. The submitter tells the leader every second that it is still there. After 8 s of
 silence the leader drops a run that is loading, if some table is on no node and no source has been opened.
 
-If the leader changes too before it has dropped the run, the new one has never heard the submitter, and the run stays `loading`.
-It has taken no input, so a plain `stop` ends it.
+A new leader counts the 8 s from when it takes over. At first it did not, and a run stayed `loading` if the leader changed too.
 
 **Tests.** `tests/regressions/clients/test_interrupted_submit.py`.
 
