@@ -20,6 +20,6 @@ Of the two that restarted together, both removed themselves, so the list was wro
 **Tests.** `test_etcd_members.py` has one for each, and one with five members.
 
 **Cost.** A dropped member is added again only with an empty folder. `status` names its address until the controllers have the new lists.
-Of five members, one that restarts while another is dead stays out until that one returns or is dropped, since etcd adds nobody meanwhile. `status` now names both.
+Of five members, one that restarts while another is dead stays out until that one returns or is dropped, since etcd adds nobody meanwhile. `status` now names both. That is [C59](C59-etcd-member-waits-for-a-dead-one.md).
 
 **What was tried and failed.** Removing a member only while all the others answer was rejected by reading: two of five that restart together would wait for each other.

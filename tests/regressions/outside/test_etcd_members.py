@@ -63,3 +63,12 @@ def test_two_of_five_members_that_restart_together_both_vote_again(bed):
         assert members.says(4, "votes again")
         members.start(3)
         assert members.come_to_vote(*range(5))
+
+
+@pytest.mark.open_bug("C59")
+def test_one_of_five_members_that_restarts_while_another_is_dead_votes_again(bed):
+    with Members(bed, 5) as members:
+        members.kill(3)
+        members.kill_under_a_majority(4)
+        members.start(4)
+        assert eventually(lambda: "votes again" in members.log(4), 20), members.states()
