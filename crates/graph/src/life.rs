@@ -18,6 +18,9 @@ pub struct Life {
 pub struct Removal {
     /// All of it lies before this position.
     pub at: Position,
+    /// An output lacks nothing before this position, so its heir starts here. It is `at`, or the one before that
+    /// if a fault lies amid the firings of one position.
+    pub whole_until: Position,
     /// How many firings a stage has by then, or how many tokens an output has.
     pub count: u64,
     /// Whether only its number is left, which happens once the floor has passed `at`. No plan has such a stage.

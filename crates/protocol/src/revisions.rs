@@ -125,7 +125,8 @@ pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc
             let guest = Guest { id: *id, name, graph: &alone, taps, from: *from };
             graph.with_guest(&guest).map_err(|diagnostic| diagnostic.in_one_line())?
         }
-        Amendment::Remove { outputs, at, .. } => graph.with_removal(outputs, *at),
+        Amendment::Remove { outputs, at, fault: None } => graph.with_removal(outputs, *at),
+        Amendment::Remove { outputs, at, fault: Some(fault) } => graph.with_fault(outputs, *at, fault),
         Amendment::Retire { floor } => graph.with_retirement(*floor),
     }))
 }

@@ -99,3 +99,33 @@ def test_the_input_is_kept_for_another_guest_if_a_fault_leaves_no_output(bed):
 def test_input_that_is_kept_for_another_guest_can_be_discarded(bed):
     cluster, _ = lose_the_last_output(bed)
     cluster.stop(discard_unread=True)
+
+
+def spreading(bed):
+    """A guest that fails amid the six firings that one position gives its last stage."""
+    (bed.folder / "fragile.py").write_text(FRAGILE.replace("i32", "f32"))
+    lines = [f"frame = {FRAME}", '[inputs]\nx = "f32[lane=4]"']
+    lines += ['[stages.six]\nkind = "resample"\nfrom = "x"\nup = 6\ndown = 1\ncoefficients = [1, 1, 1, 1, 1, 1]']
+    lines += ['[stages.last]\nkind = "fragile.py:fragile"\nfrom = "six"', '[outputs]\nout = "last"']
+    (bed.folder / "spreading.toml").write_text("\n".join(lines))
+    return retune.Program.load(bed.folder / "spreading.toml")
+
+
+def test_a_reader_gets_the_sound_tokens_that_share_a_position_with_a_fault(bed):
+    cluster, data = bed.start(2), np.arange(4 * TOKENS, dtype=np.float32).reshape(-1, 4)
+    host = bed.copying(frame=FRAME, lanes=4)
+    cluster.submit(host)
+    cluster.add(spreading(bed), "guest", at=0)
+    cluster.remove("out", at=FRAME)
+    cluster.feed("x", data)
+    cluster.read("out").all()
+    arrays = []
+    with pytest.raises(retune.StageFault, match=f"its firing {FAILS_AT}"):
+        arrays.extend(array.copy() for array in cluster.read("guest.out"))
+    np.testing.assert_array_equal(np.concatenate(arrays), data.repeat(6, axis=0)[:FAILS_AT])
+
+    # The input of that position is still kept for an heir.
+    assert eventually(lambda: f"position {FAILS_AT // 6}" in str(bed.waiting_for()), 30), bed.waiting_for()
+    cluster.add(host, "heir", at=FAILS_AT // 6)
+    cluster.source("x").close()
+    np.testing.assert_array_equal(cluster.read("heir.out").all(), data[FAILS_AT // 6 :])

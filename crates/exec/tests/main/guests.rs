@@ -1,5 +1,6 @@
 //! A guest's outputs are those of the guest run alone on the streams that it taps, and the host's do not change.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -8,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use retune_compiler::{Compiled, Machines, SNAPSHOT_FRAMES, compile, random_plan, sensible_choices};
-use retune_graph::{Endpoint, Graph, Guest, Life, Position, StreamId, TableVersion, Writer};
+use retune_graph::{Endpoint, Fault, Graph, Guest, Life, Position, StageId, StreamId, TableVersion, Writer};
 use retune_stages::random::{Case, LONG_SEEDS};
 
 use crate::cluster::{Cluster, lengths};
@@ -53,17 +54,44 @@ fn some_plan(graph: Graph, rng: &mut ChaCha8Rng) -> Compiled {
     Compiled::new(graph, plan).unwrap()
 }
 
+/// A firing of a guest's stage that is not the first at its position, with that position.
+fn firing_amid_a_position(
+    trial: &Trial,
+    positions: Range<Position>,
+    rng: &mut ChaCha8Rng,
+) -> Option<(StageId, u64, Position)> {
+    let (graph, ends) = (&trial.graph, lengths(&trial.graph, &trial.inputs));
+    (positions.start.0..positions.end.0).take(50).find_map(|at| {
+        let [before, after] = [at, at + 1].map(|at| graph.front(Position(at), &ends).firings);
+        let has_several = |&it: &usize| graph.stages[it].life.guest.is_some() && after[it] > before[it] + 1;
+        let stage = *Vec::from_iter((0..graph.stages.len()).filter(has_several)).choose(rng)?;
+        Some((StageId(stage), rng.random_range(before[stage] + 1..after[stage]), Position(at)))
+    })
+}
+
 /// A plan without the guest, one with it, and one without what was removed. Returns the bytes of the guest's outputs.
-fn add_and_remove(seed: u64) -> usize {
+/// With `fails`, the removal is for a fault in the midst of a position, and seeds that have no such firing return zero.
+fn add_and_remove(seed: u64, fails: bool) -> usize {
     let (mut trial, rng) = (Trial::new(seed), &mut ChaCha8Rng::seed_from_u64(!seed));
     let (host, end) = (trial.graph.clone(), trial.whole().positions.end.0);
     let snapshots = SNAPSHOT_FRAMES * host.frame;
     let from = rng.random_range(0..end.div_ceil(2));
     admit_guest(&mut trial, seed, Position(from));
 
-    let removed: Vec<usize> = (1..trial.graph.outputs.len()).filter(|_| rng.random()).collect();
-    let at = Position(rng.random_range(from..=end));
-    let amended = trial.graph.with_removal(&removed, at);
+    let mut removed: Vec<usize> = (1..trial.graph.outputs.len()).filter(|_| rng.random()).collect();
+    let mut at = Position(rng.random_range(from..=end));
+    let mut amended = trial.graph.with_removal(&removed, at);
+    if fails {
+        let Some((stage, firing, position)) = firing_amid_a_position(&trial, at..Position(end), rng) else {
+            return 0;
+        };
+        let fault = trial.graph.locate(Fault::new(firing, "it was made to fail"), &trial.graph[stage]);
+        (removed, at) = (trial.graph.outputs_after(stage), Position(position.0 + 1));
+        amended = trial.graph.with_fault(&removed, position, &fault);
+        assert_eq!(amended[stage].life.max_count(), firing);
+        let carry = |graph: &Graph| graph.carry(&graph.front(position, &lengths(graph, &trial.inputs)));
+        assert!(carry(&trial.graph) == carry(&amended));
+    }
     let is_retirable = amended.unread_inputs().next().is_none();
     let front = amended.front(at, &lengths(&amended, &trial.inputs));
     for &output in &removed {
@@ -101,8 +129,19 @@ fn add_and_remove(seed: u64) -> usize {
 #[test]
 fn guests_join_and_outputs_leave_random_programs_without_changing_a_bit() {
     let with_output = AtomicU64::new(0);
-    let check = |seed| _ = with_output.fetch_add(u64::from(add_and_remove(seed) > 0), Ordering::Relaxed);
+    let check =
+        |seed| _ = with_output.fetch_add(u64::from(add_and_remove(seed, false) > 0), Ordering::Relaxed);
     for_seeds_from(0, 500, check);
     for_seeds_from(LONG_SEEDS, 100, check);
     assert!(with_output.into_inner() > 400, "too few guests had anything to do");
+}
+
+#[test]
+fn a_fault_amid_a_position_ends_outputs_of_random_programs_without_changing_a_bit() {
+    let with_output = AtomicU64::new(0);
+    let check =
+        |seed| _ = with_output.fetch_add(u64::from(add_and_remove(seed, true) > 0), Ordering::Relaxed);
+    for_seeds_from(0, 500, check);
+    for_seeds_from(LONG_SEEDS, 100, check);
+    assert!(with_output.into_inner() > 100, "too few guests had anything to do");
 }

@@ -147,7 +147,7 @@ impl Controller {
         let outputs = graph.outputs.iter().enumerate().map(|(index, output)| OutputStatus {
             name: output.name.clone(),
             from: output.life.from.0,
-            until: output.life.removal.map(|removal| removal.at.0),
+            until: output.life.removal.map(|removal| removal.whole_until.0),
             tokens: output.life.removal.map(|_| run.length(output.stream)),
             fault: view.amendments.fault_of(index).map(ToString::to_string),
         });

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use retune_graph::{Graph, Guest, Position, Program, StageId};
+use retune_graph::{Fault, Graph, Guest, Position, Program, StageId};
 use retune_stages::random::Case;
 
 const POSITIONS: u64 = 2000;
@@ -130,4 +130,22 @@ fn an_output_that_is_handed_over_reaches_the_first_token_of_the_guest() {
             assert_eq!(graph.handover(1, Position(at)), Position(at));
         }
     }
+}
+
+#[test]
+fn an_output_ends_at_the_soonest_fault_of_a_position() {
+    let spread = join(&resampling(1, 1, 6), 0, &resampling(1, 1, 1), "out", 0);
+    let end_after = |firings: &[u64]| {
+        let graph = firings.iter().fold(spread.clone(), |graph, &firing| {
+            let fault = graph.locate(Fault::new(firing, "it was made to fail"), graph.stages.last().unwrap());
+            graph.with_fault(&[1], Position(10), &fault)
+        });
+        assert_eq!(graph.outputs[0].life.removal, None);
+        graph.outputs[1].life.removal.map(|it| (it.at.0, it.whole_until.0, it.count))
+    };
+    assert_eq!(end_after(&[65]), Some((11, 10, 65)));
+    assert_eq!(end_after(&[65, 62]), Some((11, 10, 62)));
+    assert_eq!(end_after(&[65, 62, 60]), Some((10, 10, 60)));
+    // The floor has passed this one.
+    assert_eq!(end_after(&[7]), Some((10, 10, 60)));
 }
