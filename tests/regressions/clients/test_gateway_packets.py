@@ -41,6 +41,8 @@ def test_a_heap_that_comes_whole_and_in_time_is_kept(bed, case):
             for index, packet in enumerate(packets(number, data[number * HEAP :][:HEAP].tobytes())):
                 sender.sendto(packet, gateway.address)
                 time.sleep(pause_after(number, index))
+            # A sender that has only just begun could be back at the same number after a restart, within such a pause.
+            time.sleep(6 * (number == 0 and not origin))
 
     end = HEAPS * HEAP - origin
     assert eventually(lambda: gateway.counts.get("real_samples") == 8 * end, 30), gateway.counts

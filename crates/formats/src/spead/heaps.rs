@@ -2,7 +2,8 @@
 //!
 //! A heap is awaited while its packets keep coming, and in a pause while its place is open. It is not kept for longer,
 //! since it takes memory, and a sender that starts again uses the same numbers for other samples.
-//! Such a sender shows itself by a packet that contradicts what has come, or by going back to a lower number.
+//! Such a sender shows itself by a packet that contradicts what has come, or by going back to a lower number. All
+//! those packets may be lost, but it cannot be back at a number much sooner than it got there before.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -21,8 +22,7 @@ const MOST_HEAPS: usize = 1 << 16;
 const MOST_ITEMS: usize = 1 << 10;
 /// Even a heap whose place is open is given up after so many waits with no packet. It may be a stray from the future.
 const MOST_IDLE_WAITS: u32 = 32;
-/// Senders count from this, or from zero. Before such a heap, one that has started again shows no lower number.
-const FIRST_NUMBER: u64 = 1;
+const MOST_SENDERS: usize = 1 << 14;
 
 pub(super) struct Heap<'a> {
     pub items: Items,
@@ -57,11 +57,22 @@ pub(super) struct Heaps {
     old: VecDeque<(Duration, Key)>,
     /// The old ones, less those whose senders have begun a lower number since they were last looked at.
     undoubted: BTreeSet<Key>,
+    lives: HashMap<SocketAddr, Life>,
+}
+
+/// A sender's counting, since it last may have started again.
+struct Life {
+    began: Duration,
+    /// The latest heap that it has begun.
+    number: u64,
+    heard_at: Duration,
 }
 
 struct Partial {
     /// When its last new piece came.
     heard_at: Duration,
+    /// For how long its sender had been counting when it began.
+    sender_age: Duration,
     /// Whether it was ever without a packet for a whole wait.
     has_paused: bool,
     /// Whether its sender may have started again in that pause. It then takes only packets that have its timestamp.
@@ -84,6 +95,7 @@ impl Heaps {
             young: VecDeque::new(),
             old: VecDeque::new(),
             undoubted: BTreeSet::new(),
+            lives: HashMap::new(),
         }
     }
 
@@ -119,7 +131,8 @@ impl Heaps {
                 let (_, oldest) = self.old.pop_front().or_else(|| self.young.pop_front())?;
                 self.forget(oldest, counts);
             }
-            self.begun.insert(key, Some(Partial::new(now, len)));
+            let sender_age = self.sender_age(now, key);
+            self.begun.insert(key, Some(Partial { sender_age, ..Partial::new(now, len) }));
             self.young.push_back((now, key));
             self.bytes += len;
         }
@@ -130,11 +143,24 @@ impl Heaps {
         Some(Heap { items, payload: Payload::Assembled(payload) })
     }
 
+    /// Notes that a sender begins a heap, and returns for how long it has been counting at the least.
+    fn sender_age(&mut self, now: Duration, (sender, number): Key) -> Duration {
+        if self.lives.len() >= MOST_SENDERS {
+            self.lives.clear();
+        }
+        let life = self.lives.entry(sender).or_insert(Life { began: now, number, heard_at: now });
+        if number <= life.number && now.saturating_sub(life.heard_at) >= self.wait {
+            life.began = now;
+        }
+        (life.number, life.heard_at) = (number, now);
+        now.saturating_sub(life.began)
+    }
+
     /// Does so if the heap's number may have been used again, since pieces of two heaps must not pass for one.
     fn begin_anew(&mut self, now: Duration, key: Key, packet: &Packet, counts: &mut Counts) -> bool {
         let Some(Some(partial)) = self.begun.get_mut(&key) else { return false };
         partial.has_paused |= partial.idle(now) >= self.wait;
-        partial.is_doubted |= partial.has_paused && packet.heap <= FIRST_NUMBER;
+        partial.is_doubted |= partial.idle(now) >= self.wait.max(partial.sender_age / 2);
         let is_other = (partial.has_paused || partial.is_doubted) && !partial.may_own(packet);
         if is_other {
             *partial = Partial::new(now, partial.payload.len());
@@ -185,6 +211,7 @@ impl Partial {
     fn new(now: Duration, len: usize) -> Partial {
         Partial {
             heard_at: now,
+            sender_age: Duration::ZERO,
             has_paused: false,
             is_doubted: false,
             items: Items::default(),
