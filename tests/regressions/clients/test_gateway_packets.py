@@ -94,3 +94,17 @@ def test_two_strays_before_a_restart_cost_the_others_nothing(bed):
     send(successor, range(100, 108), [0, 4])
     assert successor.counts["late"] == 0
     assert gateway.counts["held_samples"] == 4 * 2 * HEAP
+
+
+def test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples(bed):
+    """Its last heap is settled only by the signal, since the other digitiser has not sent it."""
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    data = voltages(HEAP, antennas=4).tobytes()
+    for number in range(5):
+        gateway = Gateway(bed, f"gateway{number}", "--heap-antennas", 4, "--wait", 2)
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            sender.sendto(heap(number, {0x1600: number * HEAP}, data), gateway.address)
+        require(eventually(lambda it=gateway: it.counts.get("heaps") == 1, 30), "the heap to be heard")
+        gateway.process.terminate()
+        assert gateway.process.wait(60) == 0
+        assert eventually(lambda end=(number + 1) * HEAP: mark(bed, "ingested") >= end, 20)
