@@ -12,14 +12,18 @@ Of the two that restarted together, both removed themselves, so the list was wro
 
 **Fix.**
 
-- A member marks its data before it removes itself. One that is not listed, and has data without that mark, was dropped. It waits, and says so.
+- A member has a mark in etcd from before it removes itself until it is added again. One that is not listed, and has data but no mark, was dropped. It waits, and says so.
 - A learner starts with etcd's own list of members, and not with `--members`.
 - While another member is a learner, neither `retune etcd` nor `retune rejoin` removes anything.
 - If etcd lists fewer members than the controller has addresses, `status` names as down each address that belongs to none.
 
 **Tests.** `test_etcd_members.py` has one for each, and one with five members.
 
-**Cost.** A dropped member is added again only with an empty folder. `status` names its address until the controllers have the new lists.
+**Cost.** A rejoin writes to etcd twice, so it waits while etcd is out of space. A dropped member is added again only with an empty folder. `status` names its address until the controllers have the new lists.
 Of five members, one that restarts while another is dead stays out until that one returns or is dropped, since etcd adds nobody meanwhile. `status` now names both. That is [C59](C59-etcd-member-waits-for-a-dead-one.md).
 
 **What was tried and failed.** Removing a member only while all the others answer was rejected by reading: two of five that restart together would wait for each other.
+
+**Attacks.** An independent tester of restores broke the first mark, which was a file among the member's data. A member that had removed itself, and came back with an older copy of its disk,
+took itself for dropped and stayed out (`test_a_member_that_removed_itself_and_comes_back_with_an_old_disk_is_not_taken_for_dropped`). The mark is now a key under `retune-rejoining/`.
+The tester also saw the first test fail by chance: a dropped member that starts while it sees no majority runs etcd, which exits. The test now starts it again, as a supervisor does.

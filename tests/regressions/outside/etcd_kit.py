@@ -56,6 +56,11 @@ class Members:
             self.bed.spawn(f"etcd{index}", ["setsid", RETUNE, "etcd", f"etcd{index}", *ours, "--", *theirs])
             self.running.add(index)
 
+    def supervise(self, index):
+        """Starts the member if it has ended. One that was dropped does, if it starts while it sees no majority."""
+        if self.bed.processes[f"etcd{index}"].poll() is not None:
+            self.start(index)
+
     def signal(self, index, number):
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.bed.processes[f"etcd{index}"].pid, number)
@@ -78,6 +83,10 @@ class Members:
     def put_copy_back(self, index):
         shutil.rmtree(self.data / f"etcd{index}")
         shutil.move(self.data / "copy", self.data / f"etcd{index}")
+
+    def lose_disk(self, index):
+        self.kill(index)
+        shutil.rmtree(self.data / f"etcd{index}")
 
     def log(self, index):
         return (self.bed.folder / f"etcd{index}.log").read_text()
@@ -109,6 +118,11 @@ class Members:
     def add_learner(self, index):
         words = ["member", "add", f"etcd{index}", "--learner", f"--peer-urls=http://{self.peers[index]}"]
         require(eventually(lambda: self.ask(*words) and self.number(index), 60), "the learner to be listed")
+
+    def mark_as_rejoining(self, index):
+        """As the member does before it removes itself."""
+        words = ["put", f"retune-rejoining/http://{self.peers[index]}", "marked"]
+        require(eventually(lambda: self.ask(*words).returncode == 0, 60), "the mark to be stored")
 
     def drop(self, index):
         require(eventually(lambda: self.number(index), 60), "the member to be listed")

@@ -18,8 +18,7 @@ def test_a_member_is_replaced_although_its_supervisor_starts_it_again(members):
     members.drop(2)
     members.bed.processes["etcd2"].wait()
     members.await_leader()
-    members.start(2)
-    assert members.says(2, "has been dropped")
+    assert eventually(lambda: members.supervise(2) or "has been dropped" in members.log(2), 60)
     members.kill_under_a_majority(0)
     members.start(0, lists=(0, 1, 3))
     assert members.says(0, "votes again") and members.come_to_vote(0, 1, 3)
@@ -45,7 +44,7 @@ def test_a_member_keeps_its_place_and_its_data_while_another_is_a_learner(member
 
 def test_a_member_that_died_just_after_it_removed_itself_is_named_and_comes_back(members):
     members.kill_under_a_majority(0)
-    (members.data / "etcd0/member/replacing").touch()
+    members.mark_as_rejoining(0)
     members.drop(0)
     assert eventually(lambda: members.states().get(members.clients[0]) == "down", 30), members.states()
     members.start(0)
@@ -57,7 +56,7 @@ def test_two_of_five_members_that_restart_together_both_vote_again(bed):
         members.kill(3)
         members.kill_under_a_majority(4)
         # It was the quicker, and has removed itself.
-        (members.data / "etcd3/member/replacing").touch()
+        members.mark_as_rejoining(3)
         members.drop(3)
         members.start(4)
         assert members.says(4, "votes again")
@@ -72,3 +71,28 @@ def test_one_of_five_members_that_restarts_while_another_is_dead_votes_again(bed
         members.kill_under_a_majority(4)
         members.start(4)
         assert eventually(lambda: "votes again" in members.log(4), 20), members.states()
+
+
+def test_a_member_that_removed_itself_and_comes_back_with_an_old_disk_is_not_taken_for_dropped(bed):
+    with Members(bed, 5) as members:
+        members.copy_disk(3)
+        members.kill(3)
+        members.kill_under_a_majority(4)
+        # etcd adds nobody while etcd4 is down.
+        members.start(3)
+        require(eventually((members.data / "etcd3/member.old").exists, 60), "the member to remove itself")
+        members.kill(3)
+        members.put_copy_back(3)
+        members.start(4)
+        require(members.says(4, "votes again"), "the other to return")
+        members.start(3)
+        assert members.come_to_vote(*range(5))
+
+
+def test_a_member_that_has_rejoined_stays_out_once_it_is_dropped(members):
+    members.kill_under_a_majority(0)
+    members.start(0)
+    require(members.says(0, "votes again"), "the member to rejoin")
+    members.kill_under_a_majority(0)
+    members.drop(0)
+    assert eventually(lambda: members.supervise(0) or "has been dropped" in members.log(0), 60)

@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use bytes::Bytes;
 use retune_protocol::status::{StoreMember, StoreMemberState};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -16,13 +17,11 @@ use tonic::Status;
 
 use super::StoreError;
 use super::etcd_client::{EtcdAccess, EtcdClient};
-use super::etcd_messages::Member;
+use super::etcd_messages::{Keys, Member, Operation, Transaction};
 
 /// etcd allows a change of members only after the voters have been in touch for some seconds.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// Among a member's data, from just before it is removed in order to rejoin. It is set aside with them.
-const REPLACING: &str = "replacing";
 
 #[derive(Debug, thiserror::Error)]
 pub enum RejoinError {
@@ -109,9 +108,9 @@ impl EtcdMembers {
 
     /// Whether somebody has removed the member that `data_dir` belongs to, other than by [`Self::readmit`].
     pub async fn was_dropped(&mut self, peer_urls: &str, data_dir: &Path) -> Result<bool, RejoinError> {
-        let data = data_dir.join("member");
+        let mark = self.retry(async |client| client.read(Keys::one(&mark_of(peer_urls))).await).await?;
         let is_listed = self.retry(async |client| find(client, peer_urls).await).await?.is_some();
-        Ok(!is_listed && data.exists() && !data.join(REPLACING).exists())
+        Ok(!is_listed && mark.entries.is_empty() && data_dir.join("member").exists())
     }
 
     /// Fails if another member is a learner. [`Self::readmit`] could then remove this one, but not add it again.
@@ -141,7 +140,7 @@ impl EtcdMembers {
     pub async fn readmit(&mut self, peer_urls: &str, data_dir: &Path) -> Result<(), RejoinError> {
         check_stopped(data_dir)?;
         let at_data = |reason| RejoinError::Data { path: data_dir.join("member"), reason };
-        mark_replacing(data_dir).map_err(at_data)?;
+        self.apply(Operation::put(mark_of(peer_urls), Bytes::new())).await?;
         self.retry(async |client| match find(client, peer_urls).await? {
             Some(old) => client.remove_member(old.id).await,
             None => Ok(()),
@@ -153,7 +152,8 @@ impl EtcdMembers {
             Some(new) if new.is_learner && new.name.is_empty() => Ok(()),
             _ => client.add_learner(peer_urls.split(',').map(String::from).collect()).await,
         })
-        .await
+        .await?;
+        self.apply(Operation::delete(&mark_of(peer_urls))).await
     }
 
     /// Gives a learner its vote. etcd refuses, with the reason that is returned, until it has caught up.
@@ -178,6 +178,11 @@ impl EtcdMembers {
             async move { Some((url, EtcdClient::new(&access).ok()?.member_id().await.ok()?)) }
         });
         probes.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
+    }
+
+    async fn apply(&mut self, operation: Operation) -> Result<(), RejoinError> {
+        let transaction = Transaction { conditions: Vec::new(), operations: vec![operation] };
+        self.retry(async |client| client.transact(transaction.clone()).await).await.map(drop)
     }
 
     async fn retry<T>(
@@ -210,12 +215,10 @@ pub fn set_aside_in(data_dir: &Path) -> PathBuf {
     data_dir.join("member.old")
 }
 
-fn mark_replacing(data_dir: &Path) -> io::Result<()> {
-    let data = data_dir.join("member");
-    match File::create(data.join(REPLACING)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        created => created.and_then(|_| File::open(data)?.sync_all()),
-    }
+/// A key that exists from just before a member is removed in order to rejoin, until it has been added again.
+/// On the member's own disk, an old copy would lose it.
+fn mark_of(peer_urls: &str) -> String {
+    format!("retune-rejoining/{peer_urls}")
 }
 
 fn set_aside(data_dir: &Path) -> io::Result<()> {

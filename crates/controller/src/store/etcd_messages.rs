@@ -48,6 +48,8 @@ pub struct Put {
 pub struct Operation {
     #[prost(message, optional, tag = "2")]
     put: Option<Put>,
+    #[prost(message, optional, tag = "3")]
+    delete: Option<Keys>,
 }
 
 /// Holds if `key` was last changed at `mod_revision`, which is zero for a key that does not exist.
@@ -149,7 +151,11 @@ impl Keys {
 
 impl Operation {
     pub fn put(key: String, value: Bytes) -> Operation {
-        Operation { put: Some(Put { key, value }) }
+        Operation { put: Some(Put { key, value }), delete: None }
+    }
+
+    pub fn delete(key: &str) -> Operation {
+        Operation { put: None, delete: Some(Keys::one(key)) }
     }
 }
 
