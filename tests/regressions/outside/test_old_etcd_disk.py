@@ -3,6 +3,7 @@
 import pytest
 
 from etcd_kit import Members
+from testbed import eventually
 
 
 @pytest.fixture
@@ -58,3 +59,55 @@ def test_an_old_disk_cannot_vouch_for_itself(members):
     members.put_copy_back(1)
     members.start(1)
     assert members.says(1, "trust-this-disk") and "not starting yet" in members.log(1)
+
+
+@pytest.mark.parametrize("step", ["removed", "added", "promoted"])
+@pytest.mark.parametrize("does_the_third_restart", [False, True])
+def test_a_disk_is_lost_while_another_member_rejoins(members, step, does_the_third_restart):
+    """etcd0 has come as far as `step`. Only etcd1 is left with the update."""
+    folder = members.data / "etcd0"
+    members.kill_under_a_majority(0)
+    if step != "promoted":
+        members.drop(0)
+        (folder / "member").rename(folder / "member.old")
+    if step == "added":
+        members.add_learner(0)
+    if step != "removed":
+        (folder / "rejoining").touch()
+    members.update()
+    members.lose_disk(2)
+    if does_the_third_restart:
+        members.kill(1)
+        members.start(1)
+    members.start(0, 2)
+    assert members.says(2, "votes again") and members.says(0, "votes again")
+    members.check_update()
+
+
+def test_an_empty_member_does_not_help_to_outvote_one_that_was_just_promoted(members):
+    members.kill(1)
+    members.update()
+    members.kill(0)
+    (members.data / "etcd0/rejoining").touch()
+    members.lose_disk(2)
+    members.start(0, 1, 2)
+    assert members.says(2, "log is the oldest") and members.says(0, "log is the oldest")
+    assert members.updates() is None, "a majority has formed without the only member that has the update"
+    (members.data / "etcd0/trust-this-disk").touch()
+    members.check_update()
+
+
+@pytest.mark.parametrize("does_a_person_help", [True, pytest.param(False, marks=pytest.mark.open_bug("C60"))])
+def test_a_disk_is_lost_just_as_another_member_removes_itself(members, does_a_person_help):
+    """etcd0 has not heard that its removal went through. The help is that of docs/operations.md."""
+    members.kill_under_a_majority(0)
+    members.mark_as_rejoining(0)
+    members.drop(0)
+    members.update()
+    members.lose_disk(2)
+    if does_a_person_help:
+        (members.data / "etcd0/member").rename(members.data / "spare")
+        (members.data / "etcd0/rejoining").touch()
+    members.start(0, 2)
+    assert eventually(lambda: members.supervise(0) or "votes again" in members.log(2), 60 if does_a_person_help else 20)
+    members.check_update()

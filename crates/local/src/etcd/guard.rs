@@ -3,6 +3,8 @@
 //! If the others have a majority, the member rejoins as a learner. If they have none, the guards of all members compare
 //! their logs, and the oldest waits for the rest, as with `retune up`. While any guard is out of reach nobody can tell,
 //! since only that member may still have what an old disk has lost. So the member waits, unless a person vouches for it.
+//!
+//! While one of three rejoins there are only two voters. If one of those loses its disk, see [`Impasse`].
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -23,6 +25,8 @@ use super::{SNAPSHOT_COUNT, choose};
 use crate::{Error, Result, at};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// How often a learner asks the other guards for their logs. Most rejoins are over sooner.
+const IMPASSE_INTERVAL: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_ANSWER_BYTES: u64 = 4096;
 /// Reading a log takes time, so callers who come this close together share one reading.
@@ -31,6 +35,11 @@ const READING_LASTS: Duration = Duration::from_millis(200);
 const REJOINING: &str = "rejoining";
 /// In the data folder, a person's word that the disk is as the member left it. It is good for the start that is waiting.
 const TRUSTED: &str = "trust-this-disk";
+/// In the data folder, data in which no log could be read, until the member has caught up without them.
+const UNREAD: &str = "member.unread";
+
+/// etcd with a vote, or why the member has to wait.
+type Outcome = std::result::Result<Child, String>;
 
 pub struct Guard {
     pub name: String,
@@ -53,6 +62,29 @@ struct Report {
     is_rejoining: bool,
 }
 
+/// Of three members one is rejoining, one is empty, and the third has the newest log, and so every commit.
+///
+/// No majority can form without the empty one, and its members cannot be changed without a majority. So the learner
+/// stops, in case it has just been promoted, and the empty one starts under its old identity. Only the third can then
+/// be elected, and it commits nothing until the empty one has its whole log.
+/// (`--force-new-cluster` would drop the commits that the third has stored but not yet heard to be commits.)
+struct Impasse<'a> {
+    learner: &'a Report,
+    empty: &'a Report,
+}
+
+impl Impasse<'_> {
+    fn among(reports: &[Report]) -> Option<Impasse<'_>> {
+        let learner = reports.iter().find(|it| it.is_rejoining)?;
+        let mut voters = Vec::from_iter(reports.iter().filter(|it| !it.is_rejoining));
+        voters.sort_by_key(|it| it.log);
+        let [empty, third] = voters[..] else { return None };
+        let has_all = third.log.has_seen_a_leader() && third.log >= learner.log;
+        (reports.len() == 3 && empty.log == LogEnd::default() && has_all)
+            .then_some(Impasse { learner, empty })
+    }
+}
+
 impl Guard {
     /// Returns once etcd has ended. Dropping it kills etcd.
     pub async fn run(&self, listener: TcpListener) -> Result<ExitStatus> {
@@ -63,7 +95,7 @@ impl Guard {
         check_stopped(&self.data_dir)?;
         let is_running = AtomicBool::new(false);
         let member = async {
-            let mut etcd = self.admit(peer_url).await?;
+            let mut etcd = self.admit(peer_url, &is_running).await?;
             is_running.store(true, Ordering::Relaxed);
             etcd.wait().await.map_err(at(&self.data_dir))
         };
@@ -71,36 +103,39 @@ impl Guard {
     }
 
     /// Returns etcd once it has a vote.
-    async fn admit(&self, peer_url: &str) -> Result<Child> {
+    async fn admit(&self, peer_url: &str, is_running: &AtomicBool) -> Result<Child> {
         let mut members = EtcdMembers::new(self.access.clone()).map_err(RejoinError::from)?;
         let mut told = String::new();
         // One that is there already may have come back with an old copy of the disk.
         let _ = fs::remove_file(self.data_dir.join(TRUSTED));
         loop {
             let is_trusted = fs::remove_file(self.data_dir.join(TRUSTED)).is_ok();
-            let obstacle = if members.has_majority().await {
+            let outcome = if members.has_majority().await {
                 match self.rejoin(&mut members, peer_url).await {
-                    Ok(()) => return self.learn(&mut members, peer_url).await,
+                    Ok(()) => self.learn(&mut members, peer_url, is_running).await?,
                     Err(
                         error @ (RejoinError::Refused(_)
                         | RejoinError::OtherLearner(_)
                         | RejoinError::Dropped(_)),
-                    ) => error.to_string(),
+                    ) => Err(error.to_string()),
                     Err(error) => return Err(error.into()),
                 }
             } else if is_trusted {
                 tracing::warn!("starting on this disk, since `{TRUSTED}` vouches for it");
-                let is_rejoining = self.data_dir.join(REJOINING).exists();
-                return if is_rejoining {
-                    self.learn(&mut members, peer_url).await
+                if self.data_dir.join(REJOINING).exists() {
+                    self.learn(&mut members, peer_url, is_running).await?
                 } else {
-                    self.start("existing", &self.list())
-                };
-            } else {
-                match self.compare_logs().await {
-                    Ok(state) => return self.start(state, &self.list()),
-                    Err(obstacle) => obstacle,
+                    Ok(self.start("existing", &self.list())?)
                 }
+            } else {
+                match self.reports().await {
+                    Ok(reports) => self.compare_logs(&members, &reports).await?,
+                    Err(obstacle) => Err(obstacle),
+                }
+            };
+            let obstacle = match outcome {
+                Ok(etcd) => return Ok(etcd),
+                Err(obstacle) => obstacle,
             };
             if obstacle != told {
                 tracing::warn!("not starting yet: {obstacle}");
@@ -125,27 +160,106 @@ impl Guard {
         Ok(())
     }
 
-    async fn learn(&self, members: &mut EtcdMembers, peer_url: &str) -> Result<Child> {
+    async fn learn(
+        &self,
+        members: &mut EtcdMembers,
+        peer_url: &str,
+        is_running: &AtomicBool,
+    ) -> Result<Outcome> {
         let marker = self.data_dir.join(REJOINING);
         File::create(&marker).and_then(|_| File::open(&self.data_dir)?.sync_all()).map_err(at(&marker))?;
-        let mut etcd = self.start_learner(members, peer_url).await?;
-        while members.promote(peer_url).await.is_err() {
-            sleep(RETRY_INTERVAL).await;
-            // It gives up if the member that it asks has yet to hear that it was added.
-            if etcd.try_wait().map_err(at(&self.data_dir))?.is_some() {
-                etcd = self.start_learner(members, peer_url).await?;
+        is_running.store(true, Ordering::Relaxed);
+        let mut etcd = None;
+        let is_promoted = tokio::select! {
+            promoted = self.await_promotion(members, peer_url, &mut etcd) => promoted.map(|()| true)?,
+            impasse = self.await_impasse() => impasse.map(|()| false)?,
+        };
+        let Some(etcd) = etcd.take_if(|_| is_promoted) else {
+            if let Some(mut etcd) = etcd {
+                etcd.kill().await.map_err(at(&self.data_dir))?;
             }
-        }
+            is_running.store(false, Ordering::Relaxed);
+            return Ok(Err("a voter has lost its disk, and must catch up first".into()));
+        };
         fs::remove_file(&marker)
             .and_then(|()| File::open(&self.data_dir)?.sync_all())
             .map_err(at(&marker))?;
         let _ = fs::remove_dir_all(set_aside_in(&self.data_dir));
         tracing::info!("it has caught up, and votes again");
-        Ok(etcd)
+        Ok(Ok(etcd))
     }
 
-    /// The `--initial-cluster-state` with which the member may start and vote, or why it may not.
-    async fn compare_logs(&self) -> std::result::Result<&'static str, String> {
+    async fn await_promotion(
+        &self,
+        members: &mut EtcdMembers,
+        peer_url: &str,
+        etcd: &mut Option<Child>,
+    ) -> Result<()> {
+        let etcd = etcd.insert(self.start_learner(members, peer_url).await?);
+        while members.promote(peer_url).await.is_err() {
+            sleep(RETRY_INTERVAL).await;
+            // It gives up if the member that it asks has yet to hear that it was added.
+            if etcd.try_wait().map_err(at(&self.data_dir))?.is_some() {
+                *etcd = self.start_learner(members, peer_url).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn await_impasse(&self) -> Result<()> {
+        let members = EtcdMembers::new(self.access.clone()).map_err(RejoinError::from)?;
+        loop {
+            sleep(IMPASSE_INTERVAL).await;
+            if self.reports().await.is_ok_and(|reports| Impasse::among(&reports).is_some())
+                && !members.has_majority().await
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Starts the member if the logs allow it, although the others have no majority.
+    async fn compare_logs(&self, members: &EtcdMembers, reports: &[Report]) -> Result<Outcome> {
+        if let Some(Impasse { learner, empty }) = Impasse::among(reports)
+            && empty.name == self.name
+            && !learner.is_running
+        {
+            return self.start_empty(members, &learner.name).await;
+        }
+        if must_wait(reports, &self.name) {
+            return Ok(Err(
+                "this member's log is the oldest, so it waits for the others to form a majority".into()
+            ));
+        }
+        let state = if reports.iter().any(|it| it.log.has_seen_a_leader()) { "existing" } else { "new" };
+        self.start(state, &self.list()).map(Ok)
+    }
+
+    /// Ends an [`Impasse`]. The learner may or may not have been added yet, and etcd exits unless it is given exactly
+    /// its present members. So it also does if there is a member that we do not know of, whose log we have not seen.
+    async fn start_empty(&self, members: &EtcdMembers, learner: &str) -> Result<Outcome> {
+        let (data, unread) = (self.data_dir.join("member"), self.data_dir.join(UNREAD));
+        for cluster in [self.list_of(|name| name != learner), self.list()] {
+            // Only the first are kept. Any others are what a failed start has left.
+            let _ = fs::rename(&data, &unread).or_else(|_| fs::remove_dir_all(&data));
+            let mut etcd = self.start("existing", &cluster)?;
+            while etcd.try_wait().map_err(at(&self.data_dir))?.is_none() {
+                if members.has_majority().await {
+                    let _ = fs::remove_dir_all(&unread);
+                    tracing::info!("it has caught up with the only other voter, and votes again");
+                    return Ok(Ok(etcd));
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+            if LogEnd::read(&self.data_dir) != LogEnd::default() {
+                break;
+            }
+        }
+        Ok(Err("this member is empty, and cannot yet catch up with the only other voter".into()))
+    }
+
+    /// Those of all members, or why there are none.
+    async fn reports(&self) -> std::result::Result<Vec<Report>, String> {
         let mut reports = Vec::new();
         for guard in &self.guards {
             reports.extend(timeout(ANSWER_TIMEOUT, ask(guard)).await.ok().flatten());
@@ -162,12 +276,7 @@ impl Guard {
         let mut reports = self.cluster.iter().map(find).collect::<std::result::Result<Vec<_>, _>>()?;
         // Every guard must break a tie in the same way.
         reports.sort_by(|a, b| a.name.cmp(&b.name));
-        if must_wait(&reports, &self.name) {
-            return Err(
-                "this member's log is the oldest, so it waits for the others to form a majority".into()
-            );
-        }
-        Ok(if reports.iter().any(|it| it.log.has_seen_a_leader()) { "existing" } else { "new" })
+        Ok(reports)
     }
 
     /// Goes by etcd's list of members, since ours is behind or ahead while they are being changed.
@@ -198,7 +307,18 @@ impl Guard {
     }
 
     fn list(&self) -> String {
-        self.cluster.iter().map(|(name, url)| format!("{name}={url}")).collect::<Vec<_>>().join(",")
+        self.list_of(|_| true)
+    }
+
+    fn list_of(&self, is_wanted: impl Fn(&str) -> bool) -> String {
+        let wanted = self.cluster.iter().filter(|(name, _)| is_wanted(name));
+        wanted.map(|(name, url)| format!("{name}={url}")).collect::<Vec<_>>().join(",")
+    }
+
+    /// From when the member has been removed and its data set aside, until it votes again.
+    fn is_rejoining(&self) -> bool {
+        self.data_dir.join(REJOINING).exists()
+            || set_aside_in(&self.data_dir).exists() && !self.data_dir.join("member").exists()
     }
 
     /// Tells each caller of the member's log. It reads nothing from them.
@@ -210,7 +330,7 @@ impl Guard {
                 continue;
             };
             if Instant::now() >= fresh_until {
-                let (dir, is_rejoining) = (self.data_dir.clone(), self.data_dir.join(REJOINING).exists());
+                let (dir, is_rejoining) = (self.data_dir.clone(), self.is_rejoining());
                 let is_running = is_running.load(Ordering::Relaxed);
                 let log = spawn_blocking(move || LogEnd::read(&dir)).await.expect("reading a log panicked");
                 let report = Report { name: self.name.clone(), log, is_running, is_rejoining };
@@ -249,14 +369,18 @@ fn must_wait(reports: &[Report], name: &str) -> bool {
 mod tests {
     use super::*;
 
+    fn report(member: usize, index: u64, is_rejoining: bool) -> Report {
+        Report {
+            name: member.to_string(),
+            log: LogEnd { term: index.min(2), index },
+            is_running: false,
+            is_rejoining,
+        }
+    }
+
     /// Which of three stopped members wait, given where their logs end.
     fn waiting(indices: [u64; 3], rejoining: Option<usize>) -> [bool; 3] {
-        let report = |member: usize| Report {
-            name: member.to_string(),
-            log: LogEnd { term: indices[member].min(2), index: indices[member] },
-            is_running: false,
-            is_rejoining: rejoining == Some(member),
-        };
+        let report = |member: usize| report(member, indices[member], rejoining == Some(member));
         [0, 1, 2].map(|member| must_wait(&[0, 1, 2].map(report), &member.to_string()))
     }
 
@@ -272,6 +396,22 @@ mod tests {
     #[test]
     fn empty_members_never_outvote_one_that_has_a_log() {
         assert_eq!(waiting([90, 0, 0], None), [false, true, true]);
+    }
+
+    #[test]
+    fn an_empty_member_votes_only_if_the_one_other_voter_has_the_newest_log() {
+        let is_impasse = |indices: &[u64], rejoining: &[usize]| {
+            let reports =
+                (0..indices.len()).map(|member| report(member, indices[member], rejoining.contains(&member)));
+            Impasse::among(&Vec::from_iter(reports)).is_some()
+        };
+        assert!(is_impasse(&[0, 0, 90], &[1]));
+        assert!(is_impasse(&[90, 90, 0], &[1]));
+        assert!(!is_impasse(&[0, 91, 90], &[1]), "it may have been promoted, and hold a commit");
+        assert!(!is_impasse(&[0, 0, 90], &[]), "two disks are lost");
+        assert!(!is_impasse(&[0, 0, 0], &[1]));
+        assert!(!is_impasse(&[50, 0, 90], &[1]));
+        assert!(!is_impasse(&[0, 0, 90, 90, 90], &[1]));
     }
 
     #[test]
