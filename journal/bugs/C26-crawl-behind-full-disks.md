@@ -29,12 +29,15 @@ There were four, and a rough network made each worse.
 
 ## Tests
 
-`dealing::output_flows_while_all_the_candidates_of_some_frames_are_full` has its limit of 5 s again on its 16 seeds, which now trail by 1.6 s at most.
+`dealing::output_flows_while_all_the_candidates_of_some_frames_are_full` has its limit of 5 s again on its 16 seeds, which then trailed by 1.6 s at most.
 On 32 further seeds the full disks may add 5 s, and the first limit of 5 s in all is kept beside that, marked as this bug. Two of those still trail by more than 5 s in all: seed 19 by 7.2 s and seed 44 by 5.2 s.
 With no fault at all they trail by 5.0 s and 2.5 s. Seed 19 has a plan with state whose 32 requests in flight do not cover that network's delays.
 
 Since snapshots are announced ahead (C25), seed 19 trails by 9.3 s, and by 3.8 s with no fault. So for that seed alone, the limit of 5 s more is marked too.
 That is a shift of timing: with the announcing switched off it trails by 7.8 s and 5.0 s. Under 15 other timings of that program, it is 7.0 s against 7.4 s in one, and at most 1.3 s either way in the rest.
+
+Since memos are saved at once (A25), all timings have shifted again. Seed 9 trails by 6.6 s, and by 6.1 s with no fault, so its limit of 5 s in all is now under the mark too. With that change switched off it has 4.4 s and 6.4 s.
+Seed 19 trails by 13.0 s and 10.0 s, so the limit of 5 s more holds for every seed again, and has no mark.
 
 Seed 40 went from 30 s to 4.4 s. It trailed by 14.6 s with no fault at all until the second point was mended, since each of its tasks fetches a dozen frames of history.
 None of this was run on real processes.

@@ -143,7 +143,7 @@ const BUGS: &[Bug] = &[
     },
     Bug {
         name: "let a node return after a source has gone on without it",
-        breaks: "OneContent",
+        breaks: "ExactOutput",
         file: "controller/clients.rs",
         sound: "if write_offs.is_some() {",
         broken: "if write_offs == Some(0) {",

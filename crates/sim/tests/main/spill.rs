@@ -71,7 +71,8 @@ fn state_that_nobody_reads_needs_no_replay_of_what_feeds_it_behind_a_backlog() {
 
 #[test]
 fn no_answer_depends_on_what_was_spilled() {
-    let tally = holds(0..24, |seed| {
+    // Few of the faults meet a read of what was spilled.
+    let tally = holds(0..96, |seed| {
         let on_every_node = |round: u64| {
             (0..4).map(move |node| {
                 let target = Target::Node(node);
