@@ -13,13 +13,16 @@ No pages stood behind it: input took the lowest ones, which are all that a lower
 nothing else. The same rule finds those pages again after a restart, even beyond a lower allowance, and a restarted node hands no space back until it knows its run.
 Free pages beyond a lower allowance are now handed back too. They used to stay in the file for good.
 
-**Tests.** `test_snapshot_room.py` has the lower `--disk`, and the full file system with and without a restart. The store has four tests with `headroom` in their names.
+**Tests.** `test_snapshot_room.py` has the lower `--disk`, and the full file system with and without a restart. The store has five tests with `headroom` in their names.
 
 **Cost.** Every node takes the disk for two snapshots from the start of a run, whether or not it is ever asked to save one. That was already counted against `--disk`.
 The format is unchanged.
 
-**What was tried and failed.** Nothing. To refuse a lower `--disk` would not have helped a full file system, and would keep a node's copies out of reach.
+**What was tried and failed.** At first the room was allocated whatever was left. An independent tester ran six nodes on one ext4 with 197 MiB free:
+their 35 MiB each took all of it, and no input got in. Now a node allocates in small steps, and only while four times that room stays free.
+To refuse a lower `--disk` would not have helped a full file system, and would keep a node's copies out of reach.
 
 **What it does not cover.** These follow from the design, and were not staged.
-A file system must have the room when the run starts, or at one of the tries that follow every 15 s. One without `fallocate`, or one that copies on write, promises nothing.
+A file system must have five times the room free when the run starts, or at one of the tries that follow every 15 s. With less, a part is allocated, or none.
+One without `fallocate`, or one that copies on write, promises nothing.
 Room for the oldest blocks of a source that lags is still only counted against `--disk`.

@@ -147,7 +147,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C51](C51-drain-among-switches.md) | `drain` did not return while switches went on beside a trailing reader of state | 253fbb7a | [test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails](../../tests/regressions/control/test_drained.py) | None |
 | [C52](C52-interrupted-submit.md) | An interrupted `submit` left a run that took input and never made output | 4fad09f1, e38ff4de | [test_a_submit_that_is_killed_during_its_upload_lapses](../../tests/regressions/clients/test_interrupted_submit.py) | A `submit` that is silent for 8 s during its upload fails; protocol |
 | [C53](C53-replacing-a-member-of-etcd.md) | Replacing a member of etcd left two voters for good | e9f0fab8, 28db7776 | [test_a_member_is_replaced_although_its_supervisor_starts_it_again](../../tests/regressions/outside/test_etcd_members.py) | A dropped member returns only with an empty folder |
-| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a | [test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system](../../tests/regressions/storage/test_snapshot_room.py) | Every node takes the disk for two snapshots when a run starts |
+| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a | [test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system](../../tests/regressions/storage/test_snapshot_room.py) | Every node takes the disk for two snapshots when a run starts, if the file system has plenty |
 | [C55](C55-guest-at-the-end-again.md) | With a guest that started at the very end, the reader of a slice and `tables --follow` waited for ever | 633a895d | [test_the_reader_of_a_slice_of_it_finishes](../../tests/regressions/flow/test_guest_at_the_end.py) | None |
 | [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87 | [test_no_node_holds_numpy_however_it_was_started](../../tests/python/test_node_memory.py) | Pip's command starts Python twice |
 | [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/regressions/clients/test_sparse_inputs.py) | None |

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use retune_buffer::{Buffer, PAGE};
-use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags, fadvise, fallocate, fstatfs};
+use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags, fadvise, fallocate, fstatfs, fstatvfs};
 use rustix::io::{Errno, pwritev};
 
 use crate::huge_pages::{self, HUGE_PAGE};
@@ -24,6 +24,8 @@ pub trait Disk: Send + Sync {
     fn read(&self, page: u64, into: &mut [u8]) -> io::Result<()>;
     fn write(&self, page: u64, slices: &[&[u8]]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// How many pages the file system has left, for this file and all others.
+    fn free_pages(&self) -> io::Result<u64>;
     /// Has the file system set room aside for the pages, if it can. What they read as does not change.
     fn allocate(&self, extent: Extent);
     /// Gives the pages back to the file system, if it can take them.
@@ -109,6 +111,11 @@ impl Disk for File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn free_pages(&self) -> io::Result<u64> {
+        let system = fstatvfs(self)?;
+        Ok(system.f_bavail.saturating_mul(system.f_frsize) / PAGE as u64)
     }
 
     fn allocate(&self, extent: Extent) {

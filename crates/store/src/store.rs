@@ -21,6 +21,10 @@ use crate::{Error, Label, MAX_LABEL, Record, Result};
 const PAGES_IN_USE_PER_LEAF: u64 = 512;
 /// How many extents that a write failed on are avoided, in case the fault lies in that part of the disk.
 const SHUNNED: usize = 64;
+/// The headroom is allocated only while the file system keeps so many times its size free.
+const FREE_PER_HEADROOM: u64 = 4;
+/// It is allocated in so many steps, since other stores on the file system take theirs at the same moment.
+const HEADROOM_STEPS: u64 = 64;
 /// A probe writes and reads so many pages at a time.
 const PROBE_PAGES: u64 = 256;
 /// [`Reader::unreadable`] keeps so many reads under way, of up to so many bytes each.
@@ -201,8 +205,8 @@ impl Store {
         Ok(self.reader.disk.sync()?)
     }
 
-    /// Keeps room for `bytes` of the favoured records, and has the file system set it aside now. They can then be
-    /// written when the file system is full, or when the store is opened with less allowance than it holds.
+    /// Keeps room for `bytes` of the favoured records, and has the file system set it aside if that has plenty.
+    /// They can then be written when it is full, or when the store is opened with less allowance than it holds.
     ///
     /// Other records take that room only when the allowance has no other. After a restart, call this before
     /// [`Store::write`] or [`Store::shrink`].
@@ -235,8 +239,14 @@ impl Store {
         self.space.end_of_lowest(self.headroom.pages.saturating_sub(self.headroom.used))
     }
 
+    /// Most stores never use their headroom, so it must not take the room that all need for other records.
     fn allocate_headroom(&self) {
-        self.space.gaps_within(0..self.headroom_end()).for_each(|gap| self.reader.disk.allocate(gap));
+        let (disk, step) = (&self.reader.disk, self.headroom.pages.div_ceil(HEADROOM_STEPS));
+        let spare = self.headroom.pages.saturating_mul(FREE_PER_HEADROOM);
+        let gaps = self.space.gaps_within(0..self.headroom_end());
+        gaps.flat_map(|gap| gap.clone().step_by(step as usize).map(move |at| at..gap.end.min(at + step)))
+            .take_while(|_| disk.free_pages().is_ok_and(|free| free > spare))
+            .for_each(|extent| disk.allocate(extent));
     }
 
     /// Takes pages within the allowance, from outside the headroom if it can.

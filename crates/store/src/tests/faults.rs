@@ -388,6 +388,18 @@ fn the_headroom_outlasts_a_full_file_system_and_restarts() {
 }
 
 #[test]
+fn the_headroom_leaves_most_of_a_small_file_system_to_others() {
+    let headroom = (2 * SNAPSHOT / retune_buffer::PAGE) as u64;
+    for room in [headroom, 3 * headroom, 9 * headroom / 2] {
+        let (mut store, disk) = on_frail_disk(1 << 30);
+        disk.state().full_from = Some(room);
+        keep_headroom(&mut store);
+        store.shrink().unwrap();
+        assert!(disk.free_pages().unwrap() > room * 3 / 4);
+    }
+}
+
+#[test]
 fn headroom_that_was_taken_behind_a_backlog_outlasts_a_lower_allowance() {
     let (mut store, disk) = on_frail_disk(16 << 20);
     store.write(&[record(0, 8 << 20, 0)]).unwrap();

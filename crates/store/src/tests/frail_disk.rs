@@ -156,6 +156,11 @@ impl Disk for FrailDisk {
         state.dirty.retain(|&page| page < end as usize);
     }
 
+    fn free_pages(&self) -> io::Result<u64> {
+        let len = self.pages()?;
+        Ok(self.state().full_from.unwrap_or(u64::MAX).saturating_sub(len))
+    }
+
     fn allocate(&self, extent: Extent) {
         let state = &mut *self.state();
         let end = extent.end.min(state.full_from.unwrap_or(u64::MAX)) as usize * PAGE;
