@@ -19,5 +19,7 @@ The test of a full roster there forgot a node in doubt, which is now refused. It
 
 **Cost.** Plain `forget` of a node that has just died is refused until its repair has ended.
 After two losses `status` is not clear until the nodes return, are given up, or all input that they can have had is freed. That is so even if nothing was lost, as when they shared a host.
+A last frame that is not full is never freed, so after such an input it takes `retune stop`.
 
-**What was tried and failed.** Nothing.
+**What was tried and failed.** At first both went by the doubts alone. An independent tester saw them warn for ever after an input had ended and been freed,
+since such a doubt lasts until the limit of ingress is passed. They now look at the end of the input too. The doubt itself stays, and `in_doubt` shows it.

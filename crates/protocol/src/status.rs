@@ -167,7 +167,7 @@ pub struct NodeStatus {
     pub cores: usize,
     /// Whether it went down or restarted, and the blocks that it had are not yet known to be on two nodes.
     pub in_doubt: bool,
-    /// Whether it is in doubt and running again.
+    /// Whether it is in doubt and running again, unless all input has ended and been freed.
     pub catching_up: bool,
     /// Whether it is not down, and its figures below are old, or from before it knew of the latest loss of a node.
     /// Or it is down after a second loss, and may have blocks that no other node has or counts.

@@ -1,7 +1,7 @@
 """After two losses, `forget` and `status` must say that an absent node may have the last copy."""
 
 import pytest
-from durability_kit import await_all_clear, await_state, kill, restart, start
+from durability_kit import await_all_clear, await_state, blocks, kill, restart, start
 from testbed import Reader, eventually, noise, require
 
 FRAME, LANES = 1024, 4
@@ -43,3 +43,16 @@ def test_status_is_not_clear_while_input_may_be_on_no_live_node(bed, outcome):
     else:
         assert all(bed.run("forget", name, "--accept-loss").returncode == 0 for name in ["n0", "n1"])
     assert eventually(lambda: not names_both(bed) and bed.cluster.status()["stale_nodes"] == 0, 20)
+
+
+def test_no_disk_is_to_be_kept_once_the_input_has_ended_and_is_freed(bed):
+    lose_two(bed, ["a", "a", "b", "c"])
+    await_state(bed, "down", "n0", "n1")
+    reader = Reader(bed.cluster, expected=TOKENS)
+    require(eventually(lambda: reader.tokens == len(TOKENS), 20), "all output")
+    require(eventually(lambda: not any(blocks(bed).values()), 20), "all input to be freed")
+    assert eventually(lambda: not names_both(bed) and bed.cluster.status()["stale_nodes"] == 0, 20)
+    assert bed.run("forget", "n0").returncode == 0
+    restart(bed, "n1")
+    await_state(bed, "up", "n1")
+    assert not bed.nodes()["n1"]["catching_up"]

@@ -13,6 +13,7 @@ use super::admission::check_room_for_node;
 use super::errands::Prepared;
 use super::log::edit;
 use crate::bounds::Checked;
+use crate::frames::frame_tokens;
 use crate::report::NodeReport;
 use crate::request::Request;
 use crate::view::{Doubt, Member, PlanEntry, Profile, Standing, State};
@@ -214,6 +215,15 @@ impl Controller {
         tables as u64 + u64::from(snapshot)
     }
 
+    /// Whether every input has ended and been freed. No block is then needed, whatever doubts are left.
+    pub(super) fn is_all_input_freed(&self) -> bool {
+        let first_frame = self.view().marks.first_frame;
+        self.log.draft.run.as_ref().is_some_and(|run| {
+            let mut ends = run.bounds.ends.iter().enumerate();
+            ends.all(|(input, &end)| end <= frame_tokens(&run.graph, input, first_frame).start)
+        })
+    }
+
     /// After a second loss: the absent nodes that may have blocks which no other node has, and so none can count.
     /// Those that the operator has given up are left out.
     pub(super) fn last_holders(&self) -> BTreeSet<NodeId> {
@@ -221,7 +231,7 @@ impl Controller {
         // The last two nodes are never marked down, however long they are silent.
         let silent = roster.alive().filter(|&node| self.detector.is_overdue(self.now, node));
         let mut lost = BTreeSet::from_iter(roster.in_doubt().chain(silent));
-        if lost.len() < 2 || !roster.0.iter().any(Member::is_awaited) {
+        if lost.len() < 2 || !roster.0.iter().any(Member::is_awaited) || self.is_all_input_freed() {
             return BTreeSet::new();
         }
         let is_absent = |node| !roster.is_alive(node) || self.detector.is_overdue(self.now, node);
@@ -269,7 +279,7 @@ impl Controller {
     /// its blocks twice. That no second loss is known is not enough: it may not have been noticed yet.
     fn check_dispensable(&self, node: NodeId) -> Result<(), String> {
         let roster = &self.view().roster;
-        let (what, why) = if roster[node].is_awaited() {
+        let (what, why) = if roster[node].is_awaited() && !self.is_all_input_freed() {
             let is_unreadable = |&it: &NodeId| self.report(it).is_some_and(|it| it.unreadable_copies > 0);
             let why = if let Some(other) = roster.in_doubt().find(|&other| other != node) {
                 format!("{} also went down or restarted", roster.name(other))

@@ -98,7 +98,7 @@ impl Controller {
             address: member.profile.address.clone(),
             host: member.profile.host.clone(),
             cores: member.profile.cores,
-            catching_up: member.doubt.is_some() && member.state != State::Down,
+            catching_up: member.doubt.is_some() && member.state != State::Down && !self.is_all_input_freed(),
             in_doubt: member.doubt.is_some(),
             stale: member.state != State::Down && !is_fresh,
             report_age_seconds: self.detector.report_age(self.now, node).map(|age| age.as_secs_f64()),
