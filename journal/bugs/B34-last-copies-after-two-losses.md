@@ -17,7 +17,7 @@ the metrics and the rule for maintenance already heed.
 **Tests.** `tests/regressions/storage/test_second_loss.py`, and two in `controller/membership.rs`.
 The test of a full roster there forgot a node in doubt, which is now refused. It sets that standing by hand, and demands the same as before.
 
-**Cost.** Plain `forget` of a node that has just died is refused until its repair has ended.
+**Cost.** Plain `forget` of a node that has just died waits for its repair, and is refused if that takes over 8 s. At first it was refused at once, which broke scripts that had worked, and `test_a_whole_run_can_be_operated_over_http`.
 After two losses `status` is not clear until the nodes return, are given up, or all input that they can have had is freed. That is so even if nothing was lost, as when they shared a host.
 A last frame that is not full is never freed, so after such an input it takes `retune stop`.
 

@@ -15,12 +15,13 @@ lack of room, although the others had retired.
 4. The tables of retired stages were never given up for room.
 
 **Fix.** The control store names the followers, 64 at most. A follower also leaves on SIGINT, SIGTERM and an error. While versions
-are kept only for followers, `earliest_update` lies 5 s later. Retired tables give way as passed versions do.
+are kept only for followers, `earliest_update` lies 5 s later, and under one leader it does not fall back from there. Retired tables give way as passed versions do.
 
-**Tests.** The last three in `tests/regressions/clients/test_followers.py`, and one in `controller/followers.rs`.
+**Tests.** The last four in `tests/regressions/clients/test_followers.py`, and one in `controller/followers.rs`.
 
 **Cost.** A commit when a follower comes or goes. With no controller, a follower takes up to 10 s to end, unless it gets a second
 signal. Nothing is kept between a follower's end and the start of the next.
 
-**What was tried and failed.** Nothing. To count the 5 s from a follower's last word was weighed. A healthy one is silent while it
+**What was tried and failed.** At first `earliest_update` fell back when the follower had caught up. Another independent tester found that an older update at that position then outlasted a newer one.
+To count the 5 s from a follower's last word was weighed. A healthy one is silent while it
 fetches large versions, and would have lost them.

@@ -175,3 +175,17 @@ def test_the_earliest_position_allows_for_the_wait_for_a_follower(bed):
     update = Call(cluster.set_table, "gain.gains", np.zeros(4, np.float32), at=at)
 
     assert_in_time(update.ends_within(30) and not update.error, f"{update.error}", (began, time.monotonic()))
+
+
+def test_the_earliest_position_does_not_fall_back_when_a_follower_has_caught_up(bed):
+    """Or of two updates at that position, the older would outlast the newer."""
+    cluster = bed.start(2)
+    follower = pause_a_follower(bed, frame=4096, lanes=4, lead=1)
+    set_three_versions(bed)
+    bed.keep_feeding(SAMPLES, times_a_second=10)
+    Reader(cluster)
+    require(eventually(lambda: mark(bed, "floor") > 50 * len(SAMPLES), 60), "output to flow")
+    before = mark(bed, "earliest_update")
+    follower.send_signal(signal.SIGCONT)
+    time.sleep(2)
+    assert mark(bed, "earliest_update") >= before

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use retune_graph::Position;
+
 use super::log::edit;
 use super::requests::{DONE, Outcome};
 use super::{Controller, Pending};
@@ -30,6 +32,8 @@ pub(super) struct Followers {
     unknown: Option<Time>,
     /// By update: a version of the view that has it with a position, and since when.
     updates: BTreeMap<u64, (u64, Time)>,
+    /// The furthest that the earliest position for an update has been, while it allowed for a wait for them.
+    pub earliest_update: Position,
 }
 
 impl Followers {
@@ -37,7 +41,7 @@ impl Followers {
         Followers {
             known: following.clients.iter().map(|&client| (client, (0, now))).collect(),
             unknown: following.has_others.then_some(now),
-            updates: BTreeMap::new(),
+            ..Followers::default()
         }
     }
 
@@ -108,6 +112,9 @@ impl Controller {
         self.followers.tick(self.now, self.log.next(), kept.map(|entry| entry.update));
         self.record_followers();
         if self.log.draft.run.is_some() {
+            if self.may_update_wait() {
+                self.followers.earliest_update = self.earliest_update().unwrap_or_default();
+            }
             self.expire_tables(self.view().marks.floor);
         }
     }

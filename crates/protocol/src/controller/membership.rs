@@ -19,6 +19,9 @@ use crate::request::Request;
 use crate::view::{Doubt, Member, PlanEntry, Profile, Standing, State};
 use crate::{Link, Time};
 
+/// How long `forget` waits for a lost node's blocks to be copied again.
+const FORGET_TIMEOUT: Duration = Duration::from_secs(8);
+
 impl Controller {
     /// Lets any number of nodes join, although their list would not fit in one commit. Only for the simulator.
     pub fn without_roster_limit(self) -> Controller {
@@ -259,6 +262,12 @@ impl Controller {
         }
     }
 
+    /// Whether a `forget` that came at that time should wait, since this node alone is lost and repair is under way.
+    pub(super) fn may_wait_for_repair(&self, node: NodeId, arrived: Time) -> bool {
+        let roster = &self.view().roster;
+        roster[node].is_awaited() && roster.in_doubt().eq([node]) && self.now < arrived + FORGET_TIMEOUT
+    }
+
     pub(super) fn forget(&mut self, node: NodeId, accept_loss: bool) -> Result<(), String> {
         let roster = &self.view().roster;
         let (name, member) = (roster.name(node), &roster[node]);
@@ -288,7 +297,7 @@ impl Controller {
             } else if let Some(other) = roster.alive().find(is_unreadable) {
                 format!("{} has copies that cannot be read", roster.name(other))
             } else {
-                "its blocks have yet to be copied again, which may only take a moment".into()
+                "its blocks are still being copied again".into()
             };
             ("acknowledged input", why)
         } else if self.lacks_table_or_snapshot() {
