@@ -1,24 +1,24 @@
 # C60: one restart of a member of etcd and one lost disk left etcd without a majority for good
 
-**Status.** Mended, but for two short moments, after which a person must help. Nothing is lost while it waits.
+**Status.** Open. There is now a way out, but a person must take it. Nothing is lost while it waits.
 
 **How it showed.** Found by an independent tester of restores. [B21](B21-old-etcd-disk.md) had foreseen it.
 One of three members restarted, and before it voted again another lost its disk. No majority ever formed, so acknowledged input could not be read.
 
 **Cause.** While a member rejoins there are two voters. The empty one waited for a majority, which could not form without it.
 
-**Fix.** `Impasse` in `local/src/etcd/guard.rs`. If all three guards answer, one member is rejoining, one is empty, and the third has the newest log, then the third has every commit.
-The learner stops, so that it cannot be elected. The empty one starts under its old identity. Only the third can win, and it commits nothing before the empty one has its whole log.
+**Fix.** `Impasse` in `local/src/etcd/guard.rs`. If all three guards answer, one member is rejoining, one is empty, and the third has the newest log, then the third has every commit,
+unless its disk has gone back too. The learner stops, so that it cannot be elected. On a person's word, the empty one starts under its old identity. Only the third can win, and it commits nothing before the empty one has its whole log.
 A member now counts as rejoining from when its data are set aside, and not only once it has been added.
 
-**What is left.** The disk is lost when the rejoining member has been removed but has not heard so. Or it is lost when that member has an entry that the third lacks,
+**What is left.** That word is needed. And two short moments take a further step. The disk is lost when the rejoining member has been removed but has not heard so. Or it is lost when that member has an entry that the third lacks,
 which may be a commit if it has just been promoted. The second was staged only with a promoted member. [operations.md](../../docs/operations.md#members-of-etcd) has the way out of both.
 
 **Tests.** In `tests/regressions/outside/test_old_etcd_disk.py`: `test_a_disk_is_lost_while_another_member_rejoins`, `test_an_empty_member_does_not_help_to_outvote_one_that_was_just_promoted`,
 and `test_a_disk_is_lost_just_as_another_member_removes_itself`, which is expected to fail unless a person helps. The rule has a unit test.
-In 24 rounds with two writers, the disk was lost at a random time after the data were set aside. All three voted again within 12 s, and no acknowledged write was missing.
+Before the word was asked for, in 24 rounds with two writers, the disk was lost at a random time after the data were set aside. All three voted again within 12 s, and no acknowledged write was missing.
 
-**Cost.** In this one state an empty member casts a vote before it has caught up. If the third disk is an old copy as well, etcd now goes on from that copy, where it used to wait.
-As before, only one disk may go back at a time. A learner asks the other guards for their logs every 2 s.
+**Cost.** A learner asks the other guards for their logs every 2 s.
 
-**What was tried and failed.** Nothing was built but this. `--force-new-cluster` on the third was rejected: it drops the entries that a member does not know to be committed, and a follower hears of a commit after the client does.
+**What was tried and failed.** At first the empty member went on without a person's word. It then voted before it had caught up, and had the third disk been an old copy, etcd would have gone on from that copy. A wait is the lesser harm.
+`--force-new-cluster` on the third was rejected: it drops the entries that a member does not know to be committed, and a follower hears of a commit after the client does.

@@ -61,6 +61,12 @@ def test_an_old_disk_cannot_vouch_for_itself(members):
     assert members.says(1, "trust-this-disk") and "not starting yet" in members.log(1)
 
 
+def vouch_for_the_other_voter(members):
+    assert members.says(2, "trust-the-other-voter")
+    assert "votes again" not in members.log(2)
+    (members.data / "etcd2/trust-the-other-voter").touch()
+
+
 @pytest.mark.parametrize("step", ["removed", "added", "promoted"])
 @pytest.mark.parametrize("does_the_third_restart", [False, True])
 def test_a_disk_is_lost_while_another_member_rejoins(members, step, does_the_third_restart):
@@ -80,6 +86,7 @@ def test_a_disk_is_lost_while_another_member_rejoins(members, step, does_the_thi
         members.kill(1)
         members.start(1)
     members.start(0, 2)
+    vouch_for_the_other_voter(members)
     assert members.says(2, "votes again") and members.says(0, "votes again")
     members.check_update()
 
@@ -109,5 +116,7 @@ def test_a_disk_is_lost_just_as_another_member_removes_itself(members, does_a_pe
         (members.data / "etcd0/member").rename(members.data / "spare")
         (members.data / "etcd0/rejoining").touch()
     members.start(0, 2)
+    if does_a_person_help:
+        vouch_for_the_other_voter(members)
     assert eventually(lambda: members.supervise(0) or "votes again" in members.log(2), 60 if does_a_person_help else 20)
     members.check_update()

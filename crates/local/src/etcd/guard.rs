@@ -35,6 +35,8 @@ const READING_LASTS: Duration = Duration::from_millis(200);
 const REJOINING: &str = "rejoining";
 /// In the data folder, a person's word that the disk is as the member left it. It is good for the start that is waiting.
 const TRUSTED: &str = "trust-this-disk";
+/// The same word about the disk of the only other voter, in an [`Impasse`].
+const OTHER_TRUSTED: &str = "trust-the-other-voter";
 /// In the data folder, data in which no log could be read, until the member has caught up without them.
 const UNREAD: &str = "member.unread";
 
@@ -62,11 +64,12 @@ struct Report {
     is_rejoining: bool,
 }
 
-/// Of three members one is rejoining, one is empty, and the third has the newest log, and so every commit.
+/// Of three members one is rejoining, one is empty, and the third has the newest log. So that one has every commit,
+/// unless its disk has gone back too, which only a person can know.
 ///
 /// No majority can form without the empty one, and its members cannot be changed without a majority. So the learner
-/// stops, in case it has just been promoted, and the empty one starts under its old identity. Only the third can then
-/// be elected, and it commits nothing until the empty one has its whole log.
+/// stops, in case it has just been promoted, and on that person's word the empty one starts under its old identity.
+/// Only the third can then be elected, and it commits nothing until the empty one has its whole log.
 /// (`--force-new-cluster` would drop the commits that the third has stored but not yet heard to be commits.)
 struct Impasse<'a> {
     learner: &'a Report,
@@ -107,7 +110,7 @@ impl Guard {
         let mut members = EtcdMembers::new(self.access.clone()).map_err(RejoinError::from)?;
         let mut told = String::new();
         // One that is there already may have come back with an old copy of the disk.
-        let _ = fs::remove_file(self.data_dir.join(TRUSTED));
+        let _ = [TRUSTED, OTHER_TRUSTED].map(|word| fs::remove_file(self.data_dir.join(word)));
         loop {
             let is_trusted = fs::remove_file(self.data_dir.join(TRUSTED)).is_ok();
             let outcome = if members.has_majority().await {
@@ -224,7 +227,16 @@ impl Guard {
             && empty.name == self.name
             && !learner.is_running
         {
-            return self.start_empty(members, &learner.name).await;
+            let word = self.data_dir.join(OTHER_TRUSTED);
+            if !word.exists() {
+                return Ok(Err(format!(
+                    "this member is empty, and only one other has a vote; if you are sure that its disk was not put \
+                     back from a copy, create {}",
+                    word.display()
+                )));
+            }
+            let outcome = self.start_empty(members, &learner.name).await?;
+            return Ok(outcome.inspect(|_| _ = fs::remove_file(word)));
         }
         if must_wait(reports, &self.name) {
             return Ok(Err(
