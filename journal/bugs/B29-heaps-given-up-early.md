@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed.
+Open in part. A heap whose packets pause for `--wait` is kept only if each of them has the timestamp.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ A heap was given up `--wait` after its first packet, although no digitiser had p
 `spead/heaps.rs` keeps a heap while its packets keep coming. In a pause it keeps it until its place is settled or overdue, by the timestamp, for up to 32 times `--wait`.
 Heaps that are older than `--wait` are the first to give way when memory is short, so they crowd out no new one.
 
-A sender that starts again may use the number of a heap that is still kept. So after a pause, a packet that contradicts what has come begins the heap anew.
+A sender that starts again may use the number of a heap that is still kept. So after a pause, a packet that does not repeat the timestamp begins the heap anew.
 A heap whose timestamp has not come is not kept through a pause, since the first packet of another would contradict nothing.
 
 `spead/window.rs` cuts off the stretches before the origin, and uses the rest.
@@ -30,6 +30,7 @@ A heap whose timestamp has not come is not kept through a pause, since the first
 ## Tests
 
 `test_a_heap_that_comes_whole_and_in_time_is_kept` in `tests/regressions/clients/test_gateway_packets.py` has the three cases, and each failed before.
+The stall with a timestamp in the first packet only is marked as this bug.
 `a_stall_of_all_digitisers_inside_a_heap_loses_nothing` and the five tests after it are in `crates/formats/tests/main/spead.rs`.
 
 ## Cost
@@ -38,4 +39,4 @@ A heap that has lost a packet takes memory for about twice as long, within the s
 
 ## What was tried and failed
 
-Nothing.
+Keeping such a heap without timestamps gave wrong samples, in four forms: see [A29](A29-heap-of-two-lives.md). One more way was not tried: to hold the heap aside until its sender's next heap continues its timestamp.

@@ -2,10 +2,9 @@
 //!
 //! A heap is awaited while its packets keep coming, and in a pause while its place is open. It is not kept for longer,
 //! since it takes memory, and a sender that starts again uses the same numbers for other samples.
-//! Such a sender shows itself by a packet that contradicts what has come, or by going back to a lower number. All
-//! those packets may be lost, but it cannot be back at a number much sooner than it got there before.
+//! So after a pause, or once its sender has used a number again, a heap takes only packets that repeat its timestamp.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::{Deref, Range};
 use std::time::Duration;
@@ -22,7 +21,6 @@ const MOST_HEAPS: usize = 1 << 16;
 const MOST_ITEMS: usize = 1 << 10;
 /// Even a heap whose place is open is given up after so many waits with no packet. It may be a stray from the future.
 const MOST_IDLE_WAITS: u32 = 32;
-const MOST_SENDERS: usize = 1 << 14;
 
 pub(super) struct Heap<'a> {
     pub items: Items,
@@ -49,33 +47,27 @@ pub(super) struct Heaps {
     wait: Duration,
     most_bytes: usize,
     bytes: usize,
-    /// `None` once it is whole, so that a repeat of one of its packets does not begin it again.
-    begun: HashMap<Key, Option<Partial>>,
+    begun: HashMap<Key, Slot>,
+    /// Counts the heaps that have begun. And what that was when each sender was last seen to use a number again.
+    serial: u64,
+    restarts: HashMap<SocketAddr, u64>,
     /// Those that began less than `wait` ago, by the time of their first packets.
     young: VecDeque<(Duration, Key)>,
     /// The rest, by when they were last found to be worth keeping. They are the first to give way.
     old: VecDeque<(Duration, Key)>,
-    /// The old ones, less those whose senders have begun a lower number since they were last looked at.
-    undoubted: BTreeSet<Key>,
-    lives: HashMap<SocketAddr, Life>,
 }
 
-/// A sender's counting, since it last may have started again.
-struct Life {
-    began: Duration,
-    /// The latest heap that it has begun.
-    number: u64,
-    heard_at: Duration,
+enum Slot {
+    Partial(Partial),
+    /// With its timestamp. It stays for a while, so that a repeat of one of its packets does not begin it again.
+    Whole(Option<Counter>),
 }
 
 struct Partial {
+    serial: u64,
     /// When its last new piece came.
     heard_at: Duration,
-    /// For how long its sender had been counting when it began.
-    sender_age: Duration,
-    /// Whether it was ever without a packet for a whole wait.
-    has_paused: bool,
-    /// Whether its sender may have started again in that pause. It then takes only packets that have its timestamp.
+    /// Whether its sender may have started again since it began.
     is_doubted: bool,
     items: Items,
     /// Rubbish where no piece has come.
@@ -92,10 +84,10 @@ impl Heaps {
             most_bytes,
             bytes: 0,
             begun: HashMap::new(),
+            serial: 0,
+            restarts: HashMap::new(),
             young: VecDeque::new(),
             old: VecDeque::new(),
-            undoubted: BTreeSet::new(),
-            lives: HashMap::new(),
         }
     }
 
@@ -108,14 +100,10 @@ impl Heaps {
         counts: &mut Counts,
     ) -> Option<Heap<'a>> {
         let (key, len) = ((sender, packet.heap), packet.heap_bytes);
-        let is_new = !self.begun.contains_key(&key);
-        if is_new || self.begin_anew(now, key, &packet, counts) {
-            self.doubt_beyond(now, key);
-        }
         if packet.payload.len() == len {
             return Some(Heap { items: packet.items, payload: Payload::OnePacket(packet.payload) });
         }
-        if is_new {
+        if !self.begun.contains_key(&key) {
             if len > self.most_bytes / 4 {
                 counts.malformed_packets += 1;
                 return None;
@@ -131,53 +119,37 @@ impl Heaps {
                 let (_, oldest) = self.old.pop_front().or_else(|| self.young.pop_front())?;
                 self.forget(oldest, counts);
             }
-            let sender_age = self.sender_age(now, key);
-            self.begun.insert(key, Some(Partial { sender_age, ..Partial::new(now, len) }));
+            self.serial += 1;
+            self.begun.insert(key, Slot::Partial(Partial::new(self.serial, now, len)));
             self.young.push_back((now, key));
             self.bytes += len;
         }
         let slot = self.begun.get_mut(&key)?;
-        slot.as_mut()?.add(now, packet);
-        let Partial { items, payload, .. } = slot.take_if(|partial| partial.lacking == 0)?;
-        self.bytes -= payload.len();
-        Some(Heap { items, payload: Payload::Assembled(payload) })
-    }
-
-    /// Notes that a sender begins a heap, and returns for how long it has been counting at the least.
-    fn sender_age(&mut self, now: Duration, (sender, number): Key) -> Duration {
-        if self.lives.len() >= MOST_SENDERS {
-            self.lives.clear();
-        }
-        let life = self.lives.entry(sender).or_insert(Life { began: now, number, heard_at: now });
-        if number <= life.number && now.saturating_sub(life.heard_at) >= self.wait {
-            life.began = now;
-        }
-        (life.number, life.heard_at) = (number, now);
-        now.saturating_sub(life.began)
-    }
-
-    /// Does so if the heap's number may have been used again, since pieces of two heaps must not pass for one.
-    fn begin_anew(&mut self, now: Duration, key: Key, packet: &Packet, counts: &mut Counts) -> bool {
-        let Some(Some(partial)) = self.begun.get_mut(&key) else { return false };
-        partial.has_paused |= partial.idle(now) >= self.wait;
-        partial.is_doubted |= partial.idle(now) >= self.wait.max(partial.sender_age / 2);
-        let is_other = (partial.has_paused || partial.is_doubted) && !partial.may_own(packet);
-        if is_other {
-            *partial = Partial::new(now, partial.payload.len());
+        let partial = match slot {
+            Slot::Partial(partial) => partial,
+            &mut Slot::Whole(timestamp) => {
+                // We see no pause in which we were paused ourselves, so this may be the only sign of a restart.
+                if packet.items.counter(TIMESTAMP, &[]).zip(timestamp).is_some_and(|(new, old)| new != old) {
+                    self.restarts.insert(sender, self.serial);
+                }
+                return None;
+            }
+        };
+        let has_restarted = self.restarts.get(&sender).is_some_and(|&serial| serial >= partial.serial);
+        partial.is_doubted |= has_restarted || partial.idle(now) >= self.wait;
+        if !partial.may_own(&packet) {
+            // Its number may have been used again, and pieces of two heaps must not pass for one.
+            self.serial += 1;
+            *partial = Partial::new(self.serial, now, partial.payload.len());
             counts.incomplete += 1;
         }
-        is_other
-    }
-
-    /// A sender that has only stalled goes on where it was. So if it begins this heap, its later ones that have paused
-    /// may be from before it started again.
-    fn doubt_beyond(&mut self, now: Duration, (sender, number): Key) {
-        while let Some(&key) = self.undoubted.range((sender, number)..=(sender, u64::MAX)).next() {
-            self.undoubted.remove(&key);
-            if let Some(Some(partial)) = self.begun.get_mut(&key) {
-                partial.is_doubted |= partial.idle(now) >= self.wait;
-            }
-        }
+        partial.add(now, packet);
+        let whole = (partial.lacking == 0).then(|| Slot::Whole(partial.timestamp()))?;
+        let Slot::Partial(Partial { items, payload, .. }) = std::mem::replace(slot, whole) else {
+            return None;
+        };
+        self.bytes -= payload.len();
+        Some(Heap { items, payload: Payload::Assembled(payload) })
     }
 
     /// `is_open` says whether a heap with that timestamp, and of so many bytes, would still be in time.
@@ -189,9 +161,8 @@ impl Heaps {
             it.idle(now) < wait || (it.idle(now) < wait * MOST_IDLE_WAITS && is_in_time())
         };
         while let Some((_, key)) = self.old.pop_front_if(is_due).or_else(|| self.young.pop_front_if(is_due)) {
-            if self.begun[&key].as_ref().is_some_and(is_awaited) {
+            if matches!(&self.begun[&key], Slot::Partial(partial) if is_awaited(partial)) {
                 self.old.push_back((now, key));
-                self.undoubted.insert(key);
             } else {
                 self.forget(key, counts);
             }
@@ -199,8 +170,11 @@ impl Heaps {
     }
 
     fn forget(&mut self, key: Key, counts: &mut Counts) {
-        self.undoubted.remove(&key);
-        if let Some(partial) = self.begun.remove(&key).flatten() {
+        // Forged senders must not fill the memory.
+        if self.restarts.len() > MOST_HEAPS {
+            self.restarts.clear();
+        }
+        if let Some(Slot::Partial(partial)) = self.begun.remove(&key) {
             self.bytes -= partial.payload.len();
             counts.incomplete += 1;
         }
@@ -208,11 +182,10 @@ impl Heaps {
 }
 
 impl Partial {
-    fn new(now: Duration, len: usize) -> Partial {
+    fn new(serial: u64, now: Duration, len: usize) -> Partial {
         Partial {
+            serial,
             heard_at: now,
-            sender_age: Duration::ZERO,
-            has_paused: false,
             is_doubted: false,
             items: Items::default(),
             payload: Buffer::new(len),
@@ -233,12 +206,9 @@ impl Partial {
 
     /// Whether the packet can be taken for one of this heap.
     fn may_own(&self, packet: &Packet) -> bool {
-        let piece = packet.offset..packet.offset + packet.payload.len();
-        let is_repeat = || self.pieces.contains(&piece) && self.payload[piece.clone()] == *packet.payload;
-        let timestamps = packet.items.counter(TIMESTAMP, &[]).zip(self.timestamp());
+        let timestamps =
+            packet.items.counter(TIMESTAMP, &[]).and_then(|theirs| Some((theirs, self.timestamp()?)));
         timestamps.map_or(!self.is_doubted, |(theirs, ours)| theirs == ours)
-            && packet.heap_bytes == self.payload.len()
-            && (self.place_for(&piece).is_some() || is_repeat())
     }
 
     /// Where it belongs among the pieces, unless it overlaps one.

@@ -202,26 +202,6 @@ fn a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again() {
     }
 }
 
-/// Packets that differ only in their timing come from a sender that stalled, and from one that started again unheard.
-#[test]
-fn a_pause_inside_a_heap_is_taken_for_a_stall_only_if_a_restart_would_have_taken_longer() {
-    let second_half = |heap| {
-        let mut packet = packet(heap, 0, 1);
-        // Makes the timestamp an item of no meaning.
-        packet[41] = 1;
-        packet
-    };
-    for (last, is_kept) in [(0, false), (2 * WAIT, false), (5 * WAIT, true)] {
-        let due = |heap| heap + if heap == last { 2 * WAIT } else { 0 };
-        let packets =
-            (0..=last).flat_map(|heap| [(heap, packet(heap, 0, 0)), (due(heap), second_half(heap))]);
-        let mut receiver = Receiver::new(Settings { antennas: 0..1, ..settings() }, 0);
-        let (_, flags) = play(&mut receiver, packets.collect());
-        assert_eq!(flags.get((last * HEAP / STRETCH) as usize) == Some(&1), is_kept, "{last}");
-        assert_eq!(receiver.counts().incomplete == 0, is_kept, "{last}");
-    }
-}
-
 #[test]
 fn what_a_heap_has_after_the_origin_is_kept() {
     for origin in (HEAP..=2 * HEAP).step_by(STRETCH as usize) {
