@@ -16,16 +16,20 @@ A dead digitiser counts as live for one `--wait`. What the survivor sends meanwh
 
 ## Fix
 
-The clock notes how much of its lead each digitiser gained while the quorum stood still, and the cut goes that much further (`spead/clock.rs`). A lead that it had before is still not believed.
+The clock notes how much of its lead each digitiser gained while the quorum stood still, and the cut goes that much further (`spead/clock.rs`). The whole lead counts if it is no more than three times `--wait` at that digitiser's pace, since delays and deaths can give a right clock two.
+A greater lead that it had before is still not believed: see [B38](B38-strays-at-a-stop.md).
 
 ## Tests
 
-`a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor` (`crates/formats/tests/main/spead.rs`), which failed without the fix. `a_receiver_that_ends_does_not_follow_a_survivor_whose_clock_is_ahead` is its counterpart. Both testers' cases on real processes pass.
+`a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor` (`crates/formats/tests/main/spead.rs`), which failed without the fix. `a_receiver_that_ends_does_not_follow_a_survivor_whose_clock_is_ahead` is its counterpart. `the_last_heaps_are_handed_over_if_digitisers_stop_in_turn` and the test after it (`spead/ends.rs`) failed with the second form. The testers' cases on real processes pass.
 
 ## Cost
 
-None.
+At its end a gateway follows a clock that is ahead by up to three times `--wait`. That can delay the end by as much. If all fall silent just then, and come back at once, they can be late for its successor by up to twice `--wait`.
 
 ## What was tried and failed
 
 The first form went on through all heaps without a long gap, if no quorum was live. Another independent tester found that it missed digitisers that stop less than `--wait` apart, as at the end of an observation: 44 heaps were lost.
+
+The second form counted only what was gained while the quorum stood still. An independent tester, in an attack on it, found that digitisers that stop in turn wipe that gain, as the median steps from one to the next.
+Of four, the last lost 46 heaps, and of eight, 70. A survivor lost 35 if the dead one's packets had trailed.

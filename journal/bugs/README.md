@@ -15,6 +15,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
 | [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
 | [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault, and still does if it is paused for long | f5455ae5 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/regressions/clients/test_followers.py) | The nodes keep versions for a follower, for a bounded time. With no bound, a watcher could block updates and stops |
+| [B38](B38-strays-at-a-stop.md) | A gateway that is stopped believed stray heaps, and now drops right heaps that look like strays | 058f2b07 | [a_lone_survivor_that_began_far_ahead_of_the_receiver_loses_nothing_at_a_stop](../../crates/formats/tests/main/spead/ends.rs) | A jump is believed if the silences around it bear it out. To believe every jump made all digitisers late for the next gateway |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress | bde5f724, 1ee18134 | [test_with_no_controller_output_goes_on_without_a_standby_that_is_paused](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways. To give up a silent standby lost samples, as any fix of the rest would |
@@ -100,8 +101,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
-| [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797 | [a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor](../../crates/formats/tests/main/spead.rs) | None |
-| [B38](B38-strays-at-a-stop.md) | A gateway that was stopped believed stray heaps, and its successor found all digitisers late | 058f2b07 | [test_two_strays_before_a_restart_cost_the_others_nothing](../../tests/regressions/clients/test_gateway_packets.py) | A right jump that looks like strays is dropped at a stop, and counted |
+| [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797 | [a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor](../../crates/formats/tests/main/spead.rs) | At its end a gateway follows a clock that is up to three waits ahead |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |

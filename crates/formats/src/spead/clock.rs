@@ -16,6 +16,9 @@ const MAX_SKIPPED_HEAPS: u64 = 16;
 /// waits if several have made it, and this long if only one has.
 const WAITS_FOR_QUORUM: u32 = 5;
 pub(super) const LONE_JUMP_TIMEOUT: Duration = Duration::from_secs(60);
+/// A right clock can lead a quorum by one wait for which another's packets trail, and one for which that other counts
+/// after its death. The third makes up for a pace that is measured too low.
+const WAITS_OF_LEAD: u32 = 3;
 
 pub(super) struct Clock {
     wait: Duration,
@@ -48,9 +51,12 @@ struct Sender {
     /// How far it has jumped ahead since then, and when.
     jump: u64,
     jumped_at: Duration,
-    /// When it was first heard, and how many samples it has sent since.
-    began_at: Duration,
+    /// For how long nobody was heard just before its last heap, and just before the jumps that make up `jump`.
+    silence: Duration,
+    silence_before_jump: Duration,
+    /// The samples of those heaps that followed on the one before, and the time that they took. So breaks are left out.
     sent: u64,
+    timed: Duration,
 }
 
 impl Sender {
@@ -63,19 +69,30 @@ impl Sender {
         self.position().saturating_sub(self.error + self.jump)
     }
 
-    /// Whether a right clock would have gone as far as its jump since it was last heard.
-    ///
-    /// The pace is the least that it can have had, if no heap was held up for over `wait`.
-    fn is_overtaken(&self, now: Duration, wait: Duration) -> bool {
-        let pace = self.sent as f64 / (self.heard_at - self.began_at + wait).as_secs_f64();
-        pace * now.saturating_sub(self.heard_at).as_secs_f64() >= self.jump as f64
+    /// In samples a second. It is the least that it can have had, if no heap was held up for over `wait`.
+    fn pace(&self, wait: Duration) -> f64 {
+        self.sent as f64 / (self.timed + wait).as_secs_f64()
+    }
+
+    /// Whether a right clock would have gone as far as its jump, in the silences before and after.
+    fn is_overtaken(&self, now: Duration, pace: f64) -> bool {
+        let silence = self.silence_before_jump + now.saturating_sub(self.heard_at);
+        pace * silence.as_secs_f64() >= self.jump as f64
+    }
+
+    /// The part of `error` that a right clock can have.
+    fn fair_lead(&self, wait: Duration) -> u64 {
+        let is_small = self.error as f64 <= self.pace(wait) * (wait * WAITS_OF_LEAD).as_secs_f64();
+        if is_small { self.error } else { self.gain.min(self.error) }
     }
 
     /// Disbelieves less, as far as `position` has been shown to be true.
     fn concede(&mut self, position: u64) {
         let lead = self.position().saturating_sub(position);
         self.error = self.error.min(lead);
-        self.jump = self.jump.min(lead - self.error);
+        if lead - self.error < self.jump {
+            (self.jump, self.silence_before_jump) = (lead - self.error, Duration::ZERO);
+        }
     }
 }
 
@@ -98,17 +115,23 @@ impl Clock {
     /// `sender` has sent a heap of `length` samples, which ends at `end`.
     pub fn hear(&mut self, now: Duration, sender: usize, end: u64, length: u64) {
         let is_alone = self.senders.len() == 1;
-        let sender = self.senders[sender].get_or_insert(Sender { began_at: now, ..Sender::default() });
+        let sender = self.senders[sender].get_or_insert_default();
         if end == sender.ends[1] {
             return;
         }
-        if sender.ends[1] > 0 && end > sender.ends[0].max(sender.ends[1]) {
+        if sender.ends[1] > 0 && end == sender.ends[1] + length {
             sender.sent += length;
+            sender.timed += now.saturating_sub(sender.heard_at);
         }
+        // A jump shows only at the second heap after a silence.
+        let silence = now.saturating_sub(self.heard_at.unwrap_or(now));
+        let silence_before = std::mem::replace(&mut sender.silence, silence);
         let before = sender.position();
         (sender.heard_at, sender.ends, self.heard_at) = (now, [sender.ends[1], end], Some(now));
         let skipped = sender.position().saturating_sub(before.max(self.position) + length);
         if skipped > if before == 0 { 0 } else { MAX_SKIPPED_HEAPS * length } {
+            let earlier = if sender.jump > 0 { sender.silence_before_jump } else { Duration::ZERO };
+            sender.silence_before_jump = earlier + silence_before;
             (sender.jump, sender.jumped_at) = (sender.jump + skipped, now);
             self.jumped += if is_alone { skipped } else { 0 };
         } else if is_alone {
@@ -149,16 +172,24 @@ impl Clock {
     fn believe_overtaken_jumps(&mut self, now: Duration) {
         let wait = self.wait;
         let Some(then) = self.heard_at.filter(|&then| now.saturating_sub(then) > wait) else { return };
-        let mut has_changed = false;
+        let (pace, mut has_changed) = (self.pace(), false);
         for sender in self.senders.iter_mut().flatten().filter(|it| it.jump > 0 && then - it.heard_at <= wait)
         {
-            if now - sender.jumped_at >= LONE_JUMP_TIMEOUT && sender.is_overtaken(now, wait) {
+            if now - sender.jumped_at >= LONE_JUMP_TIMEOUT && sender.is_overtaken(now, pace) {
                 (sender.jump, has_changed) = (0, true);
             }
         }
         if has_changed {
             self.read(then);
         }
+    }
+
+    /// The least pace of those that were timed for at least half as long as any, so that a burst of strays has no say.
+    fn pace(&self) -> f64 {
+        let senders = || self.senders.iter().flatten();
+        let longest = senders().map(|sender| sender.timed).max().unwrap_or_default();
+        let paces = senders().filter(|it| it.timed >= longest / 2).map(|it| it.pace(self.wait));
+        paces.reduce(f64::min).unwrap_or(0.0)
     }
 
     /// The position, or a lone digitiser's if that is further. A jump is doubted before it is read.
@@ -198,7 +229,7 @@ impl Clock {
     /// How far the senders had got that outlasted the others. The clock trails them, as those counted for a while more.
     pub fn reached_by_survivors(&self) -> u64 {
         let live = self.heard_at.into_iter().flat_map(|then| self.live(then));
-        live.map(|sender| sender.vote() + sender.gain.min(sender.error)).max().unwrap_or(0)
+        live.map(|sender| sender.vote() + sender.fair_lead(self.wait)).max().unwrap_or(0)
     }
 
     /// Half of the digitisers, but never one alone among several.

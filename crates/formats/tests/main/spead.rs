@@ -1,5 +1,6 @@
 //! The receiver against any order of packets, on a clock of our own. tests/observatory has a real sender.
 
+mod ends;
 mod stops;
 
 use std::time::Duration;
