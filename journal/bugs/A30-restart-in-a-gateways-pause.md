@@ -1,8 +1,8 @@
-# A30: a gateway that is paused while a digitiser restarts can make one heap of two
+# A30: a gateway that was paused while a digitiser restarted made one heap of two
 
 ## Status
 
-Open in part. It is in a789985 too, by the code.
+Fixed. It is in a789985 too, by the code.
 
 ## How it showed
 
@@ -17,20 +17,19 @@ A gateway's clock leaves out the time for which it did not run, since packets ma
 
 ## Fix
 
-A packet that has the number of a heap just completed, and another timestamp, shows a restart. That sender's unfinished heaps then take only packets that repeat their timestamps (`spead/heaps.rs`).
+A heap's pause is now judged by the system's times of arrival too, which run on while the gateway does not (`gateway/socket.rs`, `spead/heaps.rs`).
+And a packet that has the number of a heap just completed, with another timestamp, shows a restart however quick it was. In both cases the heap then takes only packets that repeat its timestamp.
 
-What is left also needs the first packets of all those earlier heaps to be lost, as when the paused gateway's socket is full. A restart that takes less than `--wait` is no different from such a pause.
-A digitiser that has the timestamp in every packet is safe, as is one that does not use its numbers again.
+It rests on SPEAD's own rule that numbers are not used again at once. A sender that is back at the same number within `--wait`, with all its timestamps up to there lost, looks just like one whose packets came out of order.
 
 ## Tests
 
-`test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two` (`tests/regressions/clients/test_gateway_packets.py`). Its first case failed without the fix, and its second is marked as this bug.
+`test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two` (`tests/regressions/clients/test_gateway_packets.py`). Both cases failed without the fix.
 
 ## Cost
 
-None.
+Each packet is read with its time of arrival. That was not timed. A step of the time of day by more than `--wait` counts as a pause, and so can cost each digitiser a heap, flagged, unless all its packets have the timestamp.
 
 ## What was tried and failed
 
-To doubt every unfinished heap after a pause of the gateway would close it, but each such pause would then cost a heap of every digitiser. That was weighed, and not built.
-The kernel's times of arrival would show the digitiser's pause without that cost. That was not tried.
+The reused number alone was not enough, since a paused gateway's socket may drop all those packets.

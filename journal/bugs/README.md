@@ -10,7 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A30](A30-restart-in-a-gateways-pause.md) | A gateway that is paused while a digitiser restarts can make one heap of two | df967767 | [test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two](../../tests/regressions/clients/test_gateway_packets.py) | A number that is used again now shows the restart, unless those packets are lost too |
 | [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
 | [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |

@@ -57,7 +57,7 @@ def test_a_heap_that_comes_whole_and_in_time_is_kept(bed, pause_after, origin, a
     assert np.array_equal(stored(bed, "antennas", 0, end), data[origin:])
 
 
-@pytest.mark.parametrize("lost_heaps", [0, pytest.param(4, marks=pytest.mark.open_bug("A30", timing=True))])
+@pytest.mark.parametrize("lost_heaps", [0, 4])
 def test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two(bed, lost_heaps):
     """The digitiser dies after one packet of its fifth heap. Of its new fifth, that packet is lost."""
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)

@@ -1,13 +1,17 @@
 //! The thread that reads the socket. It does nothing else, since the system buffers only milliseconds.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
+use nix::sys::time::{TimeVal, TimeValLike};
 use retune_buffer::Buffer;
+use retune_formats::spead::Arrival;
 use retune_net::SetupError;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::setpriority_process;
@@ -35,12 +39,12 @@ pub(super) struct Batch {
     /// Whether it was begun after the gateway was told to stop.
     pub is_after_stop: bool,
     bytes: Buffer,
-    packets: Vec<(SocketAddr, Range<usize>)>,
+    packets: Vec<(Arrival, Range<usize>)>,
 }
 
 impl Batch {
-    pub fn packets(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
-        self.packets.iter().map(|(from, place)| (*from, &self.bytes[place.clone()]))
+    pub fn packets(&self) -> impl Iterator<Item = (Arrival, &[u8])> {
+        self.packets.iter().map(|(arrival, place)| (*arrival, &self.bytes[place.clone()]))
     }
 }
 
@@ -55,6 +59,7 @@ pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -
         let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_recv_buffer_size(SOCKET_BYTES)?;
         socket.set_nonblocking(true)?;
+        setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
         socket.set_reuse_address(address.ip().is_multicast())?;
         socket.bind(&address.into())?;
         match address.ip() {
@@ -80,13 +85,14 @@ pub(super) fn read(
             tracing::info!(%error, "the thread that reads packets keeps the usual priority");
         }
         let (mut last_step, mut now) = (Instant::now(), Duration::ZERO);
+        let mut control = nix::cmsg_space!(TimeVal);
         let mut next = || {
             let (mut bytes, mut packets, mut used) = (Buffer::new(BATCH_BYTES), Vec::new(), 0);
             let (end, is_after_stop) = (now + BATCH_EVERY, is_stopped());
             while now < end && used + LARGEST_PACKET <= BATCH_BYTES {
-                match socket.recv_from(&mut bytes[used..]) {
-                    Ok((len, from)) => {
-                        packets.push((from, used..used + len));
+                match receive(&socket, &mut bytes[used..], &mut control) {
+                    Ok((len, arrival)) => {
+                        packets.push((arrival, used..used + len));
                         used += len;
                     }
                     Err(error) if error.kind() == ErrorKind::WouldBlock && used > 0 => sleep(POLL_INTERVAL),
@@ -102,6 +108,23 @@ pub(super) fn read(
         while sender.send(next()).is_ok() {}
     });
     batches
+}
+
+/// The next packet's length, and its arrival as the system saw it.
+fn receive(socket: &UdpSocket, bytes: &mut [u8], control: &mut [u8]) -> io::Result<(usize, Arrival)> {
+    let mut slices = [IoSliceMut::new(bytes)];
+    let message =
+        recvmsg::<SockaddrStorage>(socket.as_raw_fd(), &mut slices, Some(control), MsgFlags::empty())?;
+    let sender = message.address.and_then(|address| {
+        let v4 = address.as_sockaddr_in().map(|&it| SocketAddr::from(it));
+        v4.or_else(|| address.as_sockaddr_in6().map(|&it| it.into()))
+    });
+    let stamp = message.cmsgs()?.find_map(|it| match it {
+        ControlMessageOwned::ScmTimestamp(time) => u64::try_from(time.num_microseconds()).ok(),
+        _ => None,
+    });
+    let sender = sender.ok_or_else(|| io::Error::other("a packet has no sender"))?;
+    Ok((message.bytes, Arrival { sender, time: Duration::from_micros(stamp.unwrap_or(0)) }))
 }
 
 /// For [`BATCH_EVERY`] at most. Whatever goes wrong here, the next read reports it.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use retune_buffer::Buffer;
 
 use super::packet::{Counter, Items, Packet};
-use super::{Counts, TIMESTAMP};
+use super::{Arrival, Counts, TIMESTAMP};
 
 /// Senders count their heaps for themselves.
 type Key = (SocketAddr, u64);
@@ -67,6 +67,8 @@ struct Partial {
     serial: u64,
     /// When its last new piece came.
     heard_at: Duration,
+    /// When its last packet reached the machine. Unlike ours, that clock runs on while we are paused.
+    arrived_at: Option<Duration>,
     /// Whether its sender may have started again since it began.
     is_doubted: bool,
     items: Items,
@@ -95,7 +97,7 @@ impl Heaps {
     pub fn add<'a>(
         &mut self,
         now: Duration,
-        sender: SocketAddr,
+        Arrival { sender, time }: Arrival,
         packet: Packet<'a>,
         counts: &mut Counts,
     ) -> Option<Heap<'a>> {
@@ -128,7 +130,7 @@ impl Heaps {
         let partial = match slot {
             Slot::Partial(partial) => partial,
             &mut Slot::Whole(timestamp) => {
-                // We see no pause in which we were paused ourselves, so this may be the only sign of a restart.
+                // This is the only sign of a restart that was too quick to be a pause.
                 if packet.items.counter(TIMESTAMP, &[]).zip(timestamp).is_some_and(|(new, old)| new != old) {
                     self.restarts.insert(sender, self.serial);
                 }
@@ -136,13 +138,15 @@ impl Heaps {
             }
         };
         let has_restarted = self.restarts.get(&sender).is_some_and(|&serial| serial >= partial.serial);
-        partial.is_doubted |= has_restarted || partial.idle(now) >= self.wait;
+        let has_paused = partial.arrived_at.is_some_and(|then| time.abs_diff(then) >= self.wait);
+        partial.is_doubted |= has_restarted || has_paused || partial.idle(now) >= self.wait;
         if !partial.may_own(&packet) {
             // Its number may have been used again, and pieces of two heaps must not pass for one.
             self.serial += 1;
             *partial = Partial::new(self.serial, now, partial.payload.len());
             counts.incomplete += 1;
         }
+        partial.arrived_at = Some(time);
         partial.add(now, packet);
         let whole = (partial.lacking == 0).then(|| Slot::Whole(partial.timestamp()))?;
         let Slot::Partial(Partial { items, payload, .. }) = std::mem::replace(slot, whole) else {
@@ -186,6 +190,7 @@ impl Partial {
         Partial {
             serial,
             heard_at: now,
+            arrived_at: None,
             is_doubted: false,
             items: Items::default(),
             payload: Buffer::new(len),

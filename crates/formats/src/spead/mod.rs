@@ -67,6 +67,13 @@ impl Counts {
     }
 }
 
+/// Where a packet came from, and when it reached the machine. Only the gaps between such times count.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub sender: SocketAddr,
+    pub time: Duration,
+}
+
 /// Takes packets as they come, and gives each position once, in order. Times are since any fixed moment.
 pub struct Receiver {
     heaps: Heaps,
@@ -94,12 +101,18 @@ impl Receiver {
     }
 
     pub fn receive(&mut self, now: Duration, sender: SocketAddr, bytes: &[u8]) {
+        self.receive_queued(now, Arrival { sender, time: now }, bytes);
+    }
+
+    /// For a packet that may have lain in a socket. `now` leaves out the time for which we did not run.
+    pub fn receive_queued(&mut self, now: Duration, arrival: Arrival, bytes: &[u8]) {
+        let sender = arrival.sender;
         self.counts.packets += 1;
         let Some(packet) = Packet::parse(bytes) else {
             self.counts.malformed_packets += 1;
             return;
         };
-        let Some(heap) = self.heaps.add(now, sender, packet, &mut self.counts) else { return };
+        let Some(heap) = self.heaps.add(now, arrival, packet, &mut self.counts) else { return };
         let Heap { items, payload } = &heap;
         if items.number(STREAM_CONTROL, payload) == Some(STOP) {
             self.stops.hear_stop(now, sender);
