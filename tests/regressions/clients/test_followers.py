@@ -189,3 +189,19 @@ def test_the_earliest_position_does_not_fall_back_when_a_follower_has_caught_up(
     follower.send_signal(signal.SIGCONT)
     time.sleep(2)
     assert mark(bed, "earliest_update") >= before
+
+
+@pytest.mark.open_bug("F20", timing=True)
+def test_the_earliest_position_that_a_new_leader_names_will_do(bed):
+    cluster = bed.start(2)
+    start_a_follower(bed, frame=4096, lanes=4, lead=1)
+    bed.keep_feeding(SAMPLES, times_a_second=10)
+    Reader(cluster)
+    require(eventually(lambda: mark(bed, "floor") > 30 * len(SAMPLES), 30), "output to flow")
+    change_the_leader(bed)
+
+    at = mark(bed, "earliest_update")
+    time.sleep(1)
+    update = Call(cluster.set_table, "gain.gains", np.zeros(4, np.float32), at=at)
+
+    assert update.ends_within(30) and not update.error, update.error
