@@ -2,7 +2,8 @@
 
 ## Status
 
-Open in part. A reader no longer gets almost nothing, and a slow link alone no longer has answers sent again. But if the nodes are short of CPU too, several may make one answer, and each copy crosses the link.
+Open in part. A slow link alone no longer has answers sent again. But if the nodes are short of CPU too, several may make one answer, and each copy crosses the link.
+In one later run of [the outside check](../promise-check.md), such a reader still got nothing for 59 s. That is counted here by likeness, and was not traced.
 Nothing is lost, and no answer is wrong. It is what [C8](C8-slow-links.md) left.
 
 ## How it showed

@@ -5,7 +5,8 @@
 **How it showed.** Found by an independent tester of the core.
 Three nodes ran a loop of four stages, which was fed at full speed for 20 s and read at once, with no fault.
 Nodes of 48 MiB peaked at 53 to 57 MiB, of 128 MiB at up to 148 MiB, and of 256 MiB once at 278 MiB.
-Since C56, those that the Python package starts peak at 67 MiB of 48, and at 139 MiB of 128, in one run each.
+Since C56, those that the Python package starts peaked at 67 MiB of 48, and at 139 MiB of 128, in one run each.
+In a tester's rerun they reached 72 and 143 MiB, and those of the binary 60 and 139.
 All of these were development builds, on cores that other work shared.
 
 **Cause.** The mappings of the nodes were read at their peaks, before C56 was fixed. In MiB:

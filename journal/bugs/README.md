@@ -13,7 +13,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
 | [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
-| [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault, and still does if it is paused for long | f5455ae5 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/regressions/clients/test_followers.py) | The nodes keep versions for a follower, for a bounded time. With no bound, a watcher could block updates and stops |
+| [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault, and still does if it is paused for long | f5455ae5, 04be5491 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/regressions/clients/test_followers.py) | The nodes keep versions for a follower, for a bounded time. With no bound, a watcher could block updates and stops |
 | [B38](B38-strays-at-a-stop.md) | A gateway that is stopped believed stray heaps, and now drops right heaps that look like strays | 058f2b07 | [a_lone_survivor_that_began_far_ahead_of_the_receiver_loses_nothing_at_a_stop](../../crates/formats/tests/main/spead/ends.rs) | A jump is believed if the silences around it bear it out. To believe every jump made all digitisers late for the next gateway |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
@@ -22,15 +22,16 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |  | [test_a_source_goes_on_after_one_crash_while_another_node_restarted](../../tests/regressions/storage/test_doubt.py) | No fix was built: its file shows that none can be complete, and weighs four ways to narrow it |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry | 654e2a0f, e9ac94eb | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | Two causes are mended. Asking the reader before an answer is made again helped only in the simulator, and was left out |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
-| [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
+| [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
 | [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/regressions/outside/test_etcd_members.py) | No fix was built: its file weighs three |
-| [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74 | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/regressions/outside/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
+| [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/regressions/outside/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [switches_do_not_stall_readers_that_are_apart_under_overload](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | Nothing since a789985. It needs work on speed, and hundreds of machines |
+| [F20](F20-earliest-update-of-a-new-leader.md) | The position that a new leader names for an update may not do |  | [test_the_earliest_position_that_a_new_leader_names_will_do](../../tests/regressions/clients/test_followers.py) | Traced. No fix was built: its file weighs three |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/regressions/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
@@ -63,7 +64,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A22](A22-two-faced-source.md) | A hostile source could give two contents to tokens that it wrote itself | 494e7531, 30dd7fb1 | [test_a_source_cannot_give_two_pairs_of_nodes_two_contents](../../tests/regressions/access/test_feed_right.py) | For sources that are no members, a round trip and a hash for each block, and a wait after two faults; protocol and format |
 | [A23](A23-dada-across-feeds.md) | A later feed doubled or skipped samples of a DADA observation | ca21799f | [test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation](../../tests/regressions/clients/test_feeding.py) | A longer note; files that do not continue each other need `--at` or `--again` |
 | [A24](A24-complex-arguments.md) | Python turned complex arguments into pairs of real numbers, and the reverse | 0bd1dc8b | [test_a_complex_number_is_not_taken_for_two_real_ones](../../tests/regressions/clients/test_python_arguments.py) | Two numbers given to `delayed` are always two tokens |
-| [A25](A25-store-gone-back-by-a-moment.md) | Restarted nodes followed a control store that had gone back by up to 5 s | f4a54dd1 | [test_a_store_that_has_gone_back_by_a_moment_is_refused](../../tests/regressions/storage/test_rolled_back.py) | Two more syncs on each node for each change that bears on output |
+| [A25](A25-store-gone-back-by-a-moment.md) | Restarted nodes followed a control store that had gone back by up to 5 s | f4a54dd1 | [test_a_store_that_has_gone_back_by_a_moment_is_refused](../../tests/regressions/storage/test_rolled_back.py) | Two more syncs on each node for each change that bears on output; with a live table and slow syncs, later acknowledgements |
 | [A26](A26-reopened-source.md) | A reopened Python source said that nothing was acknowledged | ff835b1e | [test_a_reopened_source_knows_what_is_acknowledged](../../tests/regressions/clients/test_python_edges.py) | None |
 | [A27](A27-dada-endian-and-sideband.md) | A DADA header's `ENDIAN` and a negative `BW` were ignored | 3dee0b86 | [values_in_another_byte_order_are_refused](../../crates/formats/tests/main/dada.rs) | Such files must be rewritten |
 | [A28](A28-digest-of-a-slice.md) | Small files of a slice were taken for one another | 3dee0b86 | [small_files_of_a_slice_of_a_large_token_are_told_apart](../../crates/client/src/samples.rs) | A large file of whole tokens is read once more if its slice has under 64 MiB |
@@ -97,8 +98,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B28](B28-a-host-that-was-out.md) | Input that came while a host was out stayed on one host, and `status` was all clear | 15d03a86 | [test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear](../../tests/regressions/storage/test_hosts.py) | A host that returns gets a copy of the backlog |
 | [B31](B31-fill-of-a-source-in-step.md) | With `fill_after`, a source that was in step with a sparse input was replaced by zeros | 71577551 | [test_sources_that_rest_in_step_are_not_filled](../../tests/regressions/clients/test_sparse_inputs.py) | Beside only a sparse source, zeros come a period at a time |
 | [B32](B32-backup-of-a-running-node.md) | A node that was restored from a backup counted blocks that it did not have | 98fda4cf | [test_blocks_that_a_backup_lists_but_lacks_are_not_counted_as_copies](../../tests/regressions/storage/test_backup.py) | A node reads its whole backlog before it joins |
-| [B33](B33-ending-in-doubt.md) | A gateway that ended while it doubted a jump dropped the samples beyond it | 57cd416c | [test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds](../../tests/regressions/clients/test_gateway_packets.py) | Such a gateway takes up to a minute longer to stop |
-| [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
+| [B33](B33-ending-in-doubt.md) | A gateway that ended while it doubted a jump dropped the samples beyond it | 57cd416c, 058f2b07 | [test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds](../../tests/regressions/clients/test_gateway_packets.py) | Such a gateway takes up to a minute longer to stop |
+| [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c, 72f8a27e, b99956d6 | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
 | [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797 | [a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor](../../crates/formats/tests/main/spead.rs) | At its end a gateway follows a clock that is up to three waits ahead |
@@ -148,10 +149,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C51](C51-drain-among-switches.md) | `drain` did not return while switches went on beside a trailing reader of state | 253fbb7a | [test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails](../../tests/regressions/control/test_drained.py) | None |
 | [C52](C52-interrupted-submit.md) | An interrupted `submit` left a run that took input and never made output | 4fad09f1, e38ff4de | [test_a_submit_that_is_killed_during_its_upload_lapses](../../tests/regressions/clients/test_interrupted_submit.py) | A `submit` that is silent for 8 s during its upload fails; protocol |
 | [C53](C53-replacing-a-member-of-etcd.md) | Replacing a member of etcd left two voters for good | e9f0fab8, 28db7776 | [test_a_member_is_replaced_although_its_supervisor_starts_it_again](../../tests/regressions/outside/test_etcd_members.py) | A dropped member returns only with an empty folder |
-| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a | [test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system](../../tests/regressions/storage/test_snapshot_room.py) | Every node takes the disk for two snapshots when a run starts, if the file system has plenty |
+| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system](../../tests/regressions/storage/test_snapshot_room.py) | Every node takes the disk for two snapshots when a run starts, if the file system has plenty |
 | [C55](C55-guest-at-the-end-again.md) | With a guest that started at the very end, the reader of a slice and `tables --follow` waited for ever | 633a895d | [test_the_reader_of_a_slice_of_it_finishes](../../tests/regressions/flow/test_guest_at_the_end.py) | None |
-| [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87 | [test_no_node_holds_numpy_however_it_was_started](../../tests/python/test_node_memory.py) | Pip's command starts Python twice |
-| [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/regressions/clients/test_sparse_inputs.py) | None |
+| [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87, 1c8d3a53 | [test_no_node_holds_numpy_however_it_was_started](../../tests/python/test_node_memory.py) | Pip's command starts Python twice |
+| [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f, 10f9fa0f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/regressions/clients/test_sparse_inputs.py) | None |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/regressions/access/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/regressions/access/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/regressions/access/test_watch_right.py) | One more copy of some answers |
@@ -203,7 +204,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F14](F14-two-nodes-with-one-name.md) | Two live nodes with one name, host and path displaced each other for ever | 9af0d118 | [a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one](../../crates/protocol/src/controller/membership.rs) | None |
 | [F15](F15-save-of-an-array.md) | `tables --save` did not name a lost first table that had been given as an array | 633a895d | [test_a_save_names_a_first_table_that_was_given_as_an_array_and_is_gone](../../tests/regressions/clients/test_history.py) | None |
 | [F16](F16-history-after-a-removal.md) | A history could not be replayed after the last stage with a table had been removed | 633a895d | [test_a_history_replays_after_an_output_was_removed](../../tests/regressions/clients/test_history.py) | Earlier releases refuse a history that has `removed` |
-| [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_left](../../tests/regressions/clients/test_followers.py) | A commit when a follower comes or goes |
+| [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491, b99956d6 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_left](../../tests/regressions/clients/test_followers.py) | A commit when a follower comes or goes |
 | [F18](F18-sound-tokens-at-a-fault.md) | A failed guest's reader lacked the sound tokens that share a position with the fault | 3e7d844c | [test_a_reader_gets_the_sound_tokens_that_share_a_position_with_a_fault](../../tests/regressions/carry/test_failing_guest.py) | Protocol |
 | [F19](F19-last-report-of-a-gateway.md) | A gateway that was stopped could leave `ingested` behind | c9932fc3 | [test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples](../../tests/regressions/clients/test_gateway_packets.py) | With no controller it takes 5 s longer to stop |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
