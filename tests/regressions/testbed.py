@@ -149,6 +149,7 @@ class Testbed:
         self._commands = {}
         self._supervisor = None
         self._long_waits = []
+        self._threads = []
         # With a name of its own, no client left over from another test can join through a reused port.
         self._name = secrets.token_hex(8)
 
@@ -250,7 +251,22 @@ class Testbed:
                 source.send(tokens)
                 due += 1 / times_a_second
 
-        Call(feed)
+        self.in_background(feed)
+
+    def in_background(self, function):
+        """Runs it on a thread that nobody waits for. `comes_within` tells of its error."""
+        self._threads.append((function.__name__, Call(function)))
+
+    def comes_within(self, condition, seconds):
+        """Like the function, but a hang shows what the cluster waits for, and which threads have failed."""
+        try:
+            return comes_within(condition, seconds)
+        except AssertionError as hang:
+            status = Call(self.cluster.status)
+            status.ends_within(10)
+            waits = status.value["waiting_for"] if status.value else f"unknown ({status.error or 'no reply'})"
+            errors = {name: call.error for name, call in self._threads if call.error}
+            raise AssertionError(f"{hang}; waiting for: {waits}; errors of threads: {errors}") from None
 
     def stream(self, **options):
         """Submits a copying program, feeds it 10 frames a second, reads it, and waits for output."""
