@@ -15,6 +15,7 @@ and every output matched. The figures are MB/s, in the order of the runs.
 | on disk | 0084f2b | 1,668; 1,852; 1,745 | 1,728; 1,849; 1,577 | 0.99 |
 | in memory | 70e60da | 1,815; 1,762; 1,825 | 1,849; 1,762; 1,839 | 1.01 |
 | on disk | 70e60da | 1,728; 1,674; 1,742 | 1,879; 1,731; 1,789 | 1.03 |
+| on disk | abf3520 | 1,547; 1,859; 1,648 | 1,738; 1,758; 1,866 | 1.07 |
 
 The differences are within the spread of the runs. So a cost of a few percent is possible, and none was shown. The sustained rate under drift was not measured again,
 nor was a source that has only the right to feed, which takes [one more round trip for each block](bugs/A22-two-faced-source.md).

@@ -19,3 +19,9 @@ refused, and the error names the `--at` that fits. `--at` and `--again` overrule
 two dumps of one run, now need `--at` or `--again`.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes. 290 random feeds of one observation's files, overlapping, with gaps, shuffled, cut inside samples, and some killed on the way, were each followed by a comparison of the stream with the observation, and no sample was doubled or skipped.
+The `--at` that a refusal named for adding only what is new worked in all 39 cases.

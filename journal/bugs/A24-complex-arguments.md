@@ -18,3 +18,9 @@ or stream. `save` writes a table that was listed as a list again.
 **Cost.** In Python, two numbers given to `delayed` are always two tokens, as its documentation said. One complex value is written `3+5j`.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes. 588 programs with complex and real tables, filters and initial tokens were built before and after the fix, and each that was accepted gave the same output after saving and loading, also with changed tables.
+The only differences were the intended ones. One of them is silent: `delayed(2, [3, 1])` on a `ci8` stream was one complex value and is now two tokens, although Python otherwise writes a `ci8` as such a pair.

@@ -20,3 +20,9 @@ A node does not wait for the memo before it computes. So it can still forget a v
 With a live table, a lead of 0.1 s and syncs of 30 ms, the median acknowledgement went from about 115 to 165 ms, in two runs each. With instant syncs it took no longer.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that first showed the bug passes. With the controller's folder put back by 0.15 to 2 s under a live stream, nodes refused it in five of five runs, though in one only two of the four did; at 0.05 s they followed it, and a later `set` still landed beyond all delivered output.
+With a live table and a lead of 0.1 s, a node saved its memo about five times a second. That cost nothing measurable with instant syncs, and with syncs of 30 ms it raised the median time to an acknowledgement from about 115 to 165 ms.

@@ -14,3 +14,9 @@ After 5,000 tokens were fed, a new source had `position` 5000 but `acknowledged`
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that showed the bug passes. A source was reopened 40 times, mostly with unflushed tokens, while nodes and the controller were killed; it never went back behind what was acknowledged, and the output was exact.
+Waiting on a reopened source also returned after a fill and after the stream's end.

@@ -14,3 +14,9 @@ Files with `ENDIAN BIG` were read as little-endian. A lower sideband was fed wit
 **Cost.** Such files must be rewritten.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+A DADA dump was fed back unchanged. A file of 32-bit values was refused with `ENDIAN` as `BIG` or `big`, and taken as `Little` or with a comment; one of 8-bit values was taken with `BIG`.
+A negative `BW` was refused only where the program has a `frequency`.

@@ -14,3 +14,8 @@ Two files of 2 kB that differed in one token had the same digest. So the second 
 **Cost.** A large file of whole tokens is read once more if its slice has under 64 MiB.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+Two 80 MB files that differed in one value of a 10 MB slice were told apart, and each was refused when fed again. The time that hashing takes for a thin slice of a very large file was not measured.

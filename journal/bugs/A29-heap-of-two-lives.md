@@ -36,3 +36,17 @@ Three forms tried to tell a stall from a restart without a timestamp.
 - Giving up a heap once its sender had begun a lower number lost those of digitisers that share a port, although each of their packets had the timestamp.
 - Doubting also the numbers 0 and 1 left wrong samples from a sender that counts from 100, as a second independent tester found.
 - Doubting a heap whose pause was long beside its sender's age left wrong samples after two restarts, as a third found. B29's test had been changed to suit that form, which a second reader did not accept. Its first cases are back.
+
+## Attacks
+
+By an independent tester, on real processes.
+The six cases that showed the bug pass, and a digitiser that counted from 0 or 1 gave no wrong sample in 90 restarts with lost and swapped packets.
+One that counted from 100, died in its first heap and lost the first packet of its next life still had wrong samples flagged as real.
+A stall of 0.5 s now costs a heap if it falls in number 0 or 1, or if another digitiser on the same port then begins a lower number.
+B29's test of slow packets fails before B29 and passes now, both in its old form and in its new one.
+
+Final form: the six cases that showed the bug pass, and so do 120 restarts of senders that count from 0, 1 or 100. A sender with an even pace still had wrong samples flagged as real in three cases with two restarts, because the gateway took it for older than it was; one of them, with a restart quicker than `--wait`, is new with this form.
+So it had after one restart and one lost packet if the gateway was paused meanwhile, as before B29. A stall of 0.5 s in a sender's first second now costs a heap whatever its number, so B29's test passes only with its new timing.
+
+Last form: the six cases that first showed the bug pass, and so do the three with two restarts. One of those three gave no verdict until its last life was made two heaps longer; it then passed, and failed on the code before.
+A stall of 0.5 s inside a heap loses nothing if every packet has the timestamp, and one flagged heap otherwise, as B29 says.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. It is in a789985 too, by the code.
+Open in part: a pause of the gateway no longer hides a restart, but one that takes less than `--wait` can go unseen. It is in a789985 too, by the code.
 
 ## How it showed
 
@@ -20,16 +20,28 @@ A gateway's clock leaves out the time for which it did not run, since packets ma
 A heap's pause is now judged by the system's times of arrival too, which run on while the gateway does not (`gateway/socket.rs`, `spead/heaps.rs`).
 And a packet that has the number of a heap just completed, with another timestamp, shows a restart however quick it was. In both cases the heap then takes only packets that repeat its timestamp.
 
-It rests on SPEAD's own rule that numbers are not used again at once. A sender that is back at the same number within `--wait`, with all its timestamps up to there lost, looks just like one whose packets came out of order.
+A packet that has other bytes for a piece that has come begins the heap anew.
+
+What is left is a sender that is back at the same number within `--wait`, with all its timestamps up to there lost, and whose packets fill only holes. Up to that heap's end, those are the very packets of a sound heap.
+So only a later timestamp could show it, and every heap would have to wait for the next. That was not built.
 
 ## Tests
 
 `test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two` (`tests/regressions/clients/test_gateway_packets.py`). Both cases failed without the fix.
+`a_restart_within_the_wait_makes_no_heap_of_two` (`crates/formats/tests/main/spead/ends.rs`) has the overlap, which failed without its fix, and what is left, marked as this bug. Nobody has attacked the rule for overlaps.
 
 ## Cost
 
-Each packet is read with its time of arrival. That was not timed. A step of the time of day by more than `--wait` counts as a pause, and so can cost each digitiser a heap, flagged, unless all its packets have the timestamp.
+Each packet is read with its time of arrival. With packets of 1 KiB that takes the reading thread a fifth more processor time: 1.96 µs for 1.63. A step of the time of day by more than `--wait` counts as a pause, and so can cost each digitiser a heap, flagged, unless all its packets have the timestamp.
 
 ## What was tried and failed
 
 The reused number alone was not enough, since a paused gateway's socket may drop all those packets.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that showed the bug passes, and its two regression tests failed before the fix and passed 14 of 14 runs on crowded cores.
+Streams over IPv4, IPv6, mapped IPv4 and IPv4 multicast were stored exactly across a pause of the gateway; with packets of 1 KiB, reading one took about a fifth more processor time (2.0 against 1.6 µs, on a busy machine).
+As before the fix, a digitiser that died in its first heap, was back within `--wait` and lost its first packet had wrong samples flagged as real, even where its new packets contradicted the old.
+Also as before, a gateway that was paused during a restart dropped 20 whole heaps whose numbers it had just seen, and no count said why.

@@ -102,3 +102,7 @@ Those mends were attacked by reading, and held. The argument under Status is uph
 counts as away between them, so the standby is given up for another slice only at its next burst, which may be too late for that slice's buffer.
 
 Found by that reading, and since staged. A program that waits for a rare token before it takes a denser output never came to its next burst, so the wait lasted the minute. That is mended. Bursts by the clock are under Status.
+
+Later, by an independent tester:
+The rule that a reader who awaits a rare output counts as waiting was attacked by reading, which found nothing beyond what is told under Cost.
+Its regression test passed seven runs of seven on a crowded core, in at most 38 s.

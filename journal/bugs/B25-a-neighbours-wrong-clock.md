@@ -113,3 +113,8 @@ It found no overflow or endless wait in the usual cases, and some at the edges, 
 
 The other changed tests are as strict as they were. `..._whose_buffer_fills_while_nodes_hang` has no reader, which is itself enough to keep the doubt, so only the unit tests show that hung nodes are told from full ones.
 It passed 36 runs of 36 on a crowded machine, 16 of them four at a time on one core. `test_a_slice_that_has_followed_...` passed 28 of 28, and `..._whose_digitiser_has_stopped` 2 of 2.
+
+Later, by an independent tester:
+A lone digitiser lost 25 short runs of heaps beside a silent slice: output trailed by about ten heaps more than before, that did not grow, and the other digitisers lost nothing when they came back.
+A right jump that the cluster could not hold was followed as fast as before. On file systems that filled before `--disk` was used up, the run stood still both before and after the change.
+The four new regression tests that are not marked as open passed seven runs of seven on a crowded core.

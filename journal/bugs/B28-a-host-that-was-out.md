@@ -37,3 +37,10 @@ Where all nodes are on one host, finding a frame's candidates now looks at every
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes in all four cases. Eighteen runs under load, on two or three hosts of equal or very unequal size, had hosts rebooted, paused and drained and the controller restarted; a whole host was wiped 36 times as soon as `status` allowed, and all output was exact.
+Beside a host that was far too small, the blocks that did not fit were counted as single, and a loss, a drain and reading went on as before; the five nodes then used about a tenth of a core at rest.
+The new regression test also passed twice on one core beside eight busy loops.

@@ -40,3 +40,10 @@ A heap that has lost a packet takes memory for about twice as long, within the s
 ## What was tried and failed
 
 Keeping such a heap without timestamps gave wrong samples, in four forms: see [A29](A29-heap-of-two-lives.md). One more way was not tried: to hold the heap aside until its sender's next heap continues its timestamp.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes, with its controls. Sixteen random runs with lost, repeated and shuffled packets, stalls of up to 3 s, paced heaps and origins inside a heap, with a standby or two slices in half of them, stored exactly the heaps that came whole.
+The fix brought a narrow wrong answer: if a digitiser dies inside a heap, soon uses that number again, and the new heap's first packet is lost or swapped with its second, the old heap is completed with the new packets and flagged as real (8 runs of 8, and none before the fix).
+The regression test failed once in seven runs on a crowded core, because a gateway that exits may not have told the controller of its last samples, which is older than the fix and loses nothing.

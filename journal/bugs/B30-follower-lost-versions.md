@@ -28,3 +28,10 @@ update that needs the room, waits for it for 5 s. A follower that hangs for long
 that needs their room takes 5 s longer. Runs with no follower are as before. The first fix caused [F17](F17-followers-got-updates-refused.md).
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes, and the history replayed bit for bit in 4 runs of 200 updates with nodes and the controller killed and the follower paused, and in 16 runs that ended with an immediate `stop`.
+A cluster that the previous version had written started and was read correctly. The fix did harm for the minute after a change of leader, even with a healthy follower, and after Ctrl-C on a follower: once the kept versions had filled the room, an update with a stated position waited 5 s and was refused as too late, and a guest was refused because the tables of removed guests were still kept.
+That happened in 8 of 8 runs, and in none of 4 before the fix.

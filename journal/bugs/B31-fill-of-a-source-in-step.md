@@ -31,3 +31,10 @@ If the only source that is present is a sparse one, the others are filled a peri
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes in all six cases, and the new tests also passed on one core beside eight busy loops.
+The fix brought a new hang: if the only source left is sparse and its period is longer than the disks hold, an absent source is never filled, by `fill_after` or by `retune fill`.
+That showed four times of four, and not before the fix or with a short period.

@@ -20,3 +20,10 @@ By hand, `retune up` waited 77 s for nodes whose reads were slowed.
 
 **What was tried and failed.** Two other cures were rejected by reading. Checking only the newest records depends on the order in which the copy was made.
 Checking in the background would shorten the start, but every message by which a node vouches for a block would have to wait for it.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that first showed it passed 10 of 10 runs, and the copy was torn in 5 of them. Under a stream of small sends, a node was put back from a live backup 49 times, 35 of them torn, and another node's disk was emptied at the first all clear: the output was whole and exact.
+A node whose 8,000 blocks were all zeroed was repaired before `status` was clear, and two nodes whose reads all failed as they started gave exact output 11 s after their disks recovered.
+A node on which one read hangs does not join meanwhile, and its partner served all the output.

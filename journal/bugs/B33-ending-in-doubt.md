@@ -32,3 +32,10 @@ Such a gateway takes up to a minute longer to stop. A second signal ends it at o
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes, and the regression tests passed seven runs of seven on a crowded core. A gateway that was stopped in doubt ended rightly when the other digitisers came back, when they contradicted the jump, beside a standby, and at a second signal.
+The same loss remained with no jump: after one of two digitisers has died, the clock trails the other by `--wait`, so an ending gateway dropped its last 85 heaps and no count showed it (4 runs of 4).
+The fix also brought a loss: a signal makes a gateway believe two stray heaps that a running one never would, and its successor then found all 400 heaps of the right digitisers late (3 runs of 3, and none before the fix).

@@ -23,3 +23,13 @@ A last frame that is not full is never freed, so after such an input it takes `r
 
 **What was tried and failed.** At first both went by the doubts alone. An independent tester saw them warn for ever after an input had ended and been freed,
 since such a doubt lasts until the limit of ingress is passed. They now look at the end of the input too. The doubt itself stays, and `in_doubt` shows it.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that first showed the bug passes. In six runs with a second loss up to a second after the first, some with a restart of the controller, and five with spoiled copies that the survivor had to read from disk, `forget` refused and the output was exact once the node was back.
+After a single loss it accepted within 2 s, whether the cluster was idle, behind a backlog, finished or stopped. One flaw showed: after two losses, `status` goes on naming the nodes even when the run has ended and all its input is freed, until `stop`.
+
+A further tester tried the two later changes. The script that showed the lasting warning passes. After a host was lost, status still warned and plain `forget` was still refused with output unread, one frame left, a last frame that was not full, `--keep`, a second output unread, and an input still open.
+After one loss, `forget` succeeded within a second, also across a restart of the controller, and all output was exact although a second disk was then wiped.
+It was refused when a second node was paused or killed, or the node came back. No repair lasted the full 8 s.

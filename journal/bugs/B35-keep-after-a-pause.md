@@ -14,3 +14,9 @@ With `--keep 4`, 5 s of samples, a pause of 6 s and 0.5 s more, `dump --from -2s
 **Cost.** A source with gaps of over 250 ms has more kept, within the same half of the disks.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that showed the bug passes. On 32 MiB disks with `--keep 2`, a source sent every 0.05 s or 0.6 s for 20 s, with two pauses of 3 s.
+No flush took 3 s, and a dump that reached back across the last pause was exact.

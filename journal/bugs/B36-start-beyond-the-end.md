@@ -14,3 +14,9 @@
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+A start beyond the end was refused, also for a best-effort reader and after a restart of the controller, and the whole output could still be read.
+A reader that started ahead of an open stream got the right tokens. One that had started beyond where the stream later ended finished, and could be opened again.

@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed.
+Open in part. The last 43 to 60 heaps are still dropped, and counted in `held_samples`, if the digitisers stop in turn and their pace was measured too low: after a long stall, or where heaps come swapped in pairs.
+A further independent tester found that. `the_last_heaps_are_handed_over_if_digitisers_stop_in_turn_after_a_long_stall` is marked as this bug. To leave stalls out of the pace was not tried.
 
 ## How it showed
 
@@ -33,3 +34,16 @@ The first form went on through all heaps without a long gap, if no quorum was li
 
 The second form counted only what was gained while the quorum stood still. An independent tester, in an attack on it, found that digitisers that stop in turn wipe that gain, as the median steps from one to the next.
 Of four, the last lost 46 heaps, and of eight, 70. A survivor lost 35 if the dead one's packets had trailed.
+
+## Attacks
+
+By an independent tester, on real processes.
+The six cases that showed the bug pass. If one of two digitisers stopped only 0.12 s before the other, the gateway still dropped the last 44 heaps uncounted, at SIGTERM and with `--close`, as it did before the fix.
+Nothing was dropped when they stopped 0.02 s or 0.6 s apart.
+
+Final form: the six cases with two digitisers that stop 0.02 to 0.6 s apart pass. If three of four stopped 40 ms apart, or seven of eight 10 ms apart, the survivor's last 46 to 71 heaps were dropped, and 35 if the first of two to stop had trailed by 0.1 s.
+That was so in 12 of 12 runs, at SIGTERM and with `--close`, and `held_samples` showed it. The first form of the fix passes those cases.
+
+Third form: the ten cases with digitisers that stop in turn or trail pass, and so do a stream with 20% loss and a very short one.
+The survivor's last 43 to 60 heaps were still dropped, in 4 of 4 runs, if its pace was measured too low: after all had stalled for 10 s and gone on from their timestamps, or when heaps came swapped in pairs.
+The form before drops them too, and `held_samples` shows it.

@@ -50,3 +50,14 @@ To believe every jump at a stop keeps those heaps, and is how this bug began. By
 
 The first form took the pace from the doubted sender, over all the time since it was first heard, and counted only the silence after the jump. An independent tester, in an attack on it, found two faults.
 A break of 20 s lowered the pace so far that a whole scan, 200 heaps, was dropped at a stop. And strays in a burst raised it so far that a running gateway believed them, and 300 of 300 right heaps were late.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that showed the bug passes, with both controls, and in six runs with random losses and strays `held_samples` accounted exactly for what was not settled.
+The pace is averaged over breaks too, so a lone survivor with a right clock, two scans of 2 s and a break of 20 s between them lost its whole second scan at SIGTERM.
+A gateway that nobody stopped believed 20 strays that had come in one burst, 100 s ahead, and then found 300 of 300 right heaps late.
+Both cases pass without the fix.
+
+Second form: both cases pass, in one run each. The second scan after a break of 20 s is handed over, and strays that came in a burst make nobody late.
+The regression test of two strays passes too.

@@ -30,3 +30,9 @@ With one slow node of five, the median delay was then 93 to 205 ms, against 3 to
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes in all five cases. A sparse input that was fed far ahead came out exact after every process was killed, with no controller, after hosts were wiped in turn, and after nodes were added, replaced or paused.
+The cost shows in a live stream too: with one slow node of five, and the sparse token sent at the start of each period, the median delay was 93 to 205 ms, against 3 to 8 ms before the fix.

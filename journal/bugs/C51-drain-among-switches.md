@@ -29,3 +29,9 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+With the script that first showed the bug, the drain returned in under 3 s, twice. In twelve runs with state, a reader that trailed and switches among up to five layouts, all 24 drains returned within 5 s.
+Each drained node was wiped at once, the second together with one more, and both readers' output was exact. The new test also passed twice on one core beside eight busy loops.

@@ -20,3 +20,12 @@ A new leader counts the 8 s from when it takes over. At first it did not, and a 
 during the upload waits for the first plan.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that first showed it passed in all its four forms. Of 32 submits that were killed, interrupted or paused at random, 28 ran and gave exact output, and 4 were dropped after 8 s.
+A live submitter kept its run through pauses of up to 14 s, a restart of the controller, and a start that took 52 s over a slow link, during which a source waited and then fed.
+One crash of the controller during an HTTP submit still leaves the run `loading` until somebody stops it (3 of 3), since the controller is then the submitter too.
+With the last change, the script for a crash during an HTTP submit passes in all three forms. A live submitter kept its run when the controller was restarted at once or after 12 s, and when it was itself paused for 6 s of that restart.
+A further change of leader left each of those runs running.

@@ -27,3 +27,14 @@ Of five members, one that restarts while another is dead stays out until that on
 **Attacks.** An independent tester of restores broke the first mark, which was a file among the member's data. A member that had removed itself, and came back with an older copy of its disk,
 took itself for dropped and stayed out (`test_a_member_that_removed_itself_and_comes_back_with_an_old_disk_is_not_taken_for_dropped`). The mark is now a key under `retune-rejoining/`.
 The tester also saw the first test fail by chance: a dropped member that starts while it sees no majority runs etcd, which exits. The test now starts it again, as a supervisor does.
+
+## Attacks
+
+By an independent tester, on real processes.
+The cases that first showed it passed 7 of 7 runs. In 34 random rounds of restarts, power cuts and old or empty disks, among three or five members, 32 ended with all voting and every acknowledged key present; in the other two a disk was lost while a member was rejoining, which left etcd without a majority, as B21 foresaw.
+A member that has removed itself and is then put back from an older copy lacks the mark, so it is told that it was dropped and stays out (3 of 3).
+The new test of a replacement failed 7 of 15 runs, and 6 of 6 when the dropped member was made the leader, since it starts that member again before the others have elected one.
+
+A further tester reran the case of the old disk with the mark in etcd, and it passes. No mark was left behind in 11 rounds of a restart and a lost disk.
+While etcd was out of space, a member that was restarted with a higher quota stayed out (2 runs of 2), where the code before C53 let it back.
+Restarting all three, or compacting and defragmenting the other two, and then disarming the alarm brought it back.

@@ -14,3 +14,9 @@ A guest with a delayed read started at 1000, and the stream closed at 1000. The 
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The cases that showed the bug pass. 111 random programs with guests, removals and table updates then ran on real clusters, most of them on very short streams.
+No reader of a slice and no follower of the tables hung, and all output was exact.

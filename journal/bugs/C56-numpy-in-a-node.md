@@ -17,3 +17,10 @@ An idle node of the package now has 31 MiB resident.
 
 **What was tried and failed.** A node that unmapped the code of its start showed only 17 MiB when idle. That was taken out again: those pages are the files' own, so it lowered the figure and freed nothing.
 To take the interpreter's size off the node's memory was not built: the `--memory` that a refusal names would then not do.
+
+## Attacks
+
+By an independent tester, on real processes.
+The built package was packed into a wheel by hand, and installed with pip in a fresh environment with a space in its path.
+Idle nodes had 28 MiB resident and no NumPy, and output was exact after one was killed and restarted. `retune` and `python -m retune` ended on SIGINT, SIGTERM and SIGHUP just as the binary does, for `read`, `tables --follow` and `node`.
+`up --etcd` and `down` worked, and files in the working directory that are named like modules did no harm. The script that first showed it still fails, which is C57: nodes of the package peaked at 72 MiB of 48 and 143 of 128, and those of the binary at 60 and 139.

@@ -31,3 +31,11 @@ None.
 ## What was tried and failed
 
 The first form believed a source's latest report for good. An independent tester found that this brought B31 back: a `feed` that ended with the awaited token never said so, and a whole period of the other input became zeros.
+
+## Attacks
+
+By an independent tester, on real processes.
+The four cases that showed the bug pass, and opening the sparse source 15 times without a token wrote no zeros. The fix brought B31 back in one case: a command fed one sparse token, had to wait for the other input, and ended.
+The other source, which trailed nobody, was then replaced by zeros for a whole period, in 4 runs of 4. That did not happen before the fix, or if the sparse source stayed open.
+With the final form, the six cases of the script that showed that harm pass. Filling beside a waiting sparse token went on through a change of leader, a restart of a node and a pause of that source, and stopped at exactly one period (one run each).
+A sparse source that was killed while it waited had nobody filled.

@@ -22,3 +22,11 @@ Before the word was asked for, in 24 rounds with two writers, the disk was lost 
 
 **What was tried and failed.** At first the empty member went on without a person's word. It then voted before it had caught up, and had the third disk been an old copy, etcd would have gone on from that copy. A wait is the lesser harm.
 `--force-new-cluster` on the third was rejected: it drops the entries that a member does not know to be committed, and a follower hears of a commit after the client does.
+
+## Attacks
+
+By an independent tester, on real processes.
+An independent tester ran 11 rounds under a writer, in which one member restarted and another lost its disk up to a second after the first had set its data aside.
+In 7 the empty member asked for a person's word. For the 3 s that the word was held back, it stored nothing and no write was acknowledged.
+After the word all three voted within 15 s, the other 4 rounds needed no help, and none of about 1,700 acknowledged writes was missing.
+The script that first showed it still waits without the word, and passes with it.

@@ -63,3 +63,9 @@ With no busy loops, 1,000 and 2,000 callers that kept reporting took about the s
 
 The index alone left the large test within 0.2 s of its limit in two runs of three. Turns do not help a call that is still in the kernel's queue.
 A cheaper way to take calls was not tried. It would only raise the rate that a flood needs, so a cure needs a limit for each address ahead of that queue, as a firewall has.
+
+## Attacks
+
+By an independent tester, on real processes.
+Only ordinary use was tried, and the floods were not run again. In three runs with credentials and 40 readers, the controller was killed twice and paused once while input flowed; `status` showed all 40 as connected, and all output was exact.
+Twenty `status` commands at once took half a second at most. The new unit tests were read but not run: they count places in a queue or take the least of 200 times, so a crowded machine should not fail them.

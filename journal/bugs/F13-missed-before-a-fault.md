@@ -15,3 +15,10 @@ no token and named none as missed. They only reported the fault.
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The script that first showed the bug passes. A best-effort `read` that was paused while its output ended, by a guest's fault, a halt or a `stop`, named what it had missed, and Python readers beside it got each token once.
+The regression test passed 40 times on crowded cores, but it hung whenever it was held up for 0.1 s before it opened its first reader of the guest, because the floor then passed the bad token.
+An older fault showed nearby: behind a stage that writes several tokens in a firing, a failed guest's reader lacks the sound tokens of the last such firing.

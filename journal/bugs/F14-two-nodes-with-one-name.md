@@ -14,3 +14,10 @@ Two machines, such as cloned containers, can give the same name, host and path. 
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+Two real processes with the same name, host and path ran beside a live stream, through a restart of the controller, a pause of one and the death of the other.
+The name changed hands three times, once for each cause, against 77 times before the fix. Status was clear after each step, and the output was exact.
+Five quick restarts of another node were all accepted.

@@ -14,3 +14,8 @@ The first contents came by `program.set_table`. Once output had passed them, `--
 **Cost.** None.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that showed the bug passes, and so does its regression test, twice on busy cores. No further attack was made on tables that are given as arrays.

@@ -14,3 +14,9 @@ After `remove tuned --at 2000`, the stream went on to 10,000. The replay said th
 **Cost.** Earlier releases refuse a history that has `removed`.
 
 **What was tried and failed.** Nothing. Writing a later horizon, or none, was rejected: the horizon also shows whether a version may have been forgotten between two saves.
+
+## Attacks
+
+By an independent tester, on real processes.
+The cases that showed the bug pass. 111 random programs with guests, removals and table updates then ran on real clusters, most of them on very short streams.
+Each history that was saved replayed to the cluster's bits.

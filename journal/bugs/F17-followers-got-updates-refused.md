@@ -25,3 +25,13 @@ signal. Nothing is kept between a follower's end and the start of the next.
 **What was tried and failed.** At first `earliest_update` fell back when the follower had caught up. Another independent tester found that an older update at that position then outlasted a newer one.
 To count the 5 s from a follower's last word was weighed. A healthy one is silent while it
 fetches large versions, and would have lost them.
+
+## Attacks
+
+By an independent tester, on real processes.
+The six cases of the script that first showed it passed. Followers that got SIGINT or SIGTERM at 30 random moments ended within 0.1 s, and their folder could be carried on to a complete history.
+The fix lets `earliest_update` fall back by up to 5 s when a follower catches up or is given up. So of two updates that each name that position, the older can stay in force, which happened in 2 runs of 2, and in none before the fix.
+
+A further tester reran the script that showed the earliest update falling back, and it passes. In four runs of 30 updates at that position, with no follower, a healthy one, a paused one and a killed one, it never fell, and the last update stayed in force.
+A healthy follower did not push it out, after a pause it was back to its usual distance within 6 s, and a new run began again at 0.
+A change of leader was not tried.

@@ -16,3 +16,10 @@ A sooner fault at the same position lowers the counts again. If no output is lef
 **Cost.** Protocol: such a removal is recorded as before, but gives other counts. A guest that takes over at that position makes its sound tokens again.
 
 **What was tried and failed.** Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The case that first showed it passed in all four forms. In 150 random runs with three failing guests each (state, loops, delays, joins and peeking, with nodes and the controller killed, and switches), every output equalled the reference and ended at the expected token, and the host was unharmed.
+In 48 more runs a fault ended the last output, and another guest took over exactly, also after a restart of every process.
+If two stages that feed one join fail at the same position, the error may name the later firing (7 runs), though the tokens are right.

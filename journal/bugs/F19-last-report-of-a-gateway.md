@@ -28,3 +28,9 @@ With no controller, a gateway takes 5 s longer to stop, and `ingested` still sta
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+An independent tester reran the script that showed it, and 25 of 25 runs passed on a crowded machine. A gateway stopped at once with a healthy controller, also beside a paused node.
+With the controller paused or dead it took 5 s, and a second signal ended it at once, with status 1. Each time a successor carried on, and all samples were counted as ingested.

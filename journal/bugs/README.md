@@ -10,11 +10,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | df967767, 01c86fb0 | [a_restart_within_the_wait_makes_no_heap_of_two](../../crates/formats/tests/main/spead/ends.rs) | Pauses, reused numbers and overlaps now show a restart. The rest has the same packets as a sound heap |
 | [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
-| [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
+| [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed, df967767 | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
 | [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault, and still does if it is paused for long | f5455ae5, 04be5491 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/regressions/clients/test_followers.py) | The nodes keep versions for a follower, for a bounded time. With no bound, a watcher could block updates and stops |
-| [B38](B38-strays-at-a-stop.md) | A gateway that is stopped believed stray heaps, and now drops right heaps that look like strays | 058f2b07 | [a_lone_survivor_that_began_far_ahead_of_the_receiver_loses_nothing_at_a_stop](../../crates/formats/tests/main/spead/ends.rs) | A jump is believed if the silences around it bear it out. To believe every jump made all digitisers late for the next gateway |
+| [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797, 3bf34207, 84f565d7 | [the_last_heaps_are_handed_over_if_digitisers_stop_in_turn_after_a_long_stall](../../crates/formats/tests/main/spead/ends.rs) | Three forms of a fix. The last fails only where the pace is measured too low |
+| [B38](B38-strays-at-a-stop.md) | A gateway that is stopped believed stray heaps, and now drops right heaps that look like strays | 058f2b07, 84f565d7 | [a_lone_survivor_that_began_far_ahead_of_the_receiver_loses_nothing_at_a_stop](../../crates/formats/tests/main/spead/ends.rs) | A jump is believed if the silences around it bear it out. To believe every jump made all digitisers late for the next gateway |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress | bde5f724, 1ee18134 | [test_with_no_controller_output_goes_on_without_a_standby_that_is_paused](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways. To give up a silent standby lost samples, as any fix of the rest would |
@@ -22,6 +24,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |  | [test_a_source_goes_on_after_one_crash_while_another_node_restarted](../../tests/regressions/storage/test_doubt.py) | No fix was built: its file shows that none can be complete, and weighs four ways to narrow it |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry | 654e2a0f, e9ac94eb | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | Two causes are mended. Asking the reader before an answer is made again helped only in the simulator, and was left out |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
+| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots](../../tests/regressions/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
 | [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/regressions/outside/test_etcd_members.py) | No fix was built: its file weighs three |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/regressions/outside/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
@@ -68,8 +71,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A26](A26-reopened-source.md) | A reopened Python source said that nothing was acknowledged | ff835b1e | [test_a_reopened_source_knows_what_is_acknowledged](../../tests/regressions/clients/test_python_edges.py) | None |
 | [A27](A27-dada-endian-and-sideband.md) | A DADA header's `ENDIAN` and a negative `BW` were ignored | 3dee0b86 | [values_in_another_byte_order_are_refused](../../crates/formats/tests/main/dada.rs) | Such files must be rewritten |
 | [A28](A28-digest-of-a-slice.md) | Small files of a slice were taken for one another | 3dee0b86 | [small_files_of_a_slice_of_a_large_token_are_told_apart](../../crates/client/src/samples.rs) | A large file of whole tokens is read once more if its slice has under 64 MiB |
-| [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797 | [a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again](../../crates/formats/tests/main/spead.rs) | A part of B29 is open again |
-| [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | 01c86fb0 | [test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two](../../tests/regressions/clients/test_gateway_packets.py) | Packets are read with their times of arrival |
+| [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797, df967767 | [a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again](../../crates/formats/tests/main/spead.rs) | A part of B29 is open again |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/regressions/clients/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/regressions/flow/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/regressions/outside/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -102,7 +104,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c, 72f8a27e, b99956d6 | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
-| [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797 | [a_receiver_that_ends_hands_over_the_last_heaps_of_a_survivor](../../crates/formats/tests/main/spead.rs) | At its end a gateway follows a clock that is up to three waits ahead |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
@@ -149,7 +150,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C51](C51-drain-among-switches.md) | `drain` did not return while switches went on beside a trailing reader of state | 253fbb7a | [test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails](../../tests/regressions/control/test_drained.py) | None |
 | [C52](C52-interrupted-submit.md) | An interrupted `submit` left a run that took input and never made output | 4fad09f1, e38ff4de | [test_a_submit_that_is_killed_during_its_upload_lapses](../../tests/regressions/clients/test_interrupted_submit.py) | A `submit` that is silent for 8 s during its upload fails; protocol |
 | [C53](C53-replacing-a-member-of-etcd.md) | Replacing a member of etcd left two voters for good | e9f0fab8, 28db7776 | [test_a_member_is_replaced_although_its_supervisor_starts_it_again](../../tests/regressions/outside/test_etcd_members.py) | A dropped member returns only with an empty folder |
-| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system](../../tests/regressions/storage/test_snapshot_room.py) | Every node takes the disk for two snapshots when a run starts, if the file system has plenty |
 | [C55](C55-guest-at-the-end-again.md) | With a guest that started at the very end, the reader of a slice and `tables --follow` waited for ever | 633a895d | [test_the_reader_of_a_slice_of_it_finishes](../../tests/regressions/flow/test_guest_at_the_end.py) | None |
 | [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87, 1c8d3a53 | [test_no_node_holds_numpy_however_it_was_started](../../tests/python/test_node_memory.py) | Pip's command starts Python twice |
 | [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f, 10f9fa0f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/regressions/clients/test_sparse_inputs.py) | None |

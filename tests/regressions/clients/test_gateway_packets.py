@@ -33,8 +33,8 @@ CASES = [
     pytest.param(*STALL, True, id="a stall inside a heap"),
     pytest.param(*STALL, False, id="a stall, with one timestamp", marks=pytest.mark.open_bug("B29", timing=True)),
     pytest.param(*PACED, True, id="packets that are paced over more than the wait"),
-    pytest.param(*PACED, False, id="paced, with one timestamp", marks=pytest.mark.timed),
-    pytest.param(lambda number, packet: 0, 2 * HEAP + CHANNELS, True, id="an origin inside a heap"),
+    pytest.param(*PACED, False, id="paced, with one timestamp", marks=pytest.mark.timed(anywhere=True)),
+    pytest.param(lambda number, packet: 0, 2 * HEAP + CHANNELS, False, id="an origin inside a heap"),
 ]
 
 

@@ -64,3 +64,22 @@ def test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system(bed
         kill(bed, *bed.names)
         restart(bed, *bed.names)
     read_all(bed, expected)
+
+
+@pytest.mark.open_bug("C54", timing=True)
+def test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots(bed):
+    allow(240)
+    delay, cluster = 70, start_on_own_file_systems(bed, "--disk", "130MiB")
+    for name in bed.names:
+        folder = Path(f"/proc/{bed.processes[f'{name}-disk'].pid}/root{bed.folder / name}")
+        with open(folder / "other", "wb") as other:
+            os.posix_fallocate(other.fileno(), 0, 120 << 20)
+    program = retune.Program(frame=1)
+    sums = program.stage("accumulate", program.input("x", f"u32[lane={LANES}]"), overflow="wrap")
+    program.output("out", program.stage("add", sums, sums.delayed(delay), overflow="wrap"))
+    cluster.submit(program, tune=False)
+    tokens = np.random.default_rng(0).integers(0, 2**32, (500, LANES), np.uint32)
+    Call(cluster.feed, "x", tokens)
+    require(eventually(lambda: "is full" in str(cluster.status()["waiting_for"]), 60), "a file system to fill")
+    reader = Reader(cluster)
+    assert eventually(lambda: reader.tokens == len(tokens), 25), f"stuck at {reader.tokens}: {bed.waiting_for()}"

@@ -127,16 +127,19 @@ impl Heaps {
             self.bytes += len;
         }
         let slot = self.begun.get_mut(&key)?;
-        let partial = match slot {
-            Slot::Partial(partial) => partial,
-            &mut Slot::Whole(timestamp) => {
-                // This is the only sign of a restart that was too quick to be a pause.
-                if packet.items.counter(TIMESTAMP, &[]).zip(timestamp).is_some_and(|(new, old)| new != old) {
-                    self.restarts.insert(sender, self.serial);
-                }
+        // This is the only sign of a restart that was too quick to be a pause.
+        if let Slot::Whole(Some(old)) = *slot
+            && packet.items.counter(TIMESTAMP, &[]).is_some_and(|new| new != old)
+        {
+            self.restarts.insert(sender, self.serial);
+            if self.bytes + len > self.most_bytes / 2 {
+                counts.incomplete += u64::from(packet.offset == 0);
                 return None;
             }
-        };
+            (self.serial, self.bytes) = (self.serial + 1, self.bytes + len);
+            *slot = Slot::Partial(Partial::new(self.serial, now, len));
+        }
+        let Slot::Partial(partial) = slot else { return None };
         let has_restarted = self.restarts.get(&sender).is_some_and(|&serial| serial >= partial.serial);
         let has_paused = partial.arrived_at.is_some_and(|then| time.abs_diff(then) >= self.wait);
         partial.is_doubted |= has_restarted || has_paused || partial.idle(now) >= self.wait;
@@ -213,7 +216,9 @@ impl Partial {
     fn may_own(&self, packet: &Packet) -> bool {
         let timestamps =
             packet.items.counter(TIMESTAMP, &[]).and_then(|theirs| Some((theirs, self.timestamp()?)));
-        timestamps.map_or(!self.is_doubted, |(theirs, ours)| theirs == ours)
+        let piece = packet.offset..packet.offset + packet.payload.len();
+        let contradicts = || self.pieces.contains(&piece) && self.payload[piece.clone()] != *packet.payload;
+        timestamps.map_or_else(|| !self.is_doubted && !contradicts(), |(theirs, ours)| theirs == ours)
     }
 
     /// Where it belongs among the pieces, unless it overlaps one.

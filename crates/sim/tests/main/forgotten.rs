@@ -83,9 +83,14 @@ fn the_first_seeds_deliver_nothing_from_nodes_that_a_member_has_gone_on_without(
     };
     let mut sweep = retune_sim::sweep(0..24, scenario, || ());
     // Now and then the newest block has been acknowledged, and so the operator has given that up.
-    let given_up = sweep.failures.extract_if(.., |(_, it)| it.what.starts_with("source 0 found")).count();
+    let given_up = sweep
+        .failures
+        .extract_if(.., |(_, it)| {
+            it.what.starts_with("source 0 found") && it.what.ends_with("were acknowledged")
+        })
+        .count();
     println!("{sweep}");
-    assert!(sweep.failures.is_empty() && given_up < 4, "a promise was broken");
+    assert!(sweep.failures.is_empty() && given_up <= 1, "a promise was broken");
     assert!(sweep.tally.expulsions > 0, "no source went on without the holders");
 }
 

@@ -78,3 +78,48 @@ fn a_lone_survivor_that_began_far_ahead_of_the_receiver_loses_nothing_at_a_stop(
     end(&mut array, false, |_| None);
     open_bug("B38", || assert!(array.has_kept(100_000..100_100)));
 }
+
+#[test]
+fn the_last_heaps_are_handed_over_if_digitisers_stop_in_turn_after_a_long_stall() {
+    const STALL: u64 = 5000;
+    let mut array = patient_array(4);
+    array.run(200, |_| Some(0));
+    array.run(STALL, |_| None);
+    for (stopped, heaps) in [200, 20, 20, 400].into_iter().enumerate() {
+        array.run(heaps, |antenna| (antenna >= stopped as u64).then_some(-(STALL as i64)));
+    }
+    let sent = array.time - STALL;
+    end(&mut array, true, |_| None);
+    open_bug("B37", || assert!(array.has_kept(0..sent)));
+}
+
+/// A digitiser dies after some thirds of its first heap, and is back at once. Returns whether no sample is wrong.
+fn survives_a_quick_restart(old: &[u64], new: &[u64]) -> bool {
+    let third = |heap, third: u64| {
+        let (offset, len) = (third * HEAP / 3, HEAP / 3);
+        let numbers = [(1, 0), (2, HEAP), (3, offset), (4, len), (0x1600 + third.min(1), heap * HEAP)];
+        let pointers = numbers.map(|(id, value): (u64, u64)| 1 << 63 | id << 48 | value);
+        let words = pointers.into_iter().chain([0x3300 << 48]).flat_map(u64::to_be_bytes);
+        let payload = (offset..offset + len).map(|sample| value(heap * HEAP + sample, 0));
+        Vec::from_iter([0x53, 4, 2, 6, 0, 0, 0, 6].into_iter().chain(words).chain(payload))
+    };
+    let packets = old.iter().map(|&it| (0, third(0, it))).chain(new.iter().map(|&it| (2, third(2, it))));
+    let (samples, _) =
+        play(&mut Receiver::new(Settings { antennas: 0..1, ..settings() }, 0), packets.collect());
+    (0..).zip(&samples).all(|(sample, &found)| found == 0 || found == value(sample, 0))
+}
+
+#[test]
+fn a_restart_within_the_wait_makes_no_heap_of_two() {
+    assert!(survives_a_quick_restart(&[0, 1], &[1, 2]));
+    assert!(survives_a_quick_restart(&[0], &[0, 1, 2]));
+    open_bug("A30", || assert!(survives_a_quick_restart(&[0], &[1, 2])));
+}
+
+#[test]
+fn a_heap_is_kept_although_its_number_has_just_been_used() {
+    let renumbered = |half| [&packet(0, 0, half)[..16], &packet(1, 0, half)[16..]].concat();
+    let packets = vec![(0, packet(0, 0, 0)), (0, packet(0, 0, 1)), (1, renumbered(0)), (1, renumbered(1))];
+    let (samples, _) = play(&mut Receiver::new(Settings { antennas: 0..1, ..settings() }, 0), packets);
+    assert_eq!(samples, Vec::from_iter((0..2 * HEAP).map(|sample| value(sample, 0))));
+}
