@@ -10,7 +10,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | df967767, 01c86fb0 | [a_restart_within_the_wait_makes_no_heap_of_two](../../crates/formats/tests/main/spead/ends.rs) | Pauses, reused numbers and overlaps now show a restart. The rest has the same packets as a sound heap |
+| [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | df967767, 01c86fb0, 7d7bde65 | [a_restart_within_the_wait_makes_no_heap_of_two](../../crates/formats/tests/main/spead/ends.rs) | Pauses, reused numbers and overlaps now show a restart. The rest has the same packets as a sound heap |
 | [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
 | [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed, df967767 | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
@@ -104,6 +104,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c, 72f8a27e, b99956d6 | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
+| [B39](B39-number-used-again.md) | A heap whose number had just been used was dropped, and no count showed it | 7d7bde65 | [a_heap_is_kept_although_its_number_has_just_been_used](../../crates/formats/tests/main/spead/ends.rs) | None |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
