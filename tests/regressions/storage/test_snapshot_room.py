@@ -80,6 +80,6 @@ def test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four
     cluster.submit(program, tune=False)
     tokens = np.random.default_rng(0).integers(0, 2**32, (500, LANES), np.uint32)
     Call(cluster.feed, "x", tokens)
-    require(eventually(lambda: "is full" in str(cluster.status()["waiting_for"]), 60), "a file system to fill")
+    require(eventually(lambda: "full" in str(cluster.status()["waiting_for"]), 60), "the disks to fill")
     reader = Reader(cluster)
     assert eventually(lambda: reader.tokens == len(tokens), 25), f"stuck at {reader.tokens}: {bed.waiting_for()}"
