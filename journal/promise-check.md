@@ -632,3 +632,40 @@ Single trials with no faults covered P89 and P91 to P95, with the README's comma
 | E11, G8 | their marked tests | Both passed, once |
 
 **Not done.** P14 needs hundreds of machines. Nothing staged C26, C29, C46, D13, D23, E13, G1 or G13 on purpose, nor C25 beyond the scene `spill`. P33 was tried only for load, P90 with no hostile stage, and P94 without another version of the protocol.
+
+## After the last fixes
+
+2027-01-06. On abf35205, on fresh seeds, with neither check changed, by someone who wrote none of the fixes. The runs had 14 cores of a machine under a load of 35 to 150, and other work ran on those cores too.
+**No token was wrong, no acknowledged input was lost, no process died by itself, and no node exceeded its memory** (at worst 81%) **or its disk. Three runs of `checks/outside` broke a promise of progress or of status.**
+
+It made 92 runs, through every scene: 85 GB of input, 1,422 faults, 627 switches, 1,300 table updates, 241 guests and 96 dumps. It compared 9.7 million tokens and 82,000 heaps.
+Four switches and two guests were refused. A seed's scene is the one at the seed's remainder in the row's list.
+
+| seeds | scenes | broken |
+|---|---|---|
+| 179808 to 179811 | `calm overload guests burst`, one at a time on six cores | none; the longest stall was 0.10 s |
+| 8059392 to 8059427 | `storm tight laggard lasting bad_disk second_loss full_store deposed etcd_disk deaf_leader leaderless fill hasty rolling slow_link late archive hoard members rights least shrunk jury spill hosts blackout signals clocks dead_start both_copies doubt tuner crowd array pooling skewed` | none |
+| 4095000 to 4095035 | the same | **4095014 (`slow_link`): P37, P39. 4095022 (`jury`): P17, P58. 4095024 (`hosts`): P17** |
+| 3869242 to 3869249; 5865844 to 5865851 | `tight storm` | none |
+
+`checks/promises` ran in full once, with seed 803377. It had 48 faults, compared 65,074 tokens, and kept every promise that it tested.
+The third checker of the last section ran with seeds 575120 to 575125. It had 192 faults, 18 of them power cuts, compared 1.5 million tokens and 21,000 heaps, and found nothing broken.
+
+**The slow link.** A reader behind 4 kB/s got no frame in 59 s, and caught up once the link was mended. That is counted as [C38](bugs/C38-one-slow-link-to-many-nodes.md) by likeness, and was not traced. It is not new:
+with that seed on crowded cores it came in two runs of four, both on abf35205 and on 96a15e68. With only four runs on six cores it also came in two of four, on abf35205.
+
+**Status.** Both runs had credentials. For about a minute no `status` answered within 3 s, so the check never saw it all clear. In each run a `set` and a `switch` failed after 20 s, and the `set` said that no controller answered. All output came.
+That minute was the one in which the eight repeats of `slow_link` were added, which made 16 runs on eight cores. The check itself took up to 10 s to notice its 3 s, and `status` answered again when those ended.
+That points at the machine, and is like [D23](bugs/D23-floods-at-a-starved-controller.md) without a flood. They stand as broken.
+To see whether a fix had caused it, each seed ran twice more on abf35205 and twice on 96a15e68, eight runs on 14 cores, and none broke a promise. With a controller on one core beside 40 busy loops, `status` took at most 0.75 s on the one and 0.62 s on the other, in one run each.
+
+**The mixes of the last section** ran once each, with seeds 604288 to 604295, five at a time on crowded cores. The one with gateways first gave no verdict, by a mistake in setting it up, and then kept every promise.
+The others did too, but for the drain among switches and guests (604291), which broke P4 and P64 with a stall of 0.75 s. The sources' acknowledgements paused with it. It is like [G13](bugs/G13-switches-on-starved-cores.md), and was not traced. That mix was run again:
+
+| commit | seeds | cores | broken |
+|---|---|---|---|
+| abf35205 | 604291 to 604293 | six, one run at a time | none; the longest stall was 0.17 s, and the drains took 5 to 6.4 s |
+| abf35205 | 604291 to 604294 | crowded | 604293: P4, P64, with 0.54 s |
+| 96a15e68 | 604291 to 604294 | crowded | all four: P48, P57 ([C51](bugs/C51-drain-among-switches.md), since fixed). 604293: P4, P64 too, with up to 2.2 s |
+
+**Not done.** `--spoil`, `checks/rights`, the single trials, `doubt` with `how=killed`, and the marked tests of open bugs were not run. Nothing exercised P14, P89, P92 to P94 or P97.

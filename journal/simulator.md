@@ -169,6 +169,9 @@ The same 100,000 had three failures on c386fc3, with checks for overflow (75887,
 Earlier sweeps, each on a commit of its own, had 11 failures in 42,000 seeds, 10 in 48,000, 3 in 30,000 and 2 in 49,000.
 Three of the first (22645, 38283 and 41617) no longer failed on the next build, and were never traced.
 
+Since the fixes, 14,000 fresh seeds ran on 96a15e68, from 7100000 on, and none failed. 20,000 ran on abf3520, from 7300000 on, and one failed: [A31](bugs/A31-stray-freed-before-it-was-compared.md).
+A seed now takes about 0.26 core-seconds, and the 100,000 have not been run again. On 96a15e68 `cargo xtask plant` caught 16 of its 17 bugs. A new test catches the last, the return of an expelled node.
+
 ## Still open
 
 - A plan written by hand is taken as it is while no input flows, since nothing shows yet how long its units will take to fill.

@@ -72,6 +72,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A27](A27-dada-endian-and-sideband.md) | A DADA header's `ENDIAN` and a negative `BW` were ignored | 3dee0b86 | [values_in_another_byte_order_are_refused](../../crates/formats/tests/main/dada.rs) | Such files must be rewritten |
 | [A28](A28-digest-of-a-slice.md) | Small files of a slice were taken for one another | 3dee0b86 | [small_files_of_a_slice_of_a_large_token_are_told_apart](../../crates/client/src/samples.rs) | A large file of whole tokens is read once more if its slice has under 64 MiB |
 | [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797, df967767 | [a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again](../../crates/formats/tests/main/spead.rs) | A part of B29 is open again |
+| [A31](A31-stray-freed-before-it-was-compared.md) | A source's other bytes were acknowledged, where a stray had been freed before it was compared | e2a8c8fd | [other_bytes_are_refused_although_the_stray_has_been_freed](../../crates/protocol/src/source/writer.rs) | None |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/regressions/clients/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/regressions/flow/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/regressions/outside/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
