@@ -22,13 +22,13 @@ And a packet that has the number of a heap just completed, with another timestam
 
 A packet that has other bytes for a piece that has come begins the heap anew.
 
-What is left is a sender that is back at the same number within `--wait`, with all its timestamps up to there lost, and whose packets fill only holes. Up to that heap's end, those are the very packets of a sound heap.
+What is left is a sender that is back at the same number within `--wait`, with all its timestamps up to there lost, and whose packets fill only holes. So is an old heap that lacks its first packet, and is completed by the new one's. Up to that heap's end, those are the very packets of a sound heap.
 So only a later timestamp could show it, and every heap would have to wait for the next. That was not built.
 
 ## Tests
 
 `test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two` (`tests/regressions/clients/test_gateway_packets.py`). Both cases failed without the fix.
-`a_restart_within_the_wait_makes_no_heap_of_two` (`crates/formats/tests/main/spead/ends.rs`) has the overlap, which failed without its fix, and what is left, marked as this bug. Nobody has attacked the rule for overlaps.
+`a_restart_within_the_wait_makes_no_heap_of_two` (`crates/formats/tests/main/spead/ends.rs`) has the overlap, which failed without its fix, and what is left, marked as this bug.
 
 ## Cost
 
@@ -45,3 +45,7 @@ The case that showed the bug passes, and its two regression tests failed before 
 Streams over IPv4, IPv6, mapped IPv4 and IPv4 multicast were stored exactly across a pause of the gateway; with packets of 1 KiB, reading one took about a fifth more processor time (2.0 against 1.6 µs, on a busy machine).
 As before the fix, a digitiser that died in its first heap, was back within `--wait` and lost its first packet had wrong samples flagged as real, even where its new packets contradicted the old.
 Also as before, a gateway that was paused during a restart dropped 20 whole heaps whose numbers it had just seen, and no count said why.
+
+Later, by an independent tester:
+With the rule for overlaps, a quick restart whose packets overlap the old heap's gives no wrong sample, and repeated or shuffled packets cost no heap.
+The case without an overlap still gives wrong samples, as listed. So does one in which only the old heap's last packet arrived and the new heap lost nothing: 512 wrong samples, before and after this change.

@@ -2,7 +2,8 @@
 
 ## Status
 
-Fixed. It was not staged on real processes.
+Open in part. Other bytes are still acknowledged where nothing is left to compare them with: a part of a freed stray, and input that was released before the source came, as with `feed --at 0`.
+The position keeps its first content. A checksum cannot judge a part, and to refuse such tokens unseen would refuse every honest repeat too.
 
 ## How it showed
 
@@ -22,7 +23,7 @@ That does not stop a source that forges a checksum, which deceives only itself. 
 
 ## Tests
 
-`other_bytes_are_refused_although_the_stray_has_been_freed`, in that file, which fails without the fix. The seed passes.
+`other_bytes_are_refused_although_the_stray_has_been_freed`, in that file, which fails without the fix. Its last case, a part of a stray, is marked as this bug. The seed passes.
 
 ## Cost
 
@@ -31,3 +32,10 @@ None.
 ## What was tried and failed
 
 Nothing.
+
+## Attacks
+
+By an independent tester, on real processes.
+The bug was staged on real processes, with strays that were read and freed before their tokens were sent again: a frame of other bytes was acknowledged before the fix, and refused in three of three runs after it.
+The same bytes, whole or in flushed pieces, were accepted in six of six runs, and three fills around strays gave exact output.
+Other bytes for only a part of a freed stray, followed by a flush, are still acknowledged, in three of three runs.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. Nobody has attacked the fix.
+Open. Such heaps are still dropped, but they are now counted as `incomplete`.
 
 ## How it showed
 
@@ -16,11 +16,11 @@ A whole heap is remembered for `--wait`, so that repeats of its packets are igno
 
 ## Fix
 
-A packet with another timestamp begins a new heap under that number (`spead/heaps.rs`).
+Only the count (`spead/heaps.rs`).
 
 ## Tests
 
-`a_heap_is_kept_although_its_number_has_just_been_used` (`crates/formats/tests/main/spead/ends.rs`), which failed without the fix.
+`a_heap_is_kept_although_its_number_has_just_been_used` (`crates/formats/tests/main/spead/ends.rs`), which is marked as this bug, and checks the count.
 
 ## Cost
 
@@ -28,4 +28,4 @@ None.
 
 ## What was tried and failed
 
-Nothing.
+A packet with another timestamp began a new heap under that number. That kept these heaps, but another independent tester got 30,695 wrong samples from a sender that gives all its heaps one number and loses packets. It was undone.

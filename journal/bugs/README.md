@@ -11,12 +11,14 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
 | [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | df967767, 01c86fb0, 7d7bde65 | [a_restart_within_the_wait_makes_no_heap_of_two](../../crates/formats/tests/main/spead/ends.rs) | Pauses, reused numbers and overlaps now show a restart. The rest has the same packets as a sound heap |
+| [A31](A31-stray-freed-before-it-was-compared.md) | A source's other bytes were acknowledged, where a stray had been freed before it was compared | e2a8c8fd | [other_bytes_are_refused_although_the_stray_has_been_freed](../../crates/protocol/src/source/writer.rs) | A whole stray is now judged by its checksum. For the rest nothing is left to compare |
 | [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
 | [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed, df967767 | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
 | [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault, and still does if it is paused for long | f5455ae5, 04be5491 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/regressions/clients/test_followers.py) | The nodes keep versions for a follower, for a bounded time. With no bound, a watcher could block updates and stops |
 | [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797, 3bf34207, 84f565d7 | [the_last_heaps_are_handed_over_if_digitisers_stop_in_turn_after_a_long_stall](../../crates/formats/tests/main/spead/ends.rs) | Three forms of a fix. The last fails only where the pace is measured too low |
 | [B38](B38-strays-at-a-stop.md) | A gateway that is stopped believed stray heaps, and now drops right heaps that look like strays | 058f2b07, 84f565d7 | [a_lone_survivor_that_began_far_ahead_of_the_receiver_loses_nothing_at_a_stop](../../crates/formats/tests/main/spead/ends.rs) | A jump is believed if the silences around it bear it out. To believe every jump made all digitisers late for the next gateway |
+| [B39](B39-number-used-again.md) | A heap whose number had just been used was dropped, and no count showed it | 7d7bde65 | [a_heap_is_kept_although_its_number_has_just_been_used](../../crates/formats/tests/main/spead/ends.rs) | They are now counted. To keep them gave wrong samples, and was undone |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress | bde5f724, 1ee18134 | [test_with_no_controller_output_goes_on_without_a_standby_that_is_paused](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways. To give up a silent standby lost samples, as any fix of the rest would |
@@ -72,7 +74,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A27](A27-dada-endian-and-sideband.md) | A DADA header's `ENDIAN` and a negative `BW` were ignored | 3dee0b86 | [values_in_another_byte_order_are_refused](../../crates/formats/tests/main/dada.rs) | Such files must be rewritten |
 | [A28](A28-digest-of-a-slice.md) | Small files of a slice were taken for one another | 3dee0b86 | [small_files_of_a_slice_of_a_large_token_are_told_apart](../../crates/client/src/samples.rs) | A large file of whole tokens is read once more if its slice has under 64 MiB |
 | [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797, df967767 | [a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again](../../crates/formats/tests/main/spead.rs) | A part of B29 is open again |
-| [A31](A31-stray-freed-before-it-was-compared.md) | A source's other bytes were acknowledged, where a stray had been freed before it was compared | e2a8c8fd | [other_bytes_are_refused_although_the_stray_has_been_freed](../../crates/protocol/src/source/writer.rs) | None |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/regressions/clients/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/regressions/flow/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/regressions/outside/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -105,7 +106,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c, 72f8a27e, b99956d6 | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
-| [B39](B39-number-used-again.md) | A heap whose number had just been used was dropped, and no count showed it | 7d7bde65 | [a_heap_is_kept_although_its_number_has_just_been_used](../../crates/formats/tests/main/spead/ends.rs) | None |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |

@@ -132,12 +132,7 @@ impl Heaps {
             && packet.items.counter(TIMESTAMP, &[]).is_some_and(|new| new != old)
         {
             self.restarts.insert(sender, self.serial);
-            if self.bytes + len > self.most_bytes / 2 {
-                counts.incomplete += u64::from(packet.offset == 0);
-                return None;
-            }
-            (self.serial, self.bytes) = (self.serial + 1, self.bytes + len);
-            *slot = Slot::Partial(Partial::new(self.serial, now, len));
+            counts.incomplete += u64::from(packet.offset == 0);
         }
         let Slot::Partial(partial) = slot else { return None };
         let has_restarted = self.restarts.get(&sender).is_some_and(|&serial| serial >= partial.serial);
