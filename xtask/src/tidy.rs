@@ -14,6 +14,8 @@ const FORBIDDEN: &[(&str, &[&str])] = &[
     ("reference", &["retune-compiler", "retune-exec", "retune-stages", "tokio"]),
     ("compiler", &["retune-exec", "retune-protocol", "retune-net", "retune-store", "tokio"]),
     ("tuner", &["retune-net", "retune-store", "tokio"]),
+    ("array-clock", &["retune-", "tokio"]),
+    ("gateway", &["retune-protocol", "retune-formats", "retune-net", "tokio"]),
     ("protocol", &["retune-net", "retune-store", "tokio"]),
 ];
 

@@ -1,0 +1,196 @@
+//! The array clock: the position that a telescope's digitisers are sampling now.
+//!
+//! One digitiser's timestamps may be wrong, and no time of day is trusted. So each gateway sends the controller a
+//! [`Report`] with a vote for each antenna that it hears. The clock runs at the sample rate, and the controller moves
+//! it only as far as more than half of *all* the input's antennas demand. Without such a majority it coasts.
+//!
+//! Nothing here is stored. A new leader learns the clock from the gateways.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// How often a gateway reports to the controller, and an active gateway to its standbys.
+pub const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a gateway tells the controller.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// In samples a second.
+    pub sample_rate: f64,
+    /// How long a vote lasts, and by how much clocks may differ and still agree.
+    pub tolerance: Duration,
+    /// Whether this gateway is the one that feeds its antennas to the cluster.
+    pub is_active: bool,
+    pub votes: Vec<Vote>,
+    /// The end of the furthest sample that the gateway has accepted.
+    pub placed: u64,
+    /// The last reply's reading, advanced by the time since that reply came.
+    pub reading: Option<Reading>,
+}
+
+/// The last packet that was heard from some antennas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vote {
+    pub antennas: Range<usize>,
+    /// Where its samples end.
+    pub position: u64,
+    /// How long ago it arrived.
+    pub age: Duration,
+}
+
+/// The controller's answer to a [`Report`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    pub reading: Reading,
+    /// The position that a majority has not passed, or the furthest one heard if no majority is heard.
+    /// It stands still when the digitisers do, while the clock goes on.
+    pub front: u64,
+    /// Whether the active gateway hears fewer than half of the antennas that this gateway hears.
+    pub is_active_deaf: bool,
+}
+
+/// What the clock showed at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub position: u64,
+    pub state: State,
+    /// Tells one leader's clock from another's. It is the time of the clock's first exchange.
+    pub epoch: Duration,
+    /// The moment, in that leader's own time.
+    pub time: Duration,
+}
+
+/// How far the clock can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum State {
+    /// No antenna has been heard. The clock stands at the ingested position.
+    Unstarted,
+    /// It runs from the ingested position, so it may be far behind the digitisers.
+    Unset,
+    /// A majority of the antennas has agreed with it.
+    Set,
+}
+
+/// The controller's side of the clock of one input.
+#[derive(Clone, Debug)]
+pub struct ArrayClock {
+    /// The latest vote of each antenna.
+    ballots: Vec<Ballot>,
+    /// When an active gateway last heard each antenna, in seconds.
+    heard_by_active: Vec<f64>,
+    /// The clock shows `offset + sample_rate * now`.
+    offset: f64,
+    state: State,
+    epoch: Option<Duration>,
+    placed: u64,
+}
+
+/// A vote in the controller's own time.
+#[derive(Clone, Copy, Debug)]
+struct Ballot {
+    heard_at: f64,
+    position: u64,
+    /// Bounds on the offset of the antenna's clock. They differ by the time that the report may have taken.
+    min_offset: f64,
+    max_offset: f64,
+}
+
+impl ArrayClock {
+    /// `antennas` is the length of the input's first axis.
+    pub fn new(antennas: usize) -> ArrayClock {
+        let never = f64::NEG_INFINITY;
+        ArrayClock {
+            ballots: vec![
+                Ballot { heard_at: never, position: 0, min_offset: 0.0, max_offset: 0.0 };
+                antennas
+            ],
+            heard_by_active: vec![never; antennas],
+            offset: 0.0,
+            state: State::Unstarted,
+            epoch: None,
+            placed: 0,
+        }
+    }
+
+    /// Counts a report's votes and answers it. `ingested` is the position that all the input's sources have reached.
+    pub fn exchange(&mut self, now: Duration, report: &Report, ingested: u64) -> Reply {
+        let (epoch, seconds) = (*self.epoch.get_or_insert(now), now.as_secs_f64());
+        let elapsed_samples = report.sample_rate * seconds;
+        let mut front = self.placed;
+        if elapsed_samples.is_finite() {
+            if self.state == State::Unstarted {
+                self.offset = ingested as f64 - elapsed_samples;
+            }
+            if let Some(inherited) = report.reading.filter(|it| it.epoch != epoch) {
+                self.offset = self.offset.max(inherited.position as f64 - elapsed_samples);
+                self.state = self.state.max(inherited.state);
+            }
+            self.record(now, report);
+            front = self.follow_majority(seconds, report);
+        }
+        let position = (self.offset + elapsed_samples).round() as u64;
+        Reply {
+            reading: Reading { position, state: self.state, epoch, time: now },
+            front,
+            is_active_deaf: self.is_active_deaf(seconds, report),
+        }
+    }
+
+    fn record(&mut self, now: Duration, report: &Report) {
+        // The report left no earlier than the time that it echoes. Without an echo it may be of any age.
+        let echo = report.reading.filter(|it| Some(it.epoch) == self.epoch);
+        let max_delay = echo.map_or(f64::INFINITY, |it| now.saturating_sub(it.time).as_secs_f64());
+        self.placed = self.placed.max(report.placed);
+        for vote in &report.votes {
+            let heard_at = now.as_secs_f64() - vote.age.as_secs_f64();
+            let min_offset = vote.position as f64 - report.sample_rate * heard_at;
+            let max_offset = min_offset + report.sample_rate * max_delay;
+            for antenna in self.antennas_of(vote) {
+                self.state = self.state.max(State::Unset);
+                if heard_at >= self.ballots[antenna].heard_at {
+                    self.ballots[antenna] =
+                        Ballot { heard_at, position: vote.position, min_offset, max_offset };
+                }
+                if report.is_active {
+                    self.heard_by_active[antenna] = self.heard_by_active[antenna].max(heard_at);
+                }
+            }
+        }
+    }
+
+    /// Moves the clock as far as a majority demands, and returns the front.
+    fn follow_majority(&mut self, now: f64, report: &Report) -> u64 {
+        let (majority, tolerance) = (self.ballots.len() / 2 + 1, report.tolerance.as_secs_f64());
+        let mut live: Vec<_> = self.ballots.iter().filter(|it| now - it.heard_at <= tolerance).collect();
+        if live.len() < majority {
+            return live.iter().map(|it| it.position).fold(self.placed, u64::max);
+        }
+        let nth = majority - 1;
+        let at_least =
+            live.select_nth_unstable_by(nth, |a, b| b.min_offset.total_cmp(&a.min_offset)).1.min_offset;
+        let at_most =
+            live.select_nth_unstable_by(nth, |a, b| a.max_offset.total_cmp(&b.max_offset)).1.max_offset;
+        self.offset = self.offset.max(at_least).min(at_most);
+        let error = |it: &Ballot| (self.offset - it.min_offset).max(it.max_offset - self.offset);
+        if live.iter().filter(|it| error(it) <= tolerance * report.sample_rate).count() >= majority {
+            self.state = State::Set;
+        }
+        live.select_nth_unstable_by_key(nth, |it| it.position).1.position
+    }
+
+    fn is_active_deaf(&self, now: f64, report: &Report) -> bool {
+        // The active gateway's votes are up to an interval old, so only fresh votes are held against it.
+        let fresh = report.votes.iter().filter(|it| it.age <= REPORT_INTERVAL);
+        let heard = fresh.flat_map(|it| self.antennas_of(it));
+        let shared =
+            heard.clone().filter(|&it| now - self.heard_by_active[it] <= report.tolerance.as_secs_f64());
+        2 * shared.count() < heard.count()
+    }
+
+    /// The antennas of a vote that the input really has.
+    fn antennas_of(&self, vote: &Vote) -> Range<usize> {
+        vote.antennas.start..vote.antennas.end.min(self.ballots.len())
+    }
+}

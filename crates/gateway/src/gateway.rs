@@ -1,0 +1,307 @@
+//! The state machine's events and effects, and its changes of role.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::clock::{Clock, Verdict};
+use crate::early::Stamp;
+use crate::ending::Ending;
+use crate::mark::Mark;
+use crate::takeover::{Observation, Takeover};
+use crate::window::Window;
+use crate::{
+    Cause, Closed, Counts, Misfit, Piece, Progress, Reply, Report, Salvaged, Settings, Summary, Supply,
+};
+
+/// How long a standby that is told to stop stays for the cluster to get its samples, which the active gateway may lack.
+const STANDBY_LINGER: Duration = Duration::from_secs(10);
+
+/// What the caller is to do with the slice's sources.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Nothing: another gateway has them.
+    Standby,
+    /// Open them. Then call [`Gateway::handle_opened`], or [`Gateway::handle_deposed`] if that fails.
+    TakingOver,
+    /// Send what [`Gateway::poll_closed`] returns.
+    Active,
+    /// All that was sent is acknowledged. Close the sources if `closes_stream`, and call [`Gateway::salvage_all`].
+    Finished { closes_stream: bool },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Standby,
+    TakingOver,
+    /// The source has been given all before `next`, by this gateway or by a predecessor.
+    Active {
+        next: u64,
+    },
+}
+
+/// One gateway of one slice of the array. All times are since one fixed moment, and include pauses of the process.
+///
+/// Events enter through `handle_*`, and effects leave through `poll_*` and [`phase`](Self::phase). The caller:
+///
+/// 1. exchanges a [`report`](Self::report) for a reply before the first piece, and then every
+///    [`REPORT_INTERVAL`](crate::REPORT_INTERVAL);
+/// 2. passes on each packet, and calls [`handle_time`](Self::handle_time) after each batch and when idle;
+/// 3. sends each peer a [`summary`](Self::summary) at the same interval, and once more before it exits;
+/// 4. empties [`poll_salvage`](Self::poll_salvage) and looks at the phase after any event.
+pub struct Gateway {
+    settings: Settings,
+    window: Window,
+    clock: Clock,
+    /// The position that the array has passed. Holes become zeros when it is due.
+    mark: Mark,
+    /// The position that the controller says is acknowledged. A standby releases it only when it is due, which gives
+    /// the active gateway time to say what was real.
+    stored: Mark,
+    role: Role,
+    takeover: Takeover,
+    ending: Ending,
+    /// Whether the controller says that the stream has been closed.
+    has_stream_ended: bool,
+    /// The time up to which all packets have been handled.
+    now: Duration,
+}
+
+impl Gateway {
+    /// A standby that takes samples from position `first` on, which must begin a stretch.
+    pub fn new(settings: Settings, first: u64) -> Gateway {
+        assert!(settings.frame.is_multiple_of(settings.stretch) && first.is_multiple_of(settings.stretch));
+        Gateway {
+            window: Window::new(settings.clone(), first),
+            clock: Clock::new(settings.clone(), first),
+            mark: Mark::new(settings.wait, first),
+            stored: Mark::new(2 * settings.tolerance(), first),
+            role: Role::Standby,
+            takeover: Takeover::new(settings.wait),
+            ending: Ending::new(&settings),
+            has_stream_ended: false,
+            now: Duration::ZERO,
+            settings,
+        }
+    }
+
+    /// Places, queues or salvages a packet's samples. The caller must salvage a misfit, since only it has the packet.
+    pub fn handle_piece(&mut self, piece: Piece) -> Result<(), Misfit> {
+        let Piece { arrival, antenna, offset, .. } = piece;
+        let settings = &self.settings;
+        let expected = self.clock.position(arrival).max(self.window.floor());
+        // An unset clock can only be behind.
+        let max_ahead = if self.clock.is_set() { 0 } else { settings.longest_gap };
+        let timestamp = piece.timestamp.unwrap_near(settings.origin.saturating_add(expected), max_ahead);
+        let span = piece.locate(settings, timestamp, expected)?;
+        if span.bytes.len() < piece.bytes.len() {
+            let bytes = Bytes::copy_from_slice(&piece.bytes[..piece.bytes.len() - span.bytes.len()]);
+            self.window.push_salvage(Salvaged { cause: Cause::Late, timestamp, antenna, offset, bytes });
+        }
+        if !span.bytes.is_empty() {
+            let is_last_of_heap = offset + piece.bytes.len() == piece.heap_bytes;
+            let stamp = Stamp { arrival, end: span.range().end / settings.cell_bytes(), is_last_of_heap };
+            self.ending.hear_samples(arrival, piece.sender);
+            self.clock.vote(span.lane, stamp);
+            self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
+        }
+        Ok(())
+    }
+
+    /// Notes that a sender has said that its stream stops.
+    pub fn handle_stop_heap(&mut self, arrival: Duration, sender: SocketAddr) {
+        self.ending.hear_stop(arrival, sender);
+    }
+
+    /// Lets time pass. Every packet that arrived before `now` must have been handled, or zeros could take its place.
+    ///
+    /// So pass the time before a read that emptied the socket, or else the arrival of the last packet that was read.
+    pub fn handle_time(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+        let Gateway { now, ref clock, ref mut window, .. } = *self;
+        self.stored.advance(now);
+        if !matches!(self.role, Role::Active { .. }) {
+            window.release(if window.is_crowded() { self.stored.position() } else { self.stored.due() });
+        }
+        if !self.ending.is_listening() {
+            return;
+        }
+        window.review_early(|stamp| Some(clock.judge(now, stamp)).filter(|it| *it == Verdict::Place));
+        self.mark.raise(now, clock.front(now).unwrap_or(window.placed()).min(clock.position(now)));
+        self.mark.advance(now);
+        if let Some(mut cut) = self.ending.advance(now, window.placed()) {
+            if self.ending.closes_stream() {
+                // Nobody can be made late any more, so there is no reason to wait for an unset clock.
+                window.review_early(|_| (!clock.is_set()).then_some(Verdict::Place));
+                cut = window.placed();
+            }
+            self.mark.rest_at(cut);
+        }
+    }
+
+    /// Tells the gateway to hand over what it has and finish. The stream stays open for its successor.
+    pub fn handle_signal(&mut self, now: Duration) {
+        self.ending.signal(now);
+    }
+
+    /// What to tell the controller's clock now.
+    pub fn report(&self, now: Duration) -> Report {
+        self.clock.report(now, self.role != Role::Standby, self.window.placed())
+    }
+
+    /// Takes the answer to the report made at `asked_at`. `progress` is `None` if nobody has opened both sources yet.
+    pub fn handle_reply(
+        &mut self,
+        asked_at: Duration,
+        now: Duration,
+        reply: Reply,
+        progress: Option<Progress>,
+    ) {
+        self.clock.handle_reply(asked_at, now, reply);
+        self.window.review_early(|stamp| Some(self.clock.judge(self.now, stamp)));
+        if self.role == Role::Standby && progress.is_none_or(|it| self.observe(now, it, reply.is_active_deaf))
+        {
+            self.role = Role::TakingOver;
+        }
+    }
+
+    /// Follows the active gateway's progress, and returns whether to take over from it.
+    fn observe(&mut self, now: Duration, progress: Progress, is_active_deaf: bool) -> bool {
+        let Progress { acknowledged, flagged, has_ended, .. } = progress;
+        self.stored.raise(now, acknowledged);
+        self.has_stream_ended = has_ended;
+        // The floor is ahead of the controller if the active gateway is cut off only from that.
+        let has_work = self.window.closable_end(acknowledged, &self.mark).max(self.window.floor())
+            > acknowledged
+            || flagged < acknowledged
+            || self.ending.closes_stream();
+        let has_real_samples = self.window.has_real_samples(acknowledged);
+        let seen = Observation { progress, is_active_deaf, has_work, has_real_samples };
+        !has_ended && self.takeover.should_take_over(now, seen)
+    }
+
+    /// Makes the gateway active, now that it has opened the sources.
+    ///
+    /// `reach` is the end of the last sample that the cluster has, even beyond a gap. `flagged` is the same for the
+    /// flags, as a position of the samples. Gaps before `flagged` get zeros, since their flags say so already.
+    pub fn handle_opened(&mut self, now: Duration, reach: u64, flagged: u64) {
+        self.window.release(flagged);
+        let next = reach.max(self.window.floor()).next_multiple_of(self.settings.stretch);
+        if self.ending.is_listening() {
+            // A predecessor's gaps must close even if nobody sends now. All holes wait afresh, for the standbys.
+            let position = self.mark.position().max(next);
+            self.mark = Mark::new(self.settings.wait, self.window.floor());
+            self.mark.raise(now, position);
+        } else {
+            self.mark.rest_at(next);
+        }
+        self.role = Role::Active { next };
+    }
+
+    /// Makes the gateway a standby, because it has lost the sources or could not open them.
+    pub fn handle_deposed(&mut self) {
+        self.role = Role::Standby;
+        self.window.reopen();
+        self.takeover.handle_deposed();
+    }
+
+    /// The start of `wanted`, if its content is decided. Until it is asked for, late packets still get in.
+    ///
+    /// `wanted` begins at the source's position. It ends where a predecessor's samples begin again, or at `u64::MAX`.
+    pub fn poll_closed(&mut self, wanted: Range<u64>) -> Option<Closed> {
+        let Role::Active { next } = &mut self.role else { return None };
+        self.window.close(wanted, &self.mark).inspect(|closed| *next = closed.positions.end.max(*next))
+    }
+
+    /// Takes the position that this gateway's own source of samples has had acknowledged, also just after opening it.
+    pub fn handle_acknowledged(&mut self, position: u64) {
+        if matches!(self.role, Role::Active { .. }) {
+            self.window.acknowledge(position);
+        }
+    }
+
+    /// What to tell the other gateways of the slice, if this one is active.
+    pub fn summary(&self) -> Option<Summary> {
+        matches!(self.role, Role::Active { .. }).then(|| self.window.summary(self.mark.position()))
+    }
+
+    /// Takes the active gateway's summary. Answer it with [`poll_supply`](Self::poll_supply).
+    pub fn handle_summary(&mut self, summary: &Summary) {
+        if !matches!(self.role, Role::Active { .. }) {
+            self.window.handle_summary(summary);
+        }
+    }
+
+    /// The next answer to a summary. Call it until it returns `None`, or a newer summary has come.
+    pub fn poll_supply(&self, summary: &mut Summary) -> Option<Supply> {
+        self.window.supply(summary)
+    }
+
+    pub fn handle_supply(&mut self, supply: &Supply) {
+        self.window.handle_supply(supply, self.mark.position());
+    }
+
+    /// Salvages all that the gateway still holds. Call it before any exit, also after an error.
+    pub fn salvage_all(&mut self) {
+        self.window.salvage_all();
+    }
+
+    pub fn poll_salvage(&mut self) -> Option<Salvaged> {
+        self.window.poll_salvage()
+    }
+
+    pub fn phase(&self) -> Phase {
+        match self.role {
+            Role::Standby if self.has_standby_finished() => Phase::Finished { closes_stream: false },
+            Role::Standby => Phase::Standby,
+            Role::TakingOver => Phase::TakingOver,
+            Role::Active { next } => {
+                if self.is_listening()
+                    || self.floor() < next
+                    || self.window.closable_end(next, &self.mark) > next
+                {
+                    Phase::Active
+                } else {
+                    Phase::Finished { closes_stream: self.ending.closes_stream() }
+                }
+            }
+        }
+    }
+
+    fn has_standby_finished(&self) -> bool {
+        let may_leave = |signalled_at| !self.holds_samples() || self.now >= signalled_at + STANDBY_LINGER;
+        (self.has_stream_ended && self.window.floor() >= self.settings.stretch_start(self.stored.position()))
+            || (!self.is_listening() && self.ending.signalled_at().is_some_and(may_leave))
+    }
+
+    /// Whether it still wants packets. Time must go on being passed after it does not.
+    pub fn is_listening(&self) -> bool {
+        self.ending.is_listening()
+    }
+
+    /// Whether a majority of the antennas has agreed with the array clock.
+    pub fn is_clock_set(&self) -> bool {
+        self.clock.is_set()
+    }
+
+    /// The first position that it has not released.
+    pub fn floor(&self) -> u64 {
+        self.window.floor()
+    }
+
+    /// Whether it has a whole stretch of any antenna that it has not released.
+    pub fn holds_samples(&self) -> bool {
+        self.window.has_real_samples(0)
+    }
+
+    /// The memory that frames and early packets take.
+    pub fn memory_bytes(&self) -> usize {
+        self.window.memory_bytes()
+    }
+
+    pub fn counts(&self) -> Counts {
+        self.window.counts()
+    }
+}

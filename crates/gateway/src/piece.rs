@@ -1,0 +1,136 @@
+//! The samples of one packet, and where in the stream they belong.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::Settings;
+
+/// The samples of one packet. A piece says for itself where it belongs, so no other packet can misplace it.
+#[derive(Clone, Copy, Debug)]
+pub struct Piece<'a> {
+    pub sender: SocketAddr,
+    /// When the packet reached this machine, which may be long before it was read.
+    pub arrival: Duration,
+    /// The timestamp of the first sample of its heap.
+    pub timestamp: Timestamp,
+    /// The first antenna of its heap.
+    pub antenna: u64,
+    /// The size of all the samples of its heap.
+    pub heap_bytes: usize,
+    /// Where `bytes` begin among those.
+    pub offset: usize,
+    /// A part of the heap's `[sample][antenna]` array. It may begin and end within a sample.
+    pub bytes: &'a [u8],
+}
+
+/// A count of samples that was sent in a limited number of bits, and so may have wrapped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timestamp {
+    pub value: u64,
+    pub bits: u8,
+}
+
+/// Why a piece has no place in this gateway's stream.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misfit {
+    #[error("antenna {antenna} begins no group of {heap_antennas} in {antennas:?}")]
+    Antenna { antenna: u64, heap_antennas: usize, antennas: Range<usize> },
+    #[error("its samples take {heap_bytes} bytes, which is no multiple of {stretch_bytes}")]
+    Length { heap_bytes: usize, stretch_bytes: u64 },
+    #[error("a packet reaches beyond the {heap_bytes} bytes of its heap's samples")]
+    Overrun { heap_bytes: usize },
+    #[error("timestamp {timestamp} is no multiple of {stretch} after the origin, {origin}")]
+    Unaligned { timestamp: u64, stretch: u64, origin: u64 },
+    #[error("timestamp {timestamp} is {ahead} samples ahead, which is over the longest gap")]
+    TooFarAhead { timestamp: u64, ahead: u64 },
+}
+
+/// Consecutive bytes of one lane, which begin at byte `start` of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Span<'a> {
+    pub lane: usize,
+    pub start: u64,
+    pub bytes: &'a [u8],
+}
+
+impl Timestamp {
+    /// Fewer bits than this are taken for a short way to write a small number.
+    const MIN_WRAPPING_BITS: u8 = 32;
+
+    /// The number with these low bits that is nearest to `expected`, as in serial number arithmetic (RFC 1982).
+    /// One that is up to `max_ahead` beyond it is preferred, as long as that leaves some room for latecomers.
+    pub(crate) fn unwrap_near(self, expected: u64, max_ahead: u64) -> u64 {
+        if !(Self::MIN_WRAPPING_BITS..64).contains(&self.bits) {
+            return self.value;
+        }
+        let period = 1u64 << self.bits;
+        let ahead = self.value.wrapping_sub(expected) % period;
+        let is_ahead = ahead <= max_ahead.clamp(period / 2, period - period / 16);
+        let earlier = expected.checked_sub(period - ahead).filter(|_| !is_ahead);
+        earlier.unwrap_or(expected.saturating_add(ahead))
+    }
+}
+
+impl<'a> Piece<'a> {
+    /// The part of the piece that lies at or after the origin. `timestamp` is its own, unwrapped, and `expected` is
+    /// the position that the array is thought to have reached.
+    pub(crate) fn locate(
+        &self,
+        settings: &Settings,
+        timestamp: u64,
+        expected: u64,
+    ) -> Result<Span<'a>, Misfit> {
+        let &Settings { ref antennas, heap_antennas, stretch, origin, longest_gap, .. } = settings;
+        let &Piece { antenna, heap_bytes, offset, bytes, .. } = self;
+        let column =
+            usize::try_from(antenna).ok().filter(|it| antennas.contains(it)).map(|it| it - antennas.start);
+        let Some(column) = column.filter(|it| it.is_multiple_of(heap_antennas)) else {
+            return Err(Misfit::Antenna { antenna, heap_antennas, antennas: antennas.clone() });
+        };
+        let stretch_bytes = stretch * settings.cell_bytes();
+        let ahead = timestamp.saturating_sub(origin).saturating_sub(expected);
+        let start =
+            (i128::from(timestamp) - i128::from(origin)) * i128::from(settings.cell_bytes()) + offset as i128;
+        if heap_bytes == 0 || !(heap_bytes as u64).is_multiple_of(stretch_bytes) {
+            Err(Misfit::Length { heap_bytes, stretch_bytes })
+        } else if offset.saturating_add(bytes.len()) > heap_bytes {
+            Err(Misfit::Overrun { heap_bytes })
+        } else if !timestamp.abs_diff(origin).is_multiple_of(stretch) {
+            Err(Misfit::Unaligned { timestamp, stretch, origin })
+        } else if ahead > longest_gap || start > i128::from(i64::MAX) {
+            Err(Misfit::TooFarAhead { timestamp, ahead })
+        } else {
+            let before_origin = (-start).clamp(0, bytes.len() as i128) as usize;
+            Ok(Span {
+                lane: column / heap_antennas,
+                start: start.max(0) as u64,
+                bytes: &bytes[before_origin..],
+            })
+        }
+    }
+}
+
+impl<'a> Span<'a> {
+    pub fn range(&self) -> Range<u64> {
+        self.start..self.start + self.bytes.len() as u64
+    }
+
+    /// The parts before and from byte `at` of the lane. Either may be empty.
+    pub fn split_at(self, at: u64) -> (Span<'a>, Span<'a>) {
+        let at = at.clamp(self.start, self.range().end);
+        let (before, after) = self.bytes.split_at((at - self.start) as usize);
+        (Span { bytes: before, ..self }, Span { start: at, bytes: after, ..self })
+    }
+
+    /// Splits it wherever a frame ends.
+    pub fn split_by_frame(mut self, lane_bytes: u64) -> impl Iterator<Item = Span<'a>> {
+        std::iter::from_fn(move || {
+            (!self.bytes.is_empty()).then(|| {
+                let part;
+                (part, self) = self.split_at((self.start / lane_bytes + 1) * lane_bytes);
+                part
+            })
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! What a gateway heard and could not put in the stream, and the counts of what became of everything.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::Serialize;
+
+use crate::Settings;
+use crate::piece::Span;
+
+/// Why samples are salvaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Cause {
+    /// Their place had been closed, or lies before the origin.
+    Late,
+    /// They were stamped too far ahead of the array clock.
+    Early,
+    /// Other bytes had come for the same place. The first stand.
+    Conflicting,
+    /// The rest of their stretch never came.
+    Incomplete,
+    /// The buffer was full.
+    Overflowed,
+    /// Another gateway stored their place, and has not said that it stored it as real.
+    Unconfirmed,
+    /// The gateway still held them at its end.
+    Stopped,
+}
+
+/// Samples for the salvage file. They may be longer than a packet, but are no longer than a heap or a frame.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Salvaged {
+    pub cause: Cause,
+    /// The unwrapped timestamp of the stretch or heap in which they begin.
+    pub timestamp: u64,
+    /// The first antenna of their heap.
+    pub antenna: u64,
+    /// How many bytes after that timestamp they begin.
+    pub offset: usize,
+    pub bytes: Bytes,
+}
+
+/// What became of the pieces that a gateway was given. Samples are counted for each antenna.
+///
+/// The counts from `late` on are those of [`Cause`]. Each counts packets, or runs of packets that had been joined.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Counts {
+    /// The samples of acknowledged positions that this gateway had.
+    pub real_samples: u64,
+    /// Those that it lacked. If it was active, they are flagged zeros.
+    pub missing_samples: u64,
+    /// The samples that a standby supplied.
+    pub supplied_samples: u64,
+    /// The samples in memory.
+    pub held_samples: u64,
+    /// The samples that were salvaged for any [`Cause`].
+    pub salvaged_samples: u64,
+    /// The heaps whose last packet was placed.
+    pub heaps: u64,
+    /// The packets that brought nothing new.
+    pub repeated: u64,
+    pub late: u64,
+    pub early: u64,
+    pub conflicting: u64,
+    pub incomplete: u64,
+    pub overflowed: u64,
+    pub unconfirmed: u64,
+    pub stopped: u64,
+}
+
+/// The queue of salvaged samples, which the caller empties after each event.
+pub(crate) struct Salvage {
+    settings: Settings,
+    queue: VecDeque<Salvaged>,
+    pub counts: Counts,
+}
+
+impl Salvage {
+    pub fn new(settings: Settings) -> Salvage {
+        Salvage { settings, queue: VecDeque::new(), counts: Counts::default() }
+    }
+
+    pub fn save(&mut self, cause: Cause, span: Span) {
+        let position = self.settings.stretch_start(span.start / self.settings.cell_bytes());
+        self.push(Salvaged {
+            cause,
+            timestamp: self.settings.origin.wrapping_add(position),
+            antenna: self.settings.antennas_of(span.lane).start as u64,
+            offset: (span.start - position * self.settings.cell_bytes()) as usize,
+            bytes: Bytes::copy_from_slice(span.bytes),
+        });
+    }
+
+    pub fn push(&mut self, salvaged: Salvaged) {
+        let counts = &mut self.counts;
+        counts.salvaged_samples += salvaged.bytes.len().div_ceil(self.settings.sample_bytes) as u64;
+        *match salvaged.cause {
+            Cause::Late => &mut counts.late,
+            Cause::Early => &mut counts.early,
+            Cause::Conflicting => &mut counts.conflicting,
+            Cause::Incomplete => &mut counts.incomplete,
+            Cause::Overflowed => &mut counts.overflowed,
+            Cause::Unconfirmed => &mut counts.unconfirmed,
+            Cause::Stopped => &mut counts.stopped,
+        } += 1;
+        self.queue.push_back(salvaged);
+    }
+
+    pub fn pop(&mut self) -> Option<Salvaged> {
+        self.queue.pop_front()
+    }
+}

@@ -1,0 +1,328 @@
+//! All the samples that a gateway holds, and the only ways in which they leave it.
+//!
+//! A byte leaves either because its place is known to be stored as real, or through salvage.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use crate::clock::Verdict;
+use crate::early::{EarlyQueue, Stamp};
+use crate::frames::{Frames, Refusal};
+use crate::mark::Mark;
+use crate::piece::Span;
+use crate::ranges::{RangeSet, gaps};
+use crate::salvage::Salvage;
+use crate::{Cause, Closed, Counts, Salvaged, Settings, Summary, Supply};
+
+/// The most holes that a summary lists, and the most real ranges. Each lane has an equal share.
+const MAX_SUMMARY_RANGES: usize = 1 << 14;
+
+pub(crate) struct Window {
+    settings: Settings,
+    frames: Frames,
+    early: EarlyQueue,
+    salvage: Salvage,
+    /// All before this position has been released.
+    floor: u64,
+    /// The end of the furthest sample that has been accepted.
+    placed: u64,
+    /// The positions that were closed from the frames since this gateway last became active. They no longer change.
+    sent: RangeSet,
+    /// For each lane, the latest bytes that are known to be stored as real.
+    real: Vec<RangeSet>,
+    /// How many bytes have arrived in the frames from the floor on.
+    held_bytes: u64,
+    supplied_bytes: u64,
+}
+
+impl Window {
+    pub fn new(settings: Settings, first: u64) -> Window {
+        Window {
+            frames: Frames::new(settings.lanes(), settings.lane_bytes()),
+            early: EarlyQueue::default(),
+            salvage: Salvage::new(settings.clone()),
+            floor: first,
+            placed: 0,
+            sent: RangeSet::default(),
+            real: vec![RangeSet::default(); settings.lanes()],
+            held_bytes: 0,
+            supplied_bytes: 0,
+            settings,
+        }
+    }
+
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+
+    pub fn placed(&self) -> u64 {
+        self.placed
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.frames.count() * self.settings.frame_bytes() + self.early.memory_bytes()
+    }
+
+    pub fn counts(&self) -> Counts {
+        let samples = |bytes: u64| bytes.div_ceil(self.settings.sample_bytes as u64);
+        Counts {
+            held_samples: samples(self.held_bytes + self.early.sample_bytes() as u64),
+            supplied_samples: samples(self.supplied_bytes),
+            ..self.salvage.counts
+        }
+    }
+
+    /// Whether the frames have a whole stretch of any lane from `position` on.
+    pub fn has_real_samples(&self, position: u64) -> bool {
+        let mut spans =
+            self.frames.all_spans(self.settings.bytes_of(&(position.max(self.floor)..self.placed)));
+        spans.any(|it| !self.settings.stretches_within(&it.range()).is_empty())
+    }
+
+    pub fn push_salvage(&mut self, salvaged: Salvaged) {
+        self.salvage.push(salvaged);
+    }
+
+    pub fn poll_salvage(&mut self) -> Option<Salvaged> {
+        self.salvage.pop()
+    }
+
+    /// Does with a packet what the verdict says.
+    pub fn admit(&mut self, verdict: Verdict, stamp: Stamp, span: Span) {
+        match verdict {
+            Verdict::Place => self.place(stamp, span),
+            Verdict::Queue if self.has_room(EarlyQueue::cost(span)) => self.early.push(stamp, span),
+            Verdict::Queue => self.salvage.save(Cause::Overflowed, span),
+            Verdict::Salvage => self.salvage.save(Cause::Early, span),
+        }
+    }
+
+    /// Judges the early packets again, the nearest first, until `judge` returns `None`.
+    pub fn review_early(&mut self, judge: impl Fn(Stamp) -> Option<Verdict>) {
+        let verdicts = self.early.stamps().map_while(|(key, stamp)| Some((key, judge(stamp)?)));
+        for (key, verdict) in verdicts.filter(|it| it.1 != Verdict::Queue).collect::<Vec<_>>() {
+            // It may have given way to an earlier packet's frame.
+            if let Some(packet) = self.early.remove(key) {
+                self.admit(verdict, packet.stamp, packet.span());
+            }
+        }
+    }
+
+    fn place(&mut self, stamp: Stamp, span: Span) {
+        self.placed = self.placed.max(stamp.end);
+        let (late, open) = span.split_at(self.first_open() * self.settings.cell_bytes());
+        let (mut is_repeat, mut new_bytes) = (late.bytes.is_empty() || self.is_repeat(late), 0);
+        if !is_repeat {
+            self.salvage.save(Cause::Late, late);
+        }
+        for part in open.split_by_frame(self.settings.lane_bytes()) {
+            match self.write(part) {
+                Ok(bytes) => new_bytes += bytes,
+                Err(cause) => {
+                    self.salvage.save(cause, part);
+                    is_repeat = false;
+                }
+            }
+        }
+        self.salvage.counts.heaps += u64::from(new_bytes > 0 && stamp.is_last_of_heap);
+        self.salvage.counts.repeated += u64::from(new_bytes == 0 && is_repeat);
+    }
+
+    /// Whether a span for closed positions is a copy of what is held or stored there.
+    fn is_repeat(&self, span: Span) -> bool {
+        if span.start >= self.floor * self.settings.cell_bytes() {
+            return self
+                .frames
+                .spans(span.lane, span.range())
+                .next()
+                .is_some_and(|it| it.bytes == span.bytes);
+        }
+        // Released bytes cannot be compared. A standby that is a little slow hears such packets all the time.
+        // For the active gateway they are rare, and may be new samples from a clock that has gone back.
+        self.sent.ranges().is_empty() && self.real[span.lane].covers(span.range())
+    }
+
+    /// The first position that still takes samples.
+    fn first_open(&self) -> u64 {
+        self.sent.ranges().last().map_or(0, |it| it.end).max(self.floor)
+    }
+
+    /// Writes a span that lies within one frame, and returns how many of its bytes are new.
+    fn write(&mut self, span: Span) -> Result<u64, Cause> {
+        match self.frames.write(span) {
+            Ok(new_bytes) => {
+                self.held_bytes += new_bytes;
+                Ok(new_bytes)
+            }
+            Err(Refusal::NoFrame) if self.add_frame(span.start / self.settings.lane_bytes()) => {
+                self.write(span)
+            }
+            Err(Refusal::NoFrame | Refusal::Fragmented) => Err(Cause::Overflowed),
+            Err(Refusal::Conflict) => Err(Cause::Conflicting),
+        }
+    }
+
+    fn has_room(&self, bytes: usize) -> bool {
+        self.memory_bytes() + bytes <= self.settings.buffer_bytes.max(2 * self.settings.frame_bytes())
+    }
+
+    /// Whether over half of the buffer is in use.
+    pub fn is_crowded(&self) -> bool {
+        !self.has_room(self.memory_bytes())
+    }
+
+    /// Adds a frame if there is room. Early packets give way first, and then frames that are further ahead.
+    fn add_frame(&mut self, number: u64) -> bool {
+        while !self.has_room(self.settings.frame_bytes()) {
+            if !self.evict(Cause::Overflowed, number + 1) {
+                return false;
+            }
+        }
+        self.frames.add(number);
+        true
+    }
+
+    /// Salvages the furthest early packet, or else the furthest frame from `min_number` on, if there is either.
+    fn evict(&mut self, cause: Cause, min_number: u64) -> bool {
+        if let Some(packet) = self.early.pop_furthest() {
+            self.salvage.save(cause, packet.span());
+            return true;
+        }
+        let Some(number) = self.frames.last_number().filter(|it| *it >= min_number) else { return false };
+        let positions = (number * self.settings.frame).max(self.floor)..(number + 1) * self.settings.frame;
+        for span in self.frames.all_spans(self.settings.bytes_of(&positions)) {
+            self.held_bytes -= span.bytes.len() as u64;
+            self.salvage.save(cause, span);
+        }
+        self.frames.remove(number);
+        true
+    }
+
+    pub fn salvage_all(&mut self) {
+        while self.evict(Cause::Stopped, 0) {}
+    }
+
+    /// How far the frame that has `start` can be closed now. That is `start` or less if it cannot.
+    pub fn closable_end(&self, start: u64, mark: &Mark) -> u64 {
+        let end = self.settings.frame_end(start);
+        if mark.due() >= end || self.frames.is_whole(self.settings.bytes_of(&(start..end))) {
+            end
+        } else if mark.is_resting() {
+            self.settings.stretch_start(mark.due())
+        } else {
+            start
+        }
+    }
+
+    /// Closes as much of the start of `wanted` as is decided, within one frame.
+    pub fn close(&mut self, wanted: Range<u64>, mark: &Mark) -> Option<Closed> {
+        let (settings, start) = (&self.settings, wanted.start);
+        let stretch_end = settings.stretch_start(start) + settings.stretch;
+        let (end, frames) = if start < self.floor {
+            (self.floor.min(settings.frame_end(start)), None)
+        } else if !start.is_multiple_of(settings.stretch) || wanted.end < stretch_end {
+            // Another kind of source has fed a part of this stretch, so it cannot be flagged as ours.
+            (stretch_end, None)
+        } else {
+            (self.closable_end(start, mark).min(settings.stretch_start(wanted.end)), Some(&self.frames))
+        };
+        let positions = Some(start..end.min(wanted.end)).filter(|it| !it.is_empty())?;
+        if frames.is_some() {
+            self.sent.insert(positions.clone());
+        }
+        Some(Closed::new(settings, positions, frames))
+    }
+
+    /// Opens all unacknowledged positions again, since another gateway now decides them.
+    pub fn reopen(&mut self) {
+        self.sent = RangeSet::default();
+    }
+
+    /// Notes that what this gateway sent before `position` is stored, and releases all before it.
+    pub fn acknowledge(&mut self, position: u64) {
+        let settings = &self.settings;
+        for sent in self.sent.within(self.floor..position) {
+            for span in self.frames.all_spans(settings.bytes_of(&sent)) {
+                self.real[span.lane].insert(settings.bytes_of(&settings.stretches_within(&span.range())));
+            }
+        }
+        self.release(position);
+    }
+
+    /// Lets go of all before `position`, and salvages whatever of it is not known to be stored as real.
+    pub fn release(&mut self, position: u64) {
+        let (settings, end) = (&self.settings, self.settings.stretch_start(position).max(self.floor));
+        let mut real_samples = 0;
+        for span in self.frames.all_spans(settings.bytes_of(&(self.floor..end))) {
+            let whole = settings.stretches_within(&span.range());
+            real_samples += (whole.end - whole.start) * settings.heap_antennas as u64;
+            self.held_bytes -= span.bytes.len() as u64;
+            for gap in gaps(span.range(), self.real[span.lane].within(span.range())) {
+                let is_partial = settings.stretches_within(&gap).is_empty();
+                let cause = if is_partial { Cause::Incomplete } else { Cause::Unconfirmed };
+                self.salvage.save(cause, span.split_at(gap.start).1.split_at(gap.end).0);
+            }
+        }
+        let counts = &mut self.salvage.counts;
+        let samples = (end - self.floor).saturating_mul(settings.antennas.len() as u64);
+        counts.real_samples += real_samples;
+        counts.missing_samples = counts.missing_samples.saturating_add(samples - real_samples);
+        self.floor = end;
+        while let Some(number) = self.frames.first_number().filter(|it| *it < end / settings.frame) {
+            self.frames.remove(number);
+        }
+        for real in &mut self.real {
+            real.keep_last(MAX_SUMMARY_RANGES.div_ceil(settings.lanes()));
+        }
+    }
+
+    /// Lists the holes before `mark`, and what is stored as real.
+    pub fn summary(&self, mark: u64) -> Summary {
+        let (open, lanes) = (self.settings.bytes_of(&(self.first_open()..mark)), self.settings.lanes());
+        let holes = (0..lanes).flat_map(|lane| {
+            let holes = gaps(open.clone(), self.frames.spans(lane, open.clone()).map(|it| it.range()));
+            holes.take(MAX_SUMMARY_RANGES.div_ceil(lanes)).map(move |hole| (lane, hole))
+        });
+        let mut holes: Vec<_> = holes.collect();
+        holes.sort_by_key(|(_, hole)| Reverse(hole.start));
+        Summary {
+            acknowledged: self.floor,
+            real: self.real.iter().map(|it| it.ranges().to_vec()).collect(),
+            holes,
+        }
+    }
+
+    pub fn handle_summary(&mut self, summary: &Summary) {
+        for (known, told) in self.real.iter_mut().zip(&summary.real) {
+            told.iter().for_each(|range| known.insert(range.clone()));
+        }
+        self.release(summary.acknowledged);
+    }
+
+    /// Takes holes out of the summary until it has a message's worth of samples for them.
+    pub fn supply(&self, summary: &mut Summary) -> Option<Supply> {
+        let (mut supply, mut room) = (Supply::default(), Supply::MAX_BYTES);
+        while room > 0
+            && let Some((lane, hole)) = summary.holes.pop().filter(|it| it.0 < self.settings.lanes())
+        {
+            if let Some(span) = self.frames.spans(lane, hole.clone()).next() {
+                let span = span.split_at(span.start + room as u64).0;
+                room -= span.bytes.len();
+                supply.push(span);
+                summary.holes.push((lane, span.range().end..hole.end));
+            }
+        }
+        (room < Supply::MAX_BYTES).then_some(supply)
+    }
+
+    /// Takes what a standby has supplied before `mark`. The standby still has what is of no use here, and salvages it.
+    pub fn handle_supply(&mut self, supply: &Supply, mark: u64) {
+        let (open, lanes) = (self.settings.bytes_of(&(self.first_open()..mark)), self.settings.lanes());
+        for span in supply.spans().filter(|it| it.lane < lanes && it.start < open.end) {
+            self.placed = self.placed.max(span.range().end / self.settings.cell_bytes());
+            for part in span.split_at(open.start).1.split_by_frame(self.settings.lane_bytes()) {
+                self.supplied_bytes += self.write(part).unwrap_or(0);
+            }
+        }
+    }
+}
