@@ -91,6 +91,7 @@ impl Shell for ControllerShell {
                     self.errands.push((turn.now + Duration::from_millis(millis), errand));
                 }
                 Effect::Commit { expect, version, entries } => {
+                    turn.world.add_to_digest(turn.pid, "commit", &(expect, version, &entries), &[]);
                     turn.world.commit(Commit { pid: turn.pid, term: *term, expect, version, entries });
                 }
             }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use retune_protocol::limits::{PROGRESS_INTERVAL, Quota, max_unsent_bytes};
 use retune_protocol::{Link, Message, Net, Right, Time};
 
+use super::digest::encodable;
 use super::trace::Brief;
 use super::{Event, World};
 use crate::chance::ms;
@@ -121,9 +122,13 @@ impl World {
         address: impl FnOnce(retune_compiler::NodeId) -> Option<Host>,
     ) {
         let (link, message, body) = match effect {
-            Net::Close(link) => return self.close(pid, link),
+            Net::Close(link) => {
+                self.add_to_digest(pid, "close", &encodable(link), &[]);
+                return self.close(pid, link);
+            }
             Net::Send { link, message, body } => (link, message, body),
         };
+        self.add_to_digest(pid, "send", &(encodable(link), &message), &body);
         self.watch_request(pid, link, &message);
         self.watch_freshness(pid, link, &message);
         self.replay_later(pid, &message);
