@@ -11,7 +11,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
 | [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | df967767, 01c86fb0, 7d7bde65 | [a_restart_within_the_wait_makes_no_heap_of_two](../../crates/formats/tests/main/spead/ends.rs) | Pauses, reused numbers and overlaps now show a restart. The rest has the same packets as a sound heap |
-| [A31](A31-stray-freed-before-it-was-compared.md) | A source's other bytes were acknowledged, where a stray had been freed before it was compared | e2a8c8fd | [other_bytes_are_refused_although_the_stray_has_been_freed](../../crates/protocol/src/source/writer.rs) | A whole stray is now judged by its checksum. For the rest nothing is left to compare |
+| [A31](A31-stray-freed-before-it-was-compared.md) | A source's other bytes were acknowledged, where a stray had been freed before it was compared | e2a8c8fd | [other_bytes_are_refused_although_the_stray_has_been_freed](../../crates/protocol/src/client/source/writer.rs) | A whole stray is now judged by its checksum. For the rest nothing is left to compare |
 | [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
 | [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
 | [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed, df967767 | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
@@ -60,7 +60,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A13](A13-python-changes-a-program.md) | Python silently changed a program | 5c3b3c7c, 2b321b84 | [test_two_functions_of_one_name_are_kept_apart_or_refused](../../tests/regressions/clients/test_python_edges.py) | Stages whose names clash are refused |
 | [A14](A14-dada-inside-a-sample.md) | A DADA file that began inside a sample was fed with its antennas rotated | 4f6d33d8 | [test_a_dada_file_that_begins_inside_a_sample_does_not_swap_antennas](../../tests/regressions/clients/test_feeding.py) | None |
 | [A15](A15-flags-after-a-fill.md) | After a fill, real samples were flagged as zeros | fad7ba9a | [test_flags_agree_with_the_samples_after_a_fill](../../tests/regressions/clients/test_gateways.py) | One more survey for a fill of flags |
-| [A16](A16-same-checksum.md) | Other bytes with the same CRC-32C replaced acknowledged samples | 906ac129 | [other_bytes_with_the_same_checksum_replace_no_block_in_memory_or_on_disk](../../crates/protocol/src/node/holdings.rs) | A block that is sent again is fetched and compared; not timed |
+| [A16](A16-same-checksum.md) | Other bytes with the same CRC-32C replaced acknowledged samples | 906ac129 | [other_bytes_with_the_same_checksum_replace_no_block_in_memory_or_on_disk](../../crates/protocol/src/node/storage/block_index.rs) | A block that is sent again is fetched and compared; not timed |
 | [A17](A17-short-dump.md) | A dump to the newest sample lacked acknowledged samples, and reported success | 6b41584b | [test_a_dump_reaches_the_newest_acknowledged_sample](../../tests/regressions/clients/test_newest_sample.py) | Such a dump begins 0.1 s later, and needs all nodes but one; protocol |
 | [A18](A18-guest-between-two-tokens.md) | A guest that started between two tokens took a table's new version one token late | f57b2871 | [a_guest_takes_a_version_at_the_same_token_as_its_host_wherever_it_starts](../../crates/stages/tests/main/amendments.rs) | Such a guest has other bits next to an update |
 | [A19](A19-retired-output-grew.md) | A removed output grew when it was retired | f57b2871 | [retirement_changes_no_count](../../crates/stages/tests/main/amendments.rs) | None to speak of |
@@ -85,7 +85,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B9](B9-background-check.md) | The documented background check of blocks did not exist | 6a2aeefe | [test_a_rotten_copy_is_found_before_it_is_the_last](../../tests/regressions/storage/test_bit_rot.py) | Each node reads up to 8 MB a second |
 | [B10](B10-wrong-checksums-at-a-restart.md) | Three seconds of wrong checksums at a restart lost the whole backlog | 442d25ae, 76592e4b | [test_a_backlog_survives_three_seconds_of_wrong_checksums_at_a_restart](../../tests/regressions/storage/test_garbled_restart.py) | An acknowledgement waits for two syncs |
 | [B11](B11-freed-savings.md) | The limit counted room that freed input had saved | 906ac129 | [test_room_that_freed_input_had_saved_is_not_offered_again](../../tests/regressions/storage/test_room.py) | One more number in each heartbeat |
-| [B12](B12-late-requests.md) | A `stop` or `submit` that was given up acted much later | 65e11c86, 7d29fc72 | [a_request_that_was_held_up_until_its_client_gave_up_does_not_act](../../crates/protocol/src/controller/leases.rs) | A request needs a round trip of under about 5 s; protocol |
+| [B12](B12-late-requests.md) | A `stop` or `submit` that was given up acted much later | 65e11c86, 7d29fc72 | [a_request_that_was_held_up_until_its_client_gave_up_does_not_act](../../crates/protocol/src/controller/callers/leases.rs) | A request needs a round trip of under about 5 s; protocol |
 | [B13](B13-deaf-gateway.md) | A deaf gateway wrote zeros for ever, while its standby heard everything | fad7ba9a | [test_a_standby_takes_over_from_a_gateway_that_never_heard_its_digitisers](../../tests/regressions/clients/test_gateways.py) | That of B22 |
 | [B14](B14-mistaken-takeover.md) | A mistaken takeover wrote zeros over samples that the other gateway held | fad7ba9a | [test_a_takeover_by_mistake_keeps_what_the_active_gateway_had_heard](../../tests/regressions/clients/test_gateways.py) | That of B22 |
 | [B15](B15-wrong-clock.md) | One digitiser with a wrong clock zeroed all the others | 3fef371a | [test_one_digitiser_with_a_wrong_clock_does_not_cost_the_others_their_samples](../../tests/regressions/clients/test_gateways.py) | With under half of the digitisers left, output waits for up to a minute after an outage |
@@ -96,7 +96,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B20](B20-failing-last-reader.md) | A guest's fault halted the whole run if the guest was an input's last reader | f57b2871, 60cca78a | [a_guest_that_fails_harms_only_itself_even_as_the_last_reader_of_an_input](../../crates/sim/tests/main/names.rs) | With no output left, input is kept until the disks are full |
 | [B21](B21-old-etcd-disk.md) | A member of etcd with an old disk voted at once, and an update that had returned was lost | 5668a31f | [test_a_member_that_restarts_while_another_is_away_does_not_vote_away_an_update](../../tests/regressions/outside/test_old_etcd_disk.py) | Each restart of a member is a rejoin, and waits if another is away; one more port |
 | [B22](B22-gateways-pool-samples.md) | A gateway wrote zeros for heaps that its standby had | fad7ba9a | [test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing](../../tests/regressions/clients/test_gateway_pooling.py) | Output waits for the standby at each missed heap; protocol |
-| [B23](B23-flushed-tokens.md) | A doubt could clear, or a drain return, while flushed tokens were on one node | 906ac129 | [flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has](../../crates/protocol/src/node/repair.rs) | A doubt or a drain can wait for one more block |
+| [B23](B23-flushed-tokens.md) | A doubt could clear, or a drain return, while flushed tokens were on one node | 906ac129 | [flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has](../../crates/protocol/src/node/storage/repair.rs) | A doubt or a drain can wait for one more block |
 | [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held | bde5f724 | [test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds](../../tests/regressions/clients/test_gateway_pooling.py) | A standby takes over when it is 2 MiB ahead, and not 128 KiB |
 | [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output | f57b2871 | [test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap](../../tests/python/test_guest_programs.py) | Such a `remove` ends a little later than was asked |
 | [B28](B28-a-host-that-was-out.md) | Input that came while a host was out stayed on one host, and `status` was all clear | 15d03a86 | [test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear](../../tests/regressions/storage/test_hosts.py) | A host that returns gets a copy of the backlog |
@@ -104,7 +104,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B32](B32-backup-of-a-running-node.md) | A node that was restored from a backup counted blocks that it did not have | 98fda4cf | [test_blocks_that_a_backup_lists_but_lacks_are_not_counted_as_copies](../../tests/regressions/storage/test_backup.py) | A node reads its whole backlog before it joins |
 | [B33](B33-ending-in-doubt.md) | A gateway that ended while it doubted a jump dropped the samples beyond it | 57cd416c, 058f2b07 | [test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds](../../tests/regressions/clients/test_gateway_packets.py) | Such a gateway takes up to a minute longer to stop |
 | [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c, 72f8a27e, b99956d6 | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
-| [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
+| [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/progress/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
@@ -144,8 +144,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there | 8b5a5794, 3ed6cb22 | [test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained](../../tests/regressions/suite/test_drained_holders.py) | None |
 | [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory | 24d8d0ba | [test_a_long_sum_over_few_lanes_is_compiled_within_the_memory](../../tests/regressions/flow/test_compiling_memory.py) | A long period over few lanes runs as several loops; not timed |
 | [C44](C44-jury-lost-to-one-fault.md) | One fault could make a source with only the right to feed wait until a node returned | e8f5f8f5 | [a_source_goes_on_while_the_leader_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | More renewals, of about 0.1 s each; format |
-| [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal | e8f5f8f5 | [a_source_goes_on_although_the_ledger_has_forgotten_its_requests](../../crates/protocol/src/source/renewal.rs) | None |
-| [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/repair.rs) | Repair may be slower on small nodes; not timed |
+| [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal | e8f5f8f5 | [a_source_goes_on_although_the_ledger_has_forgotten_its_requests](../../crates/protocol/src/client/source/renewal.rs) | None |
+| [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/storage/repair.rs) | Repair may be slower on small nodes; not timed |
 | [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory | 3528da98 | [test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory](../../tests/regressions/flow/test_compiling_memory.py) | A very large stage may be refused on a small node, and threads take turns to compile |
 | [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` | aff5a211 | [test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away](../../tests/regressions/clients/test_juries.py) | Such a source waits where it raised an error |
 | [C50](C50-sparse-input-fed-first.md) | A sparse input could not be fed ahead of the others | 76cbdae7 | [test_a_sparse_input_can_be_fed_before_the_other](../../tests/regressions/clients/test_sparse_inputs.py) | Frames before an early sparse token go by the ring, so a slow node is not passed over |
@@ -161,7 +161,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D4](D4-packed-bomb.md) | `feed` could store a packed block that is a bomb | 752c93a0 | [test_a_packed_block_cannot_take_a_node_beyond_its_memory](../../tests/regressions/access/test_feed_right.py) | None |
 | [D5](D5-cost-of-checking.md) | A stage file of 400 bytes exhausted the memory of every process | 2549ff40, e84dd0b8 | [test_a_short_file_of_constants_cannot_exhaust_memory](../../tests/regressions/access/test_hostile_stages.py) | A very large program may be refused |
 | [D6](D6-deep-toml.md) | A program of 3 kB aborted the controller with a stack overflow | da2de066 | [deep_nesting_is_refused_on_a_small_stack](../../crates/lang/tests/main/limits.rs) | Programs nest at most 32 deep |
-| [D7](D7-commits-by-readers.md) | `read` could make etcd grow by 33 MB a second | 27e6b61f, 92fac8e9 | [a_flood_of_requests_is_answered_in_full_and_writes_little](../../crates/protocol/src/controller/throttle.rs) | In a flood, a request waits up to 50 ms longer |
+| [D7](D7-commits-by-readers.md) | `read` could make etcd grow by 33 MB a second | 27e6b61f, 92fac8e9 | [a_flood_of_requests_is_answered_in_full_and_writes_little](../../crates/protocol/src/controller/callers/throttle.rs) | In a flood, a request waits up to 50 ms longer |
 | [D8](D8-slice-beyond-the-token.md) | `read` could falsify the cost model | 8a25a62c, 92fac8e9 | [test_a_slice_beyond_the_token_does_not_spoil_the_cost_model](../../tests/regressions/access/test_read_right.py) | Plans allow for only one absent best-effort reader of an output |
 | [D9](D9-watchers-hold-up-orders.md) | `watch.token` could hold up operators' orders | 88552551 | [test_watchers_of_the_tables_do_not_hold_up_an_order](../../tests/regressions/access/test_http_callers.py) | One more thread |
 | [D10](D10-gateway-port-and-table-hashes.md) | A gateway listened anywhere and to anybody, and nodes never checked a table against its hash | 49625d9a | [a_node_takes_no_table_that_does_not_match_its_hash](../../crates/sim/tests/main/rogues.rs) | Real digitisers need a cluster with credentials; protocol and format |
@@ -198,12 +198,12 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F5](F5-spead-and-sky.md) | Not every output could be sent as SPEAD, and `Sky.samples` ignored Ctrl-C | 4f6d33d8 | [test_any_output_can_be_sent_as_spead](../../tests/regressions/clients/test_labels.py) | A thread for each call of `Sky.samples` |
 | [F6](F6-full-roster-and-retired-tables.md) | The roster never freed a name, and a long history could lose a retired table | 00993e61, 0a3bd04f | [test_a_node_that_is_forgotten_makes_room_for_another](../../tests/regressions/control/test_roster.py) | Format |
 | [F7](F7-stop-at-each-snapshot.md) | On small disks, output stood still at each snapshot | ce552b8c | [test_a_snapshot_does_not_hold_up_a_steady_stream](../../tests/regressions/storage/test_room.py) | More snapshots on nearly full disks |
-| [F8](F8-named-position.md) | After a rest, the position that a refusal named would not do | 6b41584b | [the_pace_leaves_out_a_rest_and_is_zero_in_one](../../crates/protocol/src/controller/flow.rs) | After a burst, the position that is named lies further ahead |
+| [F8](F8-named-position.md) | After a rest, the position that a refusal named would not do | 6b41584b | [the_pace_leaves_out_a_rest_and_is_zero_in_one](../../crates/protocol/src/controller/progress/flow.rs) | After a burst, the position that is named lies further ahead |
 | [F9](F9-many-tables.md) | A cluster refused a sound program with over about 720 tables | 1f77fc43 | [test_a_cluster_takes_a_thousand_stages_with_a_table_each](../../tests/regressions/load/test_many_tables.py) | At the limit, only about 300 later versions fit at once |
-| [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead | 91bc3e05 | [the_lead_outlasts_a_pause_with_a_few_tokens_in_it](../../crates/protocol/src/controller/trail.rs) | In a trickle the lead keeps the earlier pace for a while |
+| [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead | 91bc3e05 | [the_lead_outlasts_a_pause_with_a_few_tokens_in_it](../../crates/protocol/src/controller/progress/trail.rs) | In a trickle the lead keeps the earlier pace for a while |
 | [F12](F12-cargo-run.md) | `cargo run --release -- demo`, the README's first command, did not run | d6e943e4 | [a_bare_cargo_run_means_the_command](../../xtask/src/tidy.rs) | None |
 | [F13](F13-missed-before-a-fault.md) | A best-effort reader of a guest that had failed was not told what it missed | cdeb5f88 | [test_a_late_reader_of_a_guest_that_has_failed_is_told_what_it_missed](../../tests/regressions/clients/test_missed.py) | None |
-| [F14](F14-two-nodes-with-one-name.md) | Two live nodes with one name, host and path displaced each other for ever | 9af0d118 | [a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one](../../crates/protocol/src/controller/membership.rs) | None |
+| [F14](F14-two-nodes-with-one-name.md) | Two live nodes with one name, host and path displaced each other for ever | 9af0d118 | [a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one](../../crates/protocol/src/controller/membership/mod.rs) | None |
 | [F15](F15-save-of-an-array.md) | `tables --save` did not name a lost first table that had been given as an array | 633a895d | [test_a_save_names_a_first_table_that_was_given_as_an_array_and_is_gone](../../tests/regressions/clients/test_history.py) | None |
 | [F16](F16-history-after-a-removal.md) | A history could not be replayed after the last stage with a table had been removed | 633a895d | [test_a_history_replays_after_an_output_was_removed](../../tests/regressions/clients/test_history.py) | Earlier releases refuse a history that has `removed` |
 | [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491, b99956d6 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_left](../../tests/regressions/clients/test_followers.py) | A commit when a follower comes or goes |

@@ -19,62 +19,62 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "acknowledge on one copy",
         breaks: "TwoCopies",
-        file: "source/copies.rs",
+        file: "client/source/copies.rs",
         sound: "if let [first, second, ..] = holders[..] {",
         broken: "if let [first, ..] = holders[..] && let second = first {",
     },
     Bug {
         name: "acknowledge before the sync",
         breaks: "TwoCopies",
-        file: "node/ingress.rs",
+        file: "node/storage/ingress.rs",
         sound: "Ok(Some(label)), Some(receipt)) => {",
         broken: "Ok(label), Some(receipt)) => { let label = label.unwrap_or(item.label);",
     },
     Bug {
         name: "trim too early",
         breaks: "TwoCopies",
-        file: "controller/marks.rs",
+        file: "controller/progress/watermarks.rs",
         sound: "first_frame_needed(graph, marks.floor)",
         broken: "Some(first_frame_needed(graph, marks.floor)).map_or(0, |frame| frame + u64::from(frame > 0))",
     },
     Bug {
         name: "free a block that cannot be read",
         breaks: "TwoCopies",
-        file: "node/holdings.rs",
+        file: "node/storage/block_index.rs",
         sound: "held.into_iter().for_each(|held| self.quarantine.insert(held));",
         broken: "self.out.extend(held.map(|_| Effect::Free(label)));",
     },
     Bug {
         name: "free a spare copy when one other node has the block",
         breaks: "TwoCopies",
-        file: "node/partners.rs",
-        sound: "for Item { label, settled } in have {",
-        broken: "for Item { label, settled } in have {
-            if matches!(label.key, Key::Input { frame, .. } if self.up.outlook.candidates(frame).get(2) == self.up.me.as_ref()) {
-                self.holdings.free(label);
+        file: "node/storage/partners.rs",
+        sound: "for Item { label, replicated } in have {",
+        broken: "for Item { label, replicated } in have {
+            if matches!(label.key, Key::Input { frame, .. } if self.agent.resolved.candidates(frame).get(2) == self.agent.me.as_ref()) {
+                self.block_index.free(label);
             }",
     },
     Bug {
         name: "vouch for a copy without reading it",
         breaks: "TwoCopies",
-        file: "node/surplus.rs",
+        file: "node/storage/excess_replicas.rs",
         sound: "is_read: false,",
         broken: "is_read: true,",
     },
     Bug {
         name: "overrule no block",
         breaks: "OneContent",
-        file: "view/adoptions.rs",
+        file: "model/view/adoptions.rs",
         sound: "ends.fold(tokens.end, u64::min)",
         broken: "ends.fold(tokens.end, |end, _| end)",
     },
     Bug {
         name: "history off by one at a cut",
         breaks: "ExactOutput",
-        file: "node/work/running.rs",
+        file: "node/compute/work/running.rs",
         sound: "let given = entry.needs.iter().chain(&entry.carry).cloned().collect();",
-        broken: "let mut given: Vec<crate::Parcel> = entry.needs.iter().chain(&entry.carry).cloned().collect();
-            let cuts = up.view().plans.log.iter().map(|entry| entry.cut);
+        broken: "let mut given: Vec<crate::PackedValue> = entry.needs.iter().chain(&entry.carry).cloned().collect();
+            let cuts = agent.view().plans.log.iter().map(|entry| entry.cut);
             for cut in cuts.filter(|cut| cut.0 > 0 && task.positions.contains(cut)) {
                 let front = plan.graph.front(cut, &vec![u64::MAX; plan.graph.inputs.len()]);
                 for part in given.iter_mut().take(entry.needs.len()) {
@@ -90,11 +90,11 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "stale state after a cut",
         breaks: "ExactOutput",
-        file: "node/work/running.rs",
+        file: "node/compute/work/running.rs",
         sound: "Outcome::Made(parts) => {",
         broken: "Outcome::Made(mut parts) => {
             let entry = &self.entries[&job];
-            let is_first = up.view().plans.log.iter().any(|plan| plan.cut == entry.task.positions.start);
+            let is_first = agent.view().plans.log.iter().any(|plan| plan.cut == entry.task.positions.start);
             for new in parts.iter_mut().skip(entry.task.makes.len()).filter(|_| is_first) {
                 let old = entry.carry.iter().find(|old| old.name.stream == new.name.stream);
                 old.filter(|old| old.body.len() == new.bytes.len()).inspect(|old| new.bytes = old.body.clone());
@@ -103,9 +103,9 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "no removal of repeats",
         breaks: "ExactOutput",
-        file: "consumer/mod.rs",
-        sound: "self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body)",
-        broken: "self.puller.answer(&mut self.up, node, id, checksum(&body) == crc, body.clone()).or_else(|| {
+        file: "client/consumer/mod.rs",
+        sound: "self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body)",
+        broken: "self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body.clone()).or_else(|| {
                 let reading = self.reading.as_mut()?;
                 let first = reading.delivered.checked_sub(1)?;
                 let again = Delivery { first, count: 1, bytes: body, epoch: 0 };
@@ -116,21 +116,21 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "update a table before the horizon",
         breaks: "ExactOutput",
-        file: "controller/tables.rs",
+        file: "controller/progress/tables.rs",
         sound: "(self.view(), self.view().marks.horizon);",
         broken: "(self.view(), self.view().marks.floor);",
     },
     Bug {
         name: "accept other bytes for a position",
         breaks: "OneContent",
-        file: "source/writer.rs",
+        file: "client/source/writer.rs",
         sound: "if !agrees {",
         broken: "if !agrees && frame == u64::MAX {",
     },
     Bug {
         name: "stop waiting for any forgotten node",
         breaks: "TwoCopies",
-        file: "controller/membership.rs",
+        file: "controller/membership/mod.rs",
         sound: "let (name, member) = (roster.name(node), &roster[node]);",
         broken: "let (name, member, accept_loss) = (roster.name(node), &roster[node], accept_loss | true);",
     },

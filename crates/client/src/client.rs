@@ -72,7 +72,7 @@ impl Client {
 
     /// What the controller has committed, as of a moment ago.
     pub fn view(&self) -> View {
-        self.operator.look(|operator| operator.outlook().view.clone())
+        self.operator.look(|operator| operator.resolved().view.clone())
     }
 
     /// What the running program's parameters say of its samples.
@@ -88,8 +88,8 @@ impl Client {
     /// The newest plan in force, as of a moment ago.
     pub fn plan(&self) -> Option<Arc<Compiled>> {
         self.operator.look(|operator| {
-            let outlook = operator.outlook();
-            outlook.run.as_ref()?.plans.get(&outlook.view.plans.log.last()?.epoch).cloned()
+            let resolved = operator.resolved();
+            resolved.run.as_ref()?.plans.get(&resolved.view.plans.log.last()?.epoch).cloned()
         })
     }
 
@@ -103,7 +103,7 @@ impl Client {
         self.status().await?;
         let run = self
             .operator
-            .look(|operator| operator.outlook().run.as_ref().map(|run| (run.id, run.graph.clone())));
+            .look(|operator| operator.resolved().run.as_ref().map(|run| (run.id, run.graph.clone())));
         match run {
             Some((id, _)) if self.run.is_some_and(|meant| meant != id) => Err(Failure::Stopped.into()),
             run => run.ok_or(Failure::NoRun.into()),

@@ -105,8 +105,8 @@ impl Consumer {
     /// by a moment, but not those that have been [committed](Consumer::commit). `None` once the run is stopped.
     pub fn filled(&self) -> Option<Vec<Filled>> {
         self.driver.look(|consumer| {
-            let outlook = consumer.outlook();
-            (outlook.view.run_id() == Some(self.run)).then(|| outlook.filled())
+            let resolved = consumer.resolved();
+            (resolved.view.run_id() == Some(self.run)).then(|| resolved.filled())
         })
     }
 

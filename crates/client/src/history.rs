@@ -35,8 +35,8 @@ impl Client {
     /// The same as of the leader's last answer, without asking it again. `None` if nothing was running.
     pub fn known_history(&self) -> Option<History> {
         self.operator.look(|operator| {
-            let outlook = operator.outlook();
-            Some(history(&outlook.run.as_ref()?.graph, &outlook.view))
+            let resolved = operator.resolved();
+            Some(history(&resolved.run.as_ref()?.graph, &resolved.view))
         })
     }
 

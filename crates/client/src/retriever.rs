@@ -88,7 +88,7 @@ impl Retrieval<'_> {
             self.unasked.start = tokens.end;
             let name = Name { stream: graph.inputs[self.input].stream, tokens, region: self.region.clone() };
             let bytes = graph.bytes(&name);
-            self.asked.push_back((driver.act(|machine| machine.want(name)), bytes));
+            self.asked.push_back((driver.act(|machine| machine.request(name)), bytes));
         }
         let Some(&(ticket, _)) = self.asked.front() else { return Ok(None) };
         let bytes = driver.until(|machine| Ok(machine.take(ticket)?)).await?;

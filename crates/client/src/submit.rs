@@ -109,7 +109,7 @@ impl Client {
         for (entry, bytes) in tables.iter().zip(contents) {
             self.operator.act(|operator| operator.upload(id, entry.hash, bytes));
         }
-        let running = self.until(|operator| match &operator.outlook().view {
+        let running = self.until(|operator| match &operator.resolved().view {
             view if view.run_id() != Some(id) => Err(Failure::Stopped.into()),
             view => match &view.marks.fault {
                 Some(fault) => Err(Failure::Halted(fault.clone()).into()),

@@ -80,7 +80,7 @@ async fn lead(
     handover: &mut Handover,
 ) -> Result<(), StoreError> {
     let mut members = store.members();
-    let mut errands = JoinSet::new();
+    let mut jobs = JoinSet::new();
     handover.begin_term(links.now());
     loop {
         if handover.is_due(links.now(), controller.is_cut_off()) {
@@ -92,7 +92,7 @@ async fn lead(
                 Effect::Net(effect) => links.perform(effect, &controller),
                 // The store has a version of its own, which only this term's commits can have moved.
                 Effect::Commit { entries, .. } => store.commit(entries),
-                Effect::Errand(errand) => _ = errands.spawn_blocking(|| errand.run_contained()),
+                Effect::BackgroundJob(job) => _ = jobs.spawn_blocking(|| job.run_contained()),
             }
         }
         tokio::select! {
@@ -102,8 +102,8 @@ async fn lead(
                 StoreEvent::Deposed => return Ok(()),
                 StoreEvent::Elected(_) => unreachable!("elected while leading"),
             },
-            Some(outcome) = errands.join_next() => {
-                controller.finish_errand(links.now(), outcome.unwrap_or_else(|failure| resume_unwind(failure.into_panic())));
+            Some(outcome) = jobs.join_next() => {
+                controller.finish_job(links.now(), outcome.unwrap_or_else(|failure| resume_unwind(failure.into_panic())));
             }
             Ok(()) = members.changed() => controller.set_store_members(members.borrow_and_update().clone()),
             event = links.next(controller.next_tick()) => links.deliver(event, &mut controller),

@@ -74,7 +74,7 @@ impl Pair {
             let join =
                 Message::Join { profile: member.profile.clone(), boot: member.boot, have, remembered: have };
             let report = NodeReport { run: view.run_id(), prepared: u64::MAX, ..NodeReport::default() };
-            for message in [join, Message::Beat { have, as_of: None, report: report.into() }] {
+            for message in [join, Message::Heartbeat { have, as_of: None, report: report.into() }] {
                 controller.receive(now, Link::Caller(id.0.into()), message, Bytes::new());
             }
         }
@@ -82,7 +82,7 @@ impl Pair {
         let mut pair = Pair { controller, node, now, right, rogue: Link::Caller(FIRST_ROGUE_LINK) };
         pair.node.accepted(pair.rogue, right);
         pair.pass(Duration::ZERO);
-        assert!(pair.node.outlook().run.is_some(), "the node has not joined");
+        assert!(pair.node.resolved().run.is_some(), "the node has not joined");
         pair
     }
 
@@ -132,9 +132,9 @@ impl Pair {
             }
             controller::Effect::Net(Net::Close(link)) if link == self.rogue => self.redial(),
             controller::Effect::Net(_) => {}
-            controller::Effect::Errand(errand) => self.controller.finish_errand(self.now, errand.run()),
+            controller::Effect::BackgroundJob(job) => self.controller.finish_job(self.now, job.run()),
             controller::Effect::Commit { .. } => {
-                self.controller.outlook().view.check_budgets().expect("a commit is within the budgets");
+                self.controller.resolved().view.check_budgets().expect("a commit is within the budgets");
                 self.controller.committed(self.now);
             }
         }

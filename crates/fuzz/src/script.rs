@@ -58,7 +58,7 @@ pub fn samples(program: usize) -> Vec<ScriptStep> {
     traffic.reverse();
     traffic.retain(|ScriptStep { message, .. }| {
         let request = if let Message::Request { request, .. } = message { Some(&**request) } else { None };
-        let via = if let Message::Want(want) = message { Some(&want.via) } else { None };
+        let via = if let Message::ValueRequest(want) = message { Some(&want.via) } else { None };
         kinds.insert((
             discriminant(message),
             request.map(discriminant),

@@ -205,7 +205,7 @@ impl Shell {
     /// Takes what a run will use before its input comes, and what a plan will use before this node says that it is
     /// ready for it. Both are given back afterwards.
     fn reserve(&mut self, run: Option<RunId>) {
-        let graph = self.node.outlook().run.as_ref().map(|run| &run.graph);
+        let graph = self.node.resolved().run.as_ref().map(|run| &run.graph);
         let (memory, disk) =
             graph.map_or((0, 0), |it| self.settings.working_set(it, self.node.shard_bytes()));
         self.workers.reserve(memory);
@@ -240,7 +240,7 @@ impl Shell {
         }
         let (traffic, resident_bytes) = (self.links.total(), meters::resident_bytes());
         let other_bytes = resident_bytes.saturating_sub(retune_buffer::usage().resident as u64);
-        let graph = self.node.outlook().run.as_ref().map(|run| &*run.graph);
+        let graph = self.node.resolved().run.as_ref().map(|run| &*run.graph);
         retune_buffer::limit(self.settings.buffer_bytes(graph, other_bytes, client_bytes));
         self.node.meter(Meters {
             processor: meters::process_time(),

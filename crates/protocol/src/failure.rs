@@ -2,9 +2,9 @@
 
 use retune_graph::Fault;
 
-use crate::request::Reply;
-use crate::uplink::Uplink;
-use crate::view::RunId;
+use crate::agent::Agent;
+use crate::model::view::RunId;
+use crate::wire::request::Reply;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Failure {
@@ -44,20 +44,20 @@ pub enum Failure {
 }
 
 /// Fails once a client's run is no longer the one that is running. `None` until there is a view.
-pub(crate) fn check_run(up: &Uplink, mine: RunId) -> Result<Option<RunId>, Failure> {
-    if let Some(refusal) = up.refusal {
+pub(crate) fn check_run(agent: &Agent, mine: RunId) -> Result<Option<RunId>, Failure> {
+    if let Some(refusal) = agent.refusal {
         return Err(Failure::Refused(refusal.into()));
     }
-    match &up.outlook.run {
-        _ if up.view().version() == 0 => Ok(None),
+    match &agent.resolved.run {
+        _ if agent.view().version() == 0 => Ok(None),
         Some(run) if run.id == mine => Ok(Some(mine)),
         _ => Err(Failure::Stopped),
     }
 }
 
 /// The controller's reply to a request, once it has come.
-pub(crate) fn granted(up: &mut Uplink, request: u64) -> Result<Option<Reply>, Failure> {
-    match up.reply(request).transpose().map_err(Failure::Refused)? {
+pub(crate) fn granted(agent: &mut Agent, request: u64) -> Result<Option<Reply>, Failure> {
+    match agent.reply(request).transpose().map_err(Failure::Refused)? {
         Some(Reply::OutcomeUnknown) => Err(Failure::OutcomeUnknown),
         reply => Ok(reply),
     }

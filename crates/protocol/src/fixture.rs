@@ -9,7 +9,7 @@ use retune_graph::{
 };
 
 use crate::Secret;
-use crate::view::{Adopted, Dealing, Member, PlanEntry, Profile, Run, RunId, SourceEntry, View};
+use crate::model::view::{Adopted, Dealing, Member, PlanEntry, Profile, Run, RunId, SourceEntry, View};
 
 pub const RUN: RunId = RunId(1);
 pub const FRAME: u64 = 8;

@@ -46,7 +46,7 @@ pub trait StateMachine {
     type Effect;
 
     /// Says where to check the programs that views bring, which can take seconds. Otherwise that is done on the spot,
-    /// as suits a simulation. A controller has errands for it.
+    /// as suits a simulation. A controller has background jobs for it.
     fn check_programs_with(&mut self, _spawn: Spawn) {}
 
     /// A caller has shown this right. It is called before anything is received on the link.

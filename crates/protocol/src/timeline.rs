@@ -8,8 +8,8 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use crate::Job;
-use crate::block::{Key, Label};
-use crate::view::Roster;
+use crate::model::block::{Key, Label};
+use crate::model::view::Roster;
 
 /// `finish` is how long after the frame is due the dealer expects its result.
 pub(crate) fn deal(frame: u64, holders: &[NodeId], roster: &Roster, finish: f64) {
@@ -17,7 +17,7 @@ pub(crate) fn deal(frame: u64, holders: &[NodeId], roster: &Roster, finish: f64)
     tracing::trace!(target: "timeline", frame, holders = %names(), finish, "dealt");
 }
 
-/// A block has taken a step on this node: offered, granted, received, synced or settled.
+/// A block has taken a step on this node: offered, granted, received, synced or replicated.
 pub(crate) fn block(label: Label, step: &str) {
     if let Key::Input { frame, source } = label.key {
         tracing::trace!(target: "timeline", frame, source, "{step}");

@@ -190,7 +190,7 @@ impl Supply {
     async fn strays(&self, retriever: &Retriever, antennas: &Range<usize>) -> Result<VecDeque<(u64, Bytes)>> {
         let mut strays = VecDeque::new();
         for stray in self.source.strays() {
-            let frame = match self.source.unsettled_stray(stray.start) {
+            let frame = match self.source.unreplicated_stray(stray.start) {
                 None => stored(retriever, self.input, antennas, stray.clone()).next().await?,
                 frame => frame,
             };

@@ -5,17 +5,17 @@ use std::ops::Range;
 use retune_compiler::NodeId;
 use retune_graph::{Position, Slice, StreamId, overlap};
 
-use super::admission::check_sources;
+use super::callers::admission::check_sources;
 use super::log::edit;
 use super::requests::{DONE, Outcome};
 use super::{Client, Controller, Pending};
-use crate::block::SourceId;
-use crate::frames::{frame_tokens, input_width};
-use crate::outlook::Running;
-use crate::report::{ClientReport, ConsumerReport};
-use crate::request::{Adoption, Reply, Request};
+use crate::model::block::SourceId;
+use crate::model::frames::{frame_tokens, input_width};
+use crate::model::resolved_view::ResolvedRun;
+use crate::model::view::{Jury, Roster, RunId, SourceEntry, Subscription};
 use crate::settings::{CONTACT_TIMEOUT, MAX_UNSEEN_FRAMES};
-use crate::view::{Jury, Roster, RunId, SourceEntry, Subscription};
+use crate::wire::report::{ClientReport, ConsumerReport};
+use crate::wire::request::{Adoption, Reply, Request};
 use crate::{Failure, Link, Secret, Time};
 
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
@@ -160,7 +160,7 @@ impl Controller {
         if is_filler && !old.is_some_and(|old| self.view().sources[old].is_absent) {
             return Err("the source is not absent".into());
         }
-        // A first incarnation surveys nobody. Only a node's joining shows that our store has not forgotten others.
+        // A first incarnation scans nobody. Only a node's joining shows that our store has not forgotten others.
         if self.reports.is_empty() {
             return Ok(None);
         }
@@ -266,7 +266,7 @@ impl Controller {
     }
 
     /// The last frame of which any node says that it holds input.
-    pub(super) fn newest_frame(&self, run: &Running) -> u64 {
+    pub(super) fn newest_frame(&self, run: &ResolvedRun) -> u64 {
         let (marks, reports) = (&self.view().marks, self.reports.values());
         let held = reports.filter(|report| report.run == Some(run.id)).map(|report| report.newest_frame);
         held.fold(marks.first_frame, u64::max).min(marks.limit.0 / run.graph.frame)
@@ -279,17 +279,17 @@ impl Controller {
         adoption: Adoption,
         since: &mut Option<Time>,
     ) -> Outcome {
-        let Adoption { found, roster: surveyed, write_offs, needs_jury } = adoption;
+        let Adoption { found, roster: scanned, write_offs, needs_jury } = adoption;
         let (entry, roster, extent) = (&self.view().sources[source], &self.view().roster, found.extent);
         let (incarnation, is_first) = (entry.incarnation, entry.adoptions.latest().is_none());
         if entry.is_decided() {
             return DONE;
         }
-        // A node that has returned since may have settled blocks that the survey did not see. One that returns
+        // A node that has returned since may have replicated blocks that the recovery scan did not see. One that returns
         // later learns what is overruled from the very view that lets it in.
-        let has_returned = !is_first && roster.0.iter().any(|it| it.since > surveyed);
+        let has_returned = !is_first && roster.0.iter().any(|it| it.since > scanned);
         if has_returned || write_offs.is_some_and(|version| version != roster.changed) {
-            return Ok(Some(Reply::SurveyAgain));
+            return Ok(Some(Reply::ScanAgain));
         }
         // Outputs of these tokens may have been delivered, so they must not be given other bytes.
         let acknowledged = self.acknowledged(self.current(Some(run))?, source);
@@ -302,7 +302,7 @@ impl Controller {
         if !is_first {
             match self.has_found_all(source, &found, *since.get_or_insert(self.now)) {
                 None => return Ok(None),
-                Some(false) => return Ok(Some(Reply::SurveyAgain)),
+                Some(false) => return Ok(Some(Reply::ScanAgain)),
                 Some(true) => {}
             }
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use super::Controller;
 use crate::Time;
-use crate::status::{Decision, DecisionKind};
+use crate::wire::status::{Decision, DecisionKind};
 
 /// Of each kind.
 pub(super) const MAX_DECISIONS: usize = 50;

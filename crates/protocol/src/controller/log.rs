@@ -3,25 +3,25 @@
 use std::time::Duration;
 
 use super::Effect;
-use crate::outlook::{Build, Outlook, Running};
-use crate::request::Origin;
-use crate::view::{Ledger, Progress, View};
+use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
+use crate::model::view::{Progress, RequestLog, View};
+use crate::wire::request::Origin;
 use crate::{Right, Time};
 
 pub(super) struct Log {
-    pub draft: Outlook,
+    pub draft: ResolvedView,
     pub committed: View,
     committing: Option<View>,
     /// The draft's graphs and plans as they were for each of those two. It may since have forgotten them.
-    committed_run: Option<Running>,
-    committing_run: Option<Running>,
+    committed_run: Option<ResolvedRun>,
+    committing_run: Option<ResolvedRun>,
     /// When the last commit was asked for.
     pub asked: Time,
 }
 
 impl Log {
     pub fn new(view: View, build: Build) -> Log {
-        let draft = Outlook::new(view.clone(), build);
+        let draft = ResolvedView::new(view.clone(), build);
         let committed_run = draft.run.clone();
         Log {
             draft,
@@ -33,7 +33,7 @@ impl Log {
         }
     }
 
-    pub fn committed_outlook(&self) -> Outlook {
+    pub fn committed_resolved(&self) -> ResolvedView {
         self.draft.with_view(self.committed.clone(), self.committed_run.clone())
     }
 
@@ -71,7 +71,7 @@ impl Log {
     }
 
     /// The draft's record of the requests that need `right`.
-    pub fn ledger(&self, right: Right) -> &Ledger {
+    pub fn request_log(&self, right: Right) -> &RequestLog {
         let view = &self.draft.view;
         match right {
             Right::Feed => &view.feed_ledger,
@@ -82,13 +82,13 @@ impl Log {
 
     pub fn record(&mut self, right: Right, origin: &Origin, id: u64, progress: Progress) {
         let (version, view) = (self.next(), &mut self.draft.view);
-        let ledger = match right {
+        let request_log = match right {
             Right::Feed => &mut view.feed_ledger,
             Right::Read => &mut view.read_ledger,
             _ => &mut view.control_ledger,
         };
-        ledger.edit(version).record(origin, id, progress, version);
-        // Followers are not sent the ledgers, and learn of a version only from a section that changed in it.
+        request_log.edit(version).record(origin, id, progress, version);
+        // Followers are not sent the request logs, and learn of a version only from a section that changed in it.
         view.marks.edit(version);
     }
 

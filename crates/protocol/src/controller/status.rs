@@ -3,13 +3,13 @@
 use retune_compiler::NodeId;
 
 use super::{Controller, Dealer};
-use crate::frames::position_bytes;
-use crate::outlook::Running;
-use crate::report::ClientReport;
-use crate::status::{
+use crate::model::frames::position_bytes;
+use crate::model::resolved_view::ResolvedRun;
+use crate::model::view::{Member, Standing, State};
+use crate::wire::report::ClientReport;
+use crate::wire::status::{
     NodeStatus, OutputStatus, PlanStatus, RunStatus, SourceStatus, Status, StoreMember, SubscriptionStatus,
 };
-use crate::view::{Member, Standing, State};
 
 impl Controller {
     /// What the shell has seen of the control store's members. It is only passed on in the status.
@@ -20,7 +20,7 @@ impl Controller {
     /// People act on it, so it speaks of what is committed. The draft may never be, and to wait and see would leave
     /// them without an answer just when the control store hangs.
     pub(super) fn status(&mut self) -> Status {
-        let committed = self.log.committed_outlook();
+        let committed = self.log.committed_resolved();
         let draft = std::mem::replace(&mut self.log.draft, committed);
         let status = self.describe();
         self.log.draft = draft;
@@ -114,7 +114,7 @@ impl Controller {
         }
     }
 
-    fn run_status(&self, run: &Running) -> RunStatus {
+    fn run_status(&self, run: &ResolvedRun) -> RunStatus {
         let (view, graph, bytes) = (self.view(), &run.graph, position_bytes(&run.graph));
         let settings = view.run.as_ref().expect("there is a run");
         let plans = view.plans.log.iter().map(|entry| PlanStatus {

@@ -1,23 +1,23 @@
-//! Starts a run. An errand checks its program and makes its first plan, and only then does the view change.
+//! Starts a run. A background job checks its program and makes its first plan, and only then does the view change.
 
 use std::time::Duration;
 
 use retune_compiler::NodeId;
 use retune_graph::{Position, Slice};
 
-use super::disks::check_disks;
-use super::errands::{Prepared, Purpose};
+use super::background_jobs::{Prepared, Purpose};
+use super::ingest::disks::check_disks;
 use super::log::edit;
-use super::planner::Approved;
-use super::planning::first_planner;
+use super::plans::planner::Approved;
+use super::plans::planning::first_planner;
 use super::requests::{DONE, Outcome};
 use super::{Controller, Pending};
-use crate::bounds::{check_axes, check_packed_run};
 use crate::machine::ms;
-use crate::outlook::{Build, Running};
-use crate::request::Submission;
-use crate::revisions::Revisions;
-use crate::view::{Run, Subscription, TableEntry, View};
+use crate::model::resolved_view::{Build, ResolvedRun};
+use crate::model::revisions::Revisions;
+use crate::model::view::{Run, Subscription, TableEntry, View};
+use crate::wire::bounds::{check_axes, check_packed_run};
+use crate::wire::request::Submission;
 
 /// A submitter that has been silent for this long has gone.
 const SUBMITTER_TIMEOUT: Duration = ms(8000);
@@ -27,7 +27,7 @@ pub(super) struct Accepted {
     run: Run,
     tables: Vec<TableEntry>,
     subscriptions: Vec<Subscription>,
-    running: Running,
+    running: ResolvedRun,
     first_plan: Approved,
 }
 
@@ -68,7 +68,8 @@ impl Accepted {
         view.tables.edit(0).clone_from(&tables);
         let nodes = nodes?;
         check_disks(&view, &graph, graph.frame)?;
-        let running = Running::new(&view, &run, Revisions::new(run.id, graph), Default::default(), build)?;
+        let running =
+            ResolvedRun::new(&view, &run, Revisions::new(run.id, graph), Default::default(), build)?;
         let planner = first_planner(view, running, nodes);
         let first_plan = planner.first_plan(&first_plan.to)?;
         Ok(Accepted { run, tables, subscriptions, running: planner.run, first_plan })
@@ -92,14 +93,14 @@ impl Controller {
             None => {}
         }
         let Some(Prepared::Submission(accepted)) = pending.prepared.take() else {
-            if !self.errands.is_running(Purpose::Request) {
+            if !self.jobs.is_running(Purpose::Request) {
                 let nodes = match self.view().roster.serving().count() {
                     0 | 1 => Err("input is kept on two nodes, and fewer than two are up".into()),
                     _ => self.nodes_for(&submission.first_plan).map(|(_, nodes)| nodes),
                 };
                 let (request, view, build) =
                     ((pending.link, pending.id), self.view().clone(), self.log.draft.build);
-                self.errands.prepare(request, &self.log.draft.view, move || {
+                self.jobs.prepare(request, &self.log.draft.view, move || {
                     let accepted = Accepted::new(submission, view, build, nodes).map(Box::new);
                     Prepared::Submission(accepted)
                 });

@@ -5,9 +5,9 @@ use std::time::Instant;
 use super::*;
 use crate::Right;
 use crate::fixture::{FRAME, RUN, SECRET, build, view_with_sources as view};
-use crate::report::ConsumerReport;
-use crate::request::Adoption;
-use crate::view::Adopted;
+use crate::model::view::Adopted;
+use crate::wire::report::ConsumerReport;
+use crate::wire::request::Adoption;
 
 const FRAMES: u64 = 10_000;
 

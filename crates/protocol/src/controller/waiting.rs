@@ -6,21 +6,21 @@ use std::time::Duration;
 use retune_compiler::{NodeId, bytes_text};
 
 use super::Controller;
-use crate::frames::{input_position, input_width, position_bytes};
 use crate::machine::ms;
-use crate::outlook::Running;
-use crate::report::{ConsumerReport, Waiting};
-use crate::status::RunStatus;
-use crate::view::{Standing, Subscription};
+use crate::model::frames::{input_position, input_width, position_bytes};
+use crate::model::resolved_view::ResolvedRun;
+use crate::model::view::{Standing, Subscription};
+use crate::wire::report::{ConsumerReport, Waiting};
+use crate::wire::status::RunStatus;
 
 /// Output is late once its input has been there for this long.
 const LATE: Duration = ms(1500);
 /// A task is named once it has run for this long.
 const LONG_TASK: Duration = ms(3000);
-const MOST_MENTIONED: usize = 4;
+const MAX_MENTIONED: usize = 4;
 
 impl Controller {
-    pub(super) fn delay(&self, run: &Running, subscription: &Subscription) -> Duration {
+    pub(super) fn delay(&self, run: &ResolvedRun, subscription: &Subscription) -> Duration {
         let stream = run.graph.outputs[subscription.output].stream;
         let next = self.consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
         if next >= run.length(stream) {
@@ -30,7 +30,7 @@ impl Controller {
     }
 
     /// Causes come before their effects.
-    pub(super) fn waiting_for(&self, run: &Running, status: &RunStatus) -> Vec<String> {
+    pub(super) fn waiting_for(&self, run: &ResolvedRun, status: &RunStatus) -> Vec<String> {
         if let Some(fault) = &status.fault {
             return vec![format!("nothing: the program has halted, as {fault}")];
         }
@@ -58,7 +58,7 @@ impl Controller {
         lines.extend(self.waiting_for_tasks(run));
         lines.extend(self.waiting_for_values());
         let late = self.view().holding_subscriptions().filter_map(|it| self.waiting_for_consumer(run, it));
-        lines.extend(late.take(MOST_MENTIONED));
+        lines.extend(late.take(MAX_MENTIONED));
         lines.extend(self.waiting_for_reports());
         lines
     }
@@ -76,7 +76,7 @@ impl Controller {
 
     pub(super) fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {
         let names: Vec<_> = nodes.into_iter().map(|node| self.view().roster.name(node)).collect();
-        let rest = names.len().saturating_sub(2 * MOST_MENTIONED);
+        let rest = names.len().saturating_sub(2 * MAX_MENTIONED);
         let listed = names[..names.len() - rest].join(", ");
         if rest == 0 { listed } else { format!("{listed} and {rest} more") }
     }
@@ -110,10 +110,10 @@ impl Controller {
         if view.roster.serving().filter(|&node| !self.is_quiet(node)).count() < 2 {
             lines.push("a second node, because input is acknowledged only on two".into());
         }
-        let is_surveying =
+        let is_scanning =
             view.sources.iter().any(|source| source.adoptions.latest().is_some() && !source.is_decided());
         if let away = self.away(Standing::Forgotten)
-            && is_surveying
+            && is_scanning
             && !away.is_empty()
         {
             let why = "which may hold input that a restarted source must not contradict";
@@ -135,11 +135,11 @@ impl Controller {
             let is_told = view.roster[node].standing == Standing::Member && !self.is_quiet(node);
             is_told.then(|| format!("the disk of {name}: {why}; the node stays down until it works again"))
         });
-        lines.extend(troubles.take(MOST_MENTIONED));
+        lines.extend(troubles.take(MAX_MENTIONED));
         lines
     }
 
-    fn waiting_for_sources(&self, run: &Running, status: &RunStatus, input: usize) -> Vec<String> {
+    fn waiting_for_sources(&self, run: &ResolvedRun, status: &RunStatus, input: usize) -> Vec<String> {
         let (graph, name) = (&run.graph, &run.graph.inputs[input].name);
         let sources = status.sources.iter().filter(|source| source.input == *name);
         let fed: usize = sources.clone().map(|source| source.range.1 - source.range.0).sum();
@@ -169,10 +169,10 @@ impl Controller {
                 };
                 Some(format!("the source of `{name}` {start}..{end}, which {trouble}"))
             });
-        lines.take(MOST_MENTIONED).collect()
+        lines.take(MAX_MENTIONED).collect()
     }
 
-    fn waiting_for_room(&self, run: &Running) -> Option<String> {
+    fn waiting_for_room(&self, run: &ResolvedRun) -> Option<String> {
         let (view, graph) = (self.view(), &run.graph);
         if view.marks.ingested < view.marks.limit {
             return None;
@@ -193,7 +193,7 @@ impl Controller {
     }
 
     /// Tasks that have been on a core for long, as one is when a written stage spins.
-    fn waiting_for_tasks(&self, run: &Running) -> Vec<String> {
+    fn waiting_for_tasks(&self, run: &ResolvedRun) -> Vec<String> {
         let roster = &self.view().roster;
         let lines = roster.alive().filter_map(|node| {
             let report = self.report(node).filter(|report| report.run == Some(run.id))?;
@@ -210,7 +210,7 @@ impl Controller {
                 task.elapsed.as_secs()
             ))
         });
-        lines.take(MOST_MENTIONED).collect()
+        lines.take(MAX_MENTIONED).collect()
     }
 
     /// The oldest things that nodes and consumers have asked for.
@@ -224,7 +224,7 @@ impl Controller {
         waits.dedup_by_key(|waiting| &waiting.what);
         let away = self.away(Standing::WrittenOff);
         let elsewhere = if away.is_empty() { away } else { format!("; it may be only on {away} (down)") };
-        let lines = waits.into_iter().take(MOST_MENTIONED).map(|waiting| {
+        let lines = waits.into_iter().take(MAX_MENTIONED).map(|waiting| {
             let Waiting { position, what, on, .. } = waiting;
             let silent = self.names(on.iter().copied().filter(|&node| self.is_quiet(node)));
             let silent = if silent.is_empty() { silent } else { format!("; no word from {silent}") };
@@ -234,7 +234,7 @@ impl Controller {
         lines.collect()
     }
 
-    fn waiting_for_consumer(&self, run: &Running, subscription: &Subscription) -> Option<String> {
+    fn waiting_for_consumer(&self, run: &ResolvedRun, subscription: &Subscription) -> Option<String> {
         let delay = Some(self.delay(run, subscription)).filter(|&delay| delay > LATE)?;
         let (name, output) = (&subscription.name, &run.graph.outputs[subscription.output]);
         let whom = match self.consumer_of(subscription) {

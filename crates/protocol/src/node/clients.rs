@@ -1,7 +1,7 @@
 //! What a node holds for its clients: their standing requests, and the answers that they have yet to read.
 //!
 //! The clients with one right share one allowance of each. When it runs out, the client that holds most loses its
-//! link, so no client can keep another waiting for long. Members are trusted, and `members` counts for them.
+//! link, so no client can keep another waiting for long. Members are trusted, and `answer_budget` counts for them.
 //!
 //! A node leaves memory unspoken for, which covers its readers and the usual traffic. Whatever else clients hold comes
 //! out of the room for tasks and caches, and if all rights together hold too much, watchers lose their links.
@@ -170,12 +170,12 @@ impl Clients {
         }
     }
 
-    /// Whether its survey may be answered now. If not, it asks again.
-    pub fn may_survey(&mut self, now: Time, link: Link) -> bool {
+    /// Whether its recovery scan may be answered now. If not, it asks again.
+    pub fn may_scan(&mut self, now: Time, link: Link) -> bool {
         self.effort(link).is_none_or(|effort| effort.blocks.has_credit(now))
     }
 
-    pub fn note_surveyed(&mut self, now: Time, link: Link, blocks: usize) {
+    pub fn note_scanned(&mut self, now: Time, link: Link, blocks: usize) {
         self.effort(link).into_iter().for_each(|effort| effort.blocks.spend(now, blocks));
     }
 

@@ -9,10 +9,10 @@ use retune_graph::{Fault, Part, Position, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::Priority;
-use crate::Parcel;
-use crate::block::{Hash, Label};
+use crate::PackedValue;
 use crate::machine::Net;
-use crate::view::{Head, RunId};
+use crate::model::block::{Hash, Label};
+use crate::model::view::{Head, RunId};
 
 /// What a node remembers across restarts, apart from blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ pub struct Assignment {
     pub run: RunId,
     pub plan: Arc<Compiled>,
     pub task: Arc<Task>,
-    pub given: Vec<Parcel>,
+    pub given: Vec<PackedValue>,
     pub tables: Arc<TableIndex>,
 }
 

@@ -20,7 +20,7 @@ pub(super) struct Effort {
     pub late_looks: TokenBucket,
     /// Bytes of the view and the deal log that are encoded.
     pub news: TokenBucket,
-    /// Blocks that are looked up for surveys.
+    /// Blocks that are looked up for scans.
     pub blocks: TokenBucket,
 }
 

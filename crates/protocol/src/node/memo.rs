@@ -8,11 +8,11 @@ use std::time::Duration;
 use retune_graph::Position;
 
 use super::Memo;
-use super::holdings::Holdings;
+use super::storage::block_index::BlockIndex;
 use crate::Time;
+use crate::agent::Agent;
 use crate::machine::ms;
-use crate::uplink::Uplink;
-use crate::view::Head;
+use crate::model::view::Head;
 
 const SAVE_INTERVAL: Duration = ms(5000);
 
@@ -29,21 +29,23 @@ impl MemoSchedule {
         MemoSchedule { head, horizon: Position(0), saved_at: Time::ZERO, due: None }
     }
 
-    pub fn review(&mut self, up: &Uplink, holdings: &Holdings) {
-        if up.head != self.head && (up.now >= self.saved_at + SAVE_INTERVAL || self.is_urgent(up, holdings)) {
-            let (head, horizon) = (up.head, up.view().marks.horizon);
-            *self = MemoSchedule { head, horizon, saved_at: up.now, due: Some(Memo { head }) };
+    pub fn review(&mut self, agent: &Agent, block_index: &BlockIndex) {
+        if agent.head != self.head
+            && (agent.now >= self.saved_at + SAVE_INTERVAL || self.is_urgent(agent, block_index))
+        {
+            let (head, horizon) = (agent.head, agent.view().marks.horizon);
+            *self = MemoSchedule { head, horizon, saved_at: agent.now, due: Some(Memo { head }) };
         }
     }
 
-    fn is_urgent(&self, up: &Uplink, holdings: &Holdings) -> bool {
-        let view = up.view();
-        if up.head.term != self.head.term || view.run.changed > self.head.version {
+    fn is_urgent(&self, agent: &Agent, block_index: &BlockIndex) -> bool {
+        let view = agent.view();
+        if agent.head.term != self.head.term || view.run.changed > self.head.version {
             return true;
         }
-        let Some(run) = &up.outlook.run else { return false };
+        let Some(run) = &agent.resolved.run else { return false };
         // Output may now pass the saved horizon, and a store that went back to that would let its tables be changed.
-        let input_end = || view.marks.ingested.0.max((holdings.newest_frame() + 1) * run.graph.frame);
+        let input_end = || view.marks.ingested.0.max((block_index.newest_frame() + 1) * run.graph.frame);
         view.routing() > self.head.version
             || (view.marks.horizon > self.horizon && input_end() >= self.horizon.0)
     }
@@ -57,18 +59,18 @@ impl MemoSchedule {
 mod tests {
     use super::*;
     use crate::fixture::{build, view};
-    use crate::outlook::Outlook;
-    use crate::view::View;
+    use crate::model::resolved_view::ResolvedView;
+    use crate::model::view::View;
 
     #[test]
     fn a_view_is_saved_at_once_if_output_may_depend_on_it_and_otherwise_in_a_while() {
-        let (mut up, mut schedule) = (Uplink::new(build, 1), MemoSchedule::new(Head::default()));
-        up.outlook = Outlook::new(view(), build);
+        let (mut agent, mut schedule) = (Agent::new(build, 1), MemoSchedule::new(Head::default()));
+        agent.resolved = ResolvedView::new(view(), build);
         let mut is_saved = |millis, change: &dyn Fn(&mut View, u64)| {
-            (up.now, up.head.version) = (ms(millis), up.head.version + 1);
-            change(&mut up.outlook.view, up.head.version);
-            schedule.review(&up, &Holdings::default());
-            schedule.take_due() == Some(Memo { head: up.head })
+            (agent.now, agent.head.version) = (ms(millis), agent.head.version + 1);
+            change(&mut agent.resolved.view, agent.head.version);
+            schedule.review(&agent, &BlockIndex::default());
+            schedule.take_due() == Some(Memo { head: agent.head })
         };
         let marks = |ingested, horizon| {
             move |view: &mut View, version| {

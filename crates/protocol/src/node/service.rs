@@ -12,7 +12,7 @@ use super::bandwidth::Bandwidth;
 use crate::Time;
 use crate::estimate::{Average, SILENCE_FACTOR};
 use crate::machine::ms;
-use crate::report::{Meters, Service, Station};
+use crate::wire::report::{Meters, Service, Station};
 
 /// A node can slow down at a stroke, so its speed is taken over only this much busy time.
 const SPEED_MEMORY: Duration = ms(40);

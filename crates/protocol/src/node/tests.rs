@@ -3,7 +3,7 @@
 use super::*;
 use crate::fixture::{RUN, SECRET, build, view_with_sources as view};
 use crate::limits::max_standing_requests;
-use crate::view::{Head, Jury, Member, View};
+use crate::model::view::{Head, Jury, Member, View};
 
 const MEMORY_BYTES: u64 = 64 << 20;
 const BLOCK_BYTES: usize = 1 << 20;
@@ -17,7 +17,7 @@ fn node(mut view: View) -> Node {
     view.roster.edit(1).0 = vec![Member::new(profile, node.boot, 1)];
     let jury = Jury::appoint(&view.roster, 0);
     view.sources.edit(1).iter_mut().for_each(|source| source.jury = Some(jury.clone()));
-    (node.up.outlook, node.up.me) = (Outlook::new(view, build), Some(NodeId(0)));
+    (node.agent.resolved, node.agent.me) = (ResolvedView::new(view, build), Some(NodeId(0)));
     node.largest_block_bytes = BLOCK_BYTES;
     node.accepted(WATCHER, Right::Watch);
     node.accepted(SOURCE, Right::Feed);
@@ -47,7 +47,7 @@ fn label(frame: u64, source: SourceId, len: usize) -> Label {
 /// They are all on its disk, and none in memory.
 fn node_with_blocks(count: u64) -> Node {
     let mut node = node(view(1, count));
-    node.holdings.recover((0..count).map(|frame| (label(frame, 0, BLOCK_BYTES), BLOCK_BYTES)).collect());
+    node.block_index.recover((0..count).map(|frame| (label(frame, 0, BLOCK_BYTES), BLOCK_BYTES)).collect());
     node
 }
 
@@ -129,35 +129,38 @@ fn a_flood_of_questions_does_not_have_the_view_encoded_without_end() {
     let mut node = node(view(2000, 1));
     let mut bytes_for = |link| {
         let effects = flood(&mut node, link, vec![Message::Tell { have: Head::default() }; 256]);
-        sent(&effects).map(crate::bounds::encoded_bytes).sum::<usize>()
+        sent(&effects).map(crate::wire::bounds::encoded_bytes).sum::<usize>()
     };
     assert!([WATCHER, SOURCE].into_iter().all(|link| (1 << 20..2 << 20).contains(&bytes_for(link))));
     assert!(bytes_for(MEMBER) > 10 << 20);
 }
 
 #[test]
-fn a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end() {
+fn a_flood_of_scans_does_not_have_a_long_backlog_searched_without_end() {
     let mut node = node(view(2, 1));
-    node.holdings.recover((0..20_000).map(|frame| (label(frame, 0, 1), 1)).collect());
-    let survey = Message::Survey { run: RUN, source: 1, incarnation: 1, from_frame: 0 };
+    node.block_index.recover((0..20_000).map(|frame| (label(frame, 0, 1), 1)).collect());
+    let scan = Message::RecoveryScan { run: RUN, source: 1, incarnation: 1, from_frame: 0 };
     // Each takes 19,999 lookups, so five leave a little of the 100,000 that are saved up.
-    assert_eq!(sent(&flood(&mut node, SOURCE, vec![survey.clone(); 256])).count(), 6);
-    node.receive(Time::from_secs(1), SOURCE, survey, Bytes::new());
+    assert_eq!(sent(&flood(&mut node, SOURCE, vec![scan.clone(); 256])).count(), 6);
+    node.receive(Time::from_secs(1), SOURCE, scan, Bytes::new());
     assert_eq!(sent(&flood(&mut node, SOURCE, [])).count(), 1);
 }
 
 #[test]
-fn a_survey_lists_all_the_blocks_of_its_source_and_no_others() {
+fn a_scan_lists_all_the_blocks_of_its_source_and_no_others() {
     let labels = (0..40).flat_map(|frame| (0..5).map(move |source| (frame, source)));
     let labels = labels
         .filter(|&(frame, source)| frame >> source & 1 == 1)
         .map(|(frame, source)| label(frame, source, 1));
     let mut node = node(view(5, 1));
-    node.holdings.recover(labels.clone().map(|label| (label, 1)).collect());
+    node.block_index.recover(labels.clone().map(|label| (label, 1)).collect());
     for source in 0..5 {
-        let effects =
-            flood(&mut node, SOURCE, [Message::Survey { run: RUN, source, incarnation: 1, from_frame: 3 }]);
-        let Some(Message::Surveyed { page, .. }) = sent(&effects).next() else { panic!("it did not answer") };
+        let effects = flood(
+            &mut node,
+            SOURCE,
+            [Message::RecoveryScan { run: RUN, source, incarnation: 1, from_frame: 3 }],
+        );
+        let Some(Message::Scanned { page, .. }) = sent(&effects).next() else { panic!("it did not answer") };
         let is_due = |it: &Label| matches!(it.key, Key::Input { frame: 3.., source: its } if its == source);
         assert!(page.items.iter().map(|(item, _)| item.label).eq(labels.clone().filter(is_due)));
     }

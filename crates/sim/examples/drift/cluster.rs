@@ -202,7 +202,7 @@ impl<'a> Cluster<'a> {
             repeated: total(|node| node.wasted) / total(|node| node.meters.workers.processor.as_secs_f64()),
             switches: self
                 .operator
-                .outlook()
+                .resolved()
                 .view
                 .plans
                 .log
@@ -235,7 +235,7 @@ impl<'a> Cluster<'a> {
     }
 
     fn submit(&mut self) {
-        self.until(|cluster| cluster.operator.outlook().view.roster.0.len() == cluster.nodes.len());
+        self.until(|cluster| cluster.operator.resolved().view.roster.0.len() == cluster.nodes.len());
         let tables = self.graph.tables.iter().enumerate().map(|(table, contents)| {
             TableEntry::new(table as u64, table, &zeros(contents.shape.bytes()), String::new())
         });
@@ -257,7 +257,7 @@ impl<'a> Cluster<'a> {
             tune: allowed.tuner,
         }));
         tables.iter().for_each(|entry| self.operator.upload(id, entry.hash, zeros(entry.bytes)));
-        self.until(|cluster| !cluster.operator.outlook().view.plans.log.is_empty());
+        self.until(|cluster| !cluster.operator.resolved().view.plans.log.is_empty());
     }
 
     fn open_clients(&mut self) {
@@ -311,7 +311,7 @@ impl<'a> Cluster<'a> {
             match effect {
                 Effect::Net(effect) => wires.perform(now, CONTROLLER, effect, &self.controller),
                 Effect::Commit { .. } => self.controller.committed(now),
-                Effect::Errand(errand) => self.controller.finish_errand(now, errand.run()),
+                Effect::BackgroundJob(job) => self.controller.finish_job(now, job.run()),
             }
         }
         wires.serve_client(now, OPERATOR, &mut self.operator);
@@ -347,7 +347,7 @@ impl<'a> Cluster<'a> {
 
     /// For each node: its speed in tenths, its share, its tasks since the last line, and how busy it was.
     fn print_line(&mut self, delay: f64, receipt: f64) {
-        let (time, view) = (self.time(), &self.operator.outlook().view);
+        let (time, view) = (self.time(), &self.operator.resolved().view);
         let shares = &view.placements.0.last().expect("a run has a placement").shares;
         let total: u32 = shares.iter().map(|(_, share)| share).sum();
         print!("{time:5.1} delay {delay:4.2} receipt {receipt:4.2}");

@@ -27,7 +27,7 @@ impl Updater {
         time: f64,
         position: impl Fn(f64) -> Position,
     ) {
-        let Some(run) = operator.outlook().view.run_id() else { return };
+        let Some(run) = operator.resolved().view.run_id() else { return };
         if let Some(id) = self.awaited {
             let Some(reply) = operator.reply(id) else { return };
             self.refused += usize::from(reply.is_err());

@@ -253,7 +253,7 @@ impl Observer {
         let Key::Input { source, .. } = label.key else { return false };
         let entry = view.sources.get(source).filter(|_| view.run_id() == Some(label.run));
         entry.is_some_and(|entry| {
-            standing_bytes(&self.run(label.run).graph, entry, Item { label, settled: 0 }) == 0
+            standing_bytes(&self.run(label.run).graph, entry, Item { label, replicated: 0 }) == 0
         })
     }
 

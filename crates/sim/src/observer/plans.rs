@@ -1,7 +1,7 @@
 //! Judges the plans and placements that the controller commits.
 
 use retune_compiler::{Machine, Machines, predict};
-use retune_protocol::Outlook;
+use retune_protocol::ResolvedView;
 use retune_protocol::view::{PlanEntry, View};
 
 use super::Promise;
@@ -57,7 +57,7 @@ impl World {
 
 /// The most that any node needs to run `proposed` while it keeps the kernels of the plans in force.
 fn peak_bytes(view: &View, proposed: &PlanEntry) -> u64 {
-    let plans = Outlook::new(view.clone(), build).run.expect("plans belong to a run").plans;
+    let plans = ResolvedView::new(view.clone(), build).run.expect("plans belong to a run").plans;
     let compile = |entry: &PlanEntry| plans[&entry.epoch].clone();
     let (new, old) = (compile(proposed), Vec::from_iter(view.plans.log.iter().map(compile)));
     let machines =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_protocol::controller::{Controller, Effect, Errand};
+use retune_protocol::controller::{BackgroundJob, Controller, Effect};
 use retune_protocol::{Message, Net, StateMachine, Time};
 
 use super::{Input, Shell, Turn, build};
@@ -13,14 +13,14 @@ use crate::world::Commit;
 pub struct ControllerShell {
     leading: Option<(u64, Controller)>,
     /// Each with when another thread would have finished it.
-    errands: Vec<(Time, Errand)>,
+    jobs: Vec<(Time, BackgroundJob)>,
 }
 
 impl ControllerShell {
     fn step_down(&mut self, turn: &mut Turn) {
         if let Some((term, _)) = self.leading.take() {
             turn.trace(format_args!("steps down"));
-            self.errands.clear();
+            self.jobs.clear();
             let (world, pid) = (&mut *turn.world, turn.pid);
             world.processes[pid].links.clone().into_keys().for_each(|link| world.close(pid, link));
             world.control.leader.take_if(|_| world.control.elections == term);
@@ -67,8 +67,8 @@ impl Shell for ControllerShell {
 
     fn act(&mut self, turn: &mut Turn) -> Option<Time> {
         let Some((term, controller)) = &mut self.leading else { return Some(Time::MAX) };
-        for (_, errand) in self.errands.extract_if(.., |(due, _)| *due <= turn.now) {
-            controller.finish_errand(turn.now, errand.run());
+        for (_, job) in self.jobs.extract_if(.., |(due, _)| *due <= turn.now) {
+            controller.finish_job(turn.now, job.run());
         }
         turn.tick(controller);
         while let Some(effect) = controller.poll(turn.now) {
@@ -84,11 +84,11 @@ impl Shell for ControllerShell {
                     }
                     turn.perform(effect, controller)
                 }
-                Effect::Errand(errand) => {
+                Effect::BackgroundJob(job) => {
                     // Mostly a few milliseconds, and now and then so long that the cluster has moved on.
                     let draw = turn.world.chance.number();
                     let millis = 1 + (draw >> 8) % if draw.is_multiple_of(16) { 600 } else { 8 };
-                    self.errands.push((turn.now + Duration::from_millis(millis), errand));
+                    self.jobs.push((turn.now + Duration::from_millis(millis), job));
                 }
                 Effect::Commit { expect, version, entries } => {
                     turn.world.add_to_digest(turn.pid, "commit", &(expect, version, &entries), &[]);
@@ -96,6 +96,6 @@ impl Shell for ControllerShell {
                 }
             }
         }
-        Some(self.errands.iter().map(|(due, _)| *due).fold(controller.next_tick(), Time::min))
+        Some(self.jobs.iter().map(|(due, _)| *due).fold(controller.next_tick(), Time::min))
     }
 }

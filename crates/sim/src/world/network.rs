@@ -218,11 +218,11 @@ impl World {
 
     /// Only lists of blocks or nodes can grow. Views have budgets, which are checked as they are committed.
     fn measure(&mut self, message: &Message) {
-        use Message::{Compare, Compared, Reply, Surveyed};
-        if matches!(message, Surveyed { .. } | Compare { .. } | Compared { .. } | Reply { .. }) {
+        use Message::{Compare, Compared, Reply, Scanned};
+        if matches!(message, Scanned { .. } | Compare { .. } | Compared { .. } | Reply { .. }) {
             self.check_size(postcard::to_stdvec(message).expect("it encodes").len());
         }
-        self.tally.later_pages += u64::from(matches!(message, Surveyed { page, .. } if page.from_frame > 0));
+        self.tally.later_pages += u64::from(matches!(message, Scanned { page, .. } if page.from_frame > 0));
     }
 
     fn check_size(&mut self, bytes: usize) {

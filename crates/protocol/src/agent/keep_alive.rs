@@ -1,0 +1,66 @@
+//! Keeps links open, so that no block and no new plan waits for a handshake, or for a network to find its way.
+//! Between nodes, the same pings find the broken links that the failure detector needs to know of.
+
+use std::time::Duration;
+
+use retune_compiler::{Circuit, NodeId, USUAL_TEAM, seat};
+
+use crate::Time;
+use crate::agent::Agent;
+use crate::machine::ms;
+use crate::model::view::{DISTRICT, Roster};
+
+/// Tunnels and firewalls forget a link that has been idle for half a minute.
+pub(crate) const ROUND_EVERY: Duration = ms(10_000);
+/// A thousand handshakes at once would hold up the blocks.
+const NODES_PER_TICK: usize = 4;
+/// How far along the circuit a node's teammates and their holders sit, either way: a team and a district.
+const REACH: usize = USUAL_TEAM + DISTRICT;
+
+#[derive(Default)]
+pub(crate) struct KeepAlive {
+    next: Time,
+    left: Vec<NodeId>,
+}
+
+impl KeepAlive {
+    pub fn is_first(&self) -> bool {
+        self.next == Time::ZERO
+    }
+
+    pub fn tick(&mut self, agent: &mut Agent, whom: fn(&Agent) -> Vec<NodeId>) {
+        if self.left.is_empty() && agent.now >= self.next {
+            self.next = agent.now + ROUND_EVERY;
+            self.left = whom(agent);
+            // Processes start together, and should not all call on the same node.
+            let first = agent.rng.pick(0..self.left.len());
+            self.left.rotate_left(first.unwrap_or(0));
+        }
+        // Some pings must go on, or nothing might ever show that the overload has ended.
+        let count = if agent.peers.are_overloaded() { 1 } else { NODES_PER_TICK };
+        for node in self.left.drain(self.left.len().saturating_sub(count)..) {
+            agent.watch(node);
+        }
+    }
+}
+
+/// The links to open as soon as a run starts. None in a small cluster, where a switch can open what it needs.
+pub(crate) fn first_neighbours(agent: &Agent) -> Vec<NodeId> {
+    Circuit::of(agent.view().roster.serving().count()).map_or(Vec::new(), |_| neighbours(agent))
+}
+
+/// Those that any plan may have this node ask.
+pub(crate) fn neighbours(agent: &Agent) -> Vec<NodeId> {
+    let Some(me) = agent.me else { return Vec::new() };
+    agent.neighbours.get_or_init(|| nearest(&agent.view().roster, me)).clone()
+}
+
+fn nearest(roster: &Roster, me: NodeId) -> Vec<NodeId> {
+    let mut nodes: Vec<NodeId> = roster.serving().collect();
+    nodes.retain(|&node| node != me);
+    nodes.sort_by_cached_key(|&node| seat(node).wrapping_sub(seat(me)));
+    if nodes.len() > 2 * REACH {
+        nodes.drain(REACH..nodes.len() - REACH);
+    }
+    nodes
+}

@@ -1,0 +1,392 @@
+//! Pulling by name, for consumers and nodes alike.
+//!
+//! Stragglers, crashes and switches all come down to asking someone else for the same name.
+
+mod pending_request;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+use retune_graph::{Name, StreamId};
+use retune_packing::is_sound;
+
+use self::pending_request::PendingRequest;
+use crate::agent::{Agent, News};
+use crate::estimate::{Lateness, SLACK};
+use crate::machine::ms;
+use crate::model::block::Key;
+use crate::model::route::{Origin, Route, Router};
+use crate::model::view::CANDIDATES;
+use crate::settings::MAX_ITEMS_PER_TICK;
+use crate::wire::report::Waiting;
+use crate::{PackedValue, Time, Via};
+
+/// With no neighbours to compare it with, an answer is late after this long.
+const LONGEST_TIMEOUT: Duration = ms(2000);
+/// For a task with state, as long as its node answers pings. Most likely it is catching up, or waits for one that
+/// is, and a stand-in would only send that one back to the snapshot.
+const STATEFUL_TIMEOUT: Duration = ms(60_000);
+/// Hedges earned by each answer, and the most that can be saved up. Overload must not breed more work.
+const HEDGE_RATE: f64 = 0.08;
+const HEDGE_BURST: f64 = 32.0;
+/// So many nodes are remembered, and for so long, to have had input of which they are no candidates.
+const MAX_OVERFLOWS: usize = CANDIDATES + 1;
+const OVERFLOW_MEMORY: Duration = ms(2000);
+
+/// `T` tags the asks that belong together.
+pub(crate) struct Puller<T> {
+    requests: BTreeMap<u64, PendingRequest<T>>,
+    by_tag: BTreeSet<(T, u64)>,
+    queues: BTreeMap<QueueId, Queue>,
+    /// Those whose routes may have changed, the oldest last.
+    stale: Vec<u64>,
+    /// Those whose routes depend on a frame that has not been dealt, by frame.
+    undealt: BTreeSet<(u64, u64)>,
+    /// Where input has lately been found that its candidates had no room for, and when. More of it will lie there, and
+    /// a search for each block in turn would be slower than the stream.
+    overflows: BTreeMap<NodeId, Time>,
+    next_id: u64,
+    hedges: f64,
+}
+
+/// A stream, and whether the asks are for its snapshot. Those have a queue of their own, since a task that is
+/// asked for earlier tokens may be waiting for them.
+type QueueId = (StreamId, bool);
+
+fn queue_of(route: &Route) -> QueueId {
+    (route.name.stream, matches!(route.via, Some(Via::Block(Key::Snapshot { .. }))))
+}
+
+/// The asks for one stream, which are each other's peers.
+#[derive(Default)]
+struct Queue {
+    /// By first token.
+    order: BTreeSet<(u64, u64)>,
+    /// The first token of the newest answer: ever, and since the last tick.
+    newest: u64,
+    just_answered: Option<u64>,
+    lateness: Lateness,
+    /// The first token that is waited for, and since when.
+    head: Option<(u64, Time)>,
+}
+
+impl<T: Copy + Ord> Puller<T> {
+    pub fn new() -> Puller<T> {
+        Puller {
+            requests: BTreeMap::new(),
+            by_tag: BTreeSet::new(),
+            queues: BTreeMap::new(),
+            stale: Vec::new(),
+            undealt: BTreeSet::new(),
+            overflows: BTreeMap::new(),
+            next_id: 0,
+            hedges: HEDGE_BURST,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// The first frame that some request cannot be routed without.
+    pub fn first_undealt(&self) -> Option<u64> {
+        self.undealt.first().map(|&(frame, _)| frame)
+    }
+
+    fn tagged(&self, tag: T) -> impl Iterator<Item = u64> + '_ {
+        self.by_tag.range((tag, 0)..=(tag, u64::MAX)).map(|&(_, id)| id)
+    }
+
+    pub fn is_waiting(&self, tag: T) -> bool {
+        self.tagged(tag).next().is_some()
+    }
+
+    /// Answers will cover `name` exactly once.
+    pub fn request(&mut self, agent: &mut Agent, tag: T, origin: Origin, name: &Name) {
+        for route in routes(agent, origin, name) {
+            self.add(agent, tag, origin, route);
+        }
+    }
+
+    /// Asks for one element of each part of `name`, which sets all who make it to work without bringing the value here.
+    pub fn prompt(&mut self, agent: &mut Agent, tag: T, origin: Origin, name: &Name) {
+        for Route { mut name, .. } in routes(agent, origin, name) {
+            name.tokens.end = name.tokens.start + 1;
+            name.region.0.iter_mut().for_each(|range| range.end = range.start + 1);
+            self.request(agent, tag, origin, &name);
+        }
+    }
+
+    fn add(&mut self, agent: &mut Agent, tag: T, origin: Origin, route: Route) {
+        self.next_id += 1;
+        let mut request = PendingRequest::new(self.next_id, tag, origin, route);
+        if request.is_for_input() {
+            request.include(self.overflows.keys().copied());
+        }
+        request.send(agent);
+        self.queues
+            .entry(queue_of(&request.route))
+            .or_default()
+            .order
+            .insert((request.route.name.tokens.start, request.id));
+        self.by_tag.insert((tag, request.id));
+        self.undealt.extend(request.route.undealt.map(|frame| (frame, request.id)));
+        self.requests.insert(request.id, request);
+    }
+
+    fn remove(&mut self, id: u64) -> PendingRequest<T> {
+        let request = self.requests.remove(&id).expect("only asks that exist are removed");
+        self.by_tag.remove(&(request.tag, id));
+        request.route.undealt.map(|frame| self.undealt.remove(&(frame, id)));
+        self.queues
+            .entry(queue_of(&request.route))
+            .or_default()
+            .order
+            .remove(&(request.route.name.tokens.start, id));
+        request
+    }
+
+    pub fn cancel(&mut self, agent: &mut Agent, tag: T) {
+        for id in self.tagged(tag).collect::<Vec<_>>() {
+            self.remove(id).cancel(agent);
+        }
+    }
+
+    /// Asks all of a block's candidates, without waiting for the first.
+    pub fn widen(&mut self, agent: &mut Agent, id: u64) {
+        self.requests.get_mut(&id).into_iter().for_each(|request| request.widen(agent));
+    }
+
+    /// Ids go on rising, so that a late answer from an earlier run matches nothing.
+    pub fn clear(&mut self, agent: &mut Agent) {
+        self.requests.values().for_each(|request| request.cancel(agent));
+        *self = Puller { next_id: self.next_id, ..Puller::new() };
+    }
+
+    /// Returns the value unless it is a repeat or damaged.
+    pub fn answer(
+        &mut self,
+        agent: &mut Agent,
+        from: NodeId,
+        id: u64,
+        is_intact: bool,
+        body: Bytes,
+    ) -> Option<(T, PackedValue)> {
+        let request = self.requests.get_mut(&id)?;
+        request.forget(from);
+        let len = agent.resolved.run.as_ref()?.graph.bytes(&request.route.name);
+        if !is_intact || !is_sound(&body, len) {
+            tracing::warn!(node = agent.view().roster.name(from), "an answer arrived damaged");
+            request.send(agent);
+            return None;
+        }
+        let request = self.remove(id);
+        request.cancel(agent);
+        if request.is_for_input() && !request.route.nodes.contains(&from) {
+            self.found_overflow(agent, from);
+        }
+        let (first, queue) =
+            (request.route.name.tokens.start, self.queues.entry(queue_of(&request.route)).or_default());
+        queue.newest = queue.newest.max(first);
+        queue.just_answered = queue.just_answered.max(Some(first));
+        queue.lateness.record(request.overtaken.map_or(Duration::ZERO, |since| agent.now - since));
+        self.hedges = HEDGE_BURST.min(self.hedges + HEDGE_RATE);
+        Some((request.tag, PackedValue { name: request.route.name, len, body }))
+    }
+
+    fn found_overflow(&mut self, agent: &mut Agent, node: NodeId) {
+        let has_room = self.overflows.len() < MAX_OVERFLOWS || self.overflows.contains_key(&node);
+        if has_room && self.overflows.insert(node, agent.now).is_none() {
+            for request in
+                self.requests.values_mut().filter(|request| request.is_for_input()).take(MAX_ITEMS_PER_TICK)
+            {
+                request.include([node].into_iter());
+                request.send(agent);
+            }
+        }
+    }
+
+    pub fn hear(&mut self, agent: &mut Agent, news: &News) {
+        match *news {
+            News::Lost(node) | News::Back(node) | News::Silent(node) => {
+                for request in self.requests.values_mut().filter(|request| request.nodes().contains(&node)) {
+                    if matches!(news, News::Lost(_)) {
+                        request.forget(node);
+                    }
+                    request.send(agent);
+                }
+            }
+            News::View(ref old) => {
+                let (view, marks) = (agent.view(), &agent.view().marks);
+                let is_sequential = agent.resolved.run.as_ref().is_some_and(|run| run.graph.is_sequential());
+                let snapshot_moved = (marks.floor, &marks.snapshot) != (old.marks.floor, &old.marks.snapshot);
+                if view.routing() != old.routing() || (is_sequential && snapshot_moved) {
+                    self.reroute_all(agent);
+                }
+            }
+            News::Dealt(Range { start: 0, end: u64::MAX }) => self.reroute_all(agent),
+            News::Dealt(Range { end, .. }) => {
+                self.stale.extend(self.undealt.range(..(end, 0)).rev().map(|&(_, id)| id));
+                self.reroute(agent);
+            }
+        }
+    }
+
+    fn reroute_all(&mut self, agent: &mut Agent) {
+        self.stale = self.requests.keys().rev().copied().collect();
+        self.stale.sort_by_cached_key(|id| Reverse(self.requests[id].position(agent)));
+        self.reroute(agent);
+    }
+
+    /// For whoever pulls, this is the whole of a switch.
+    fn reroute(&mut self, agent: &mut Agent) {
+        // One ask can become dozens under a new plan. Making them all at once would keep the oldest from its answer.
+        let mut made = 0;
+        while made < MAX_ITEMS_PER_TICK
+            && let Some(id) = self.stale.pop()
+        {
+            let Some(request) = self.requests.get_mut(&id) else { continue };
+            let routes = routes(agent, request.origin, &request.route.name);
+            made += routes.len();
+            if let [route] = &routes[..]
+                && route.leads_as(&request.route)
+                && !request.has_spared_stand_in(agent)
+            {
+                let old = std::mem::replace(&mut request.route.undealt, route.undealt);
+                old.map(|frame| self.undealt.remove(&(frame, id)));
+                self.undealt.extend(route.undealt.map(|frame| (frame, id)));
+            } else {
+                // The new request goes first, so that a node that gets both does not drop work in between.
+                let old = self.remove(id);
+                routes.into_iter().for_each(|route| self.add(agent, old.tag, old.origin, route));
+                old.cancel(agent);
+            }
+        }
+    }
+
+    /// Looks only at asks that should have been answered by now. The rest stand ahead of the data.
+    pub fn tick(&mut self, agent: &mut Agent) {
+        self.reroute(agent);
+        let (now, has_controller) = (agent.now, agent.has_controller());
+        self.overflows.retain(|_, found| now < *found + OVERFLOW_MEMORY);
+        for queue in self.queues.values_mut() {
+            let just_answered = queue.just_answered.take();
+            let Some(&(first, _)) = queue.order.first() else { continue };
+            let (_, head_since) =
+                *queue.head.insert(queue.head.filter(|head| head.0 == first).unwrap_or((first, now)));
+            // Holders relieve each other, and know more than we do. They get the time for that first.
+            let patience = queue.lateness.timeout() + SLACK;
+
+            for &(token, id) in queue.order.range(..=(queue.newest.max(first), u64::MAX)) {
+                let request = self.requests.get_mut(&id).expect("a queue lists asks");
+                let Some(run) = &agent.resolved.run else { return };
+                let exists = run.is_computable(&request.route.name) || !has_controller;
+                if exists && token == first {
+                    request.awaited.get_or_insert(now);
+                }
+                if just_answered >= Some(token) {
+                    request.overtaken.get_or_insert(now);
+                }
+                // The others send a block that this node lacks without being urged. One that it has is held up
+                // only by the word that it is replicated, which queues behind later blocks.
+                let is_own = request.is_for_input() && request.relied_on() == agent.me;
+                // Nobody else could do better with input that is still on its way.
+                let is_late =
+                    exists && !is_own && request.overtaken.is_some_and(|since| now >= since + patience);
+                let head_since = head_since.max(request.awaited.filter(|_| is_own).unwrap_or_default());
+                let is_costly = request.is_costly(run);
+                let is_stuck = now >= head_since + if is_costly { STATEFUL_TIMEOUT } else { LONGEST_TIMEOUT };
+                if is_stuck && exists && token == first {
+                    queue.head = Some((first, now));
+                    request.give_up(agent);
+                } else if is_late && !is_costly && run.hedging && self.hedges >= 1.0 && request.give_up(agent)
+                {
+                    self.hedges -= 1.0;
+                } else if let Some(Via::Block(Key::Input { frame, .. })) = request.route.via
+                    && exists
+                    && request.is_overdue(now)
+                {
+                    request.search(agent, frame);
+                }
+                match request.relied_on() {
+                    // If we lack the block, then it is really the other candidates that we wait for.
+                    Some(_) if is_own => request
+                        .nodes()
+                        .iter()
+                        .take(request.width.min(CANDIDATES))
+                        .for_each(|&node| agent.watch(node)),
+                    Some(node) if !agent.peers.is_silent(node) => agent.watch(node),
+                    _ => {
+                        request.nodes().iter().for_each(|&node| agent.watch(node));
+                        request.send(agent);
+                    }
+                }
+            }
+        }
+    }
+
+    /// What has been waited for longest among the values whose input is known to exist, blocks first.
+    pub fn waiting(&self, agent: &Agent) -> Option<Waiting> {
+        let run = agent.resolved.run.as_ref()?;
+        let heads = self.queues.values().filter_map(|queue| Some(&self.requests[&queue.order.first()?.1]));
+        let heads = heads.filter_map(|request| Some((request, request.awaited?)));
+        let is_block = |request: &PendingRequest<T>| matches!(request.route.via, Some(Via::Block(_)));
+        let (request, since) = heads.min_by_key(|&(request, since)| (!is_block(request), since))?;
+        let (Name { stream, tokens, region }, stream_name) =
+            (&request.route.name, &run.graph[request.route.name.stream].name);
+        let kind = match request.route.via {
+            Some(Via::Block(Key::Snapshot { .. })) => "the snapshot of",
+            Some(Via::Block(_)) => "stored input",
+            _ => "tokens",
+        };
+        Some(Waiting {
+            position: run.graph.position_of(*stream, tokens.start),
+            what: format!("{kind} `{stream_name}` {tokens:?} {:?}", region.0),
+            on: request.nodes().to_vec(),
+            waited: agent.now - since,
+        })
+    }
+}
+
+fn routes(agent: &Agent, origin: Origin, name: &Name) -> Vec<Route> {
+    let router =
+        agent.resolved.run.as_ref().map(|run| Router { resolved: &agent.resolved, run, me: agent.me });
+    router.map_or(Vec::new(), |router| router.route(origin, name))
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_graph::{Program, StageId};
+
+    use super::*;
+    use crate::fixture::{build, view};
+    use crate::model::resolved_view::ResolvedView;
+
+    #[test]
+    fn a_stand_in_that_is_spared_after_it_was_asked_is_replaced() {
+        let (mut agent, mut puller) = (Agent::new(build, 1), Puller::new());
+        let mut view = view();
+        view.roster.edit(1)[NodeId(0)].shrunk = 1;
+        agent.resolved = ResolvedView::new(view, build);
+        let graph = build(&Program::default()).unwrap();
+        let stream = graph[StageId(0)].writes[0].stream;
+        let name = Name { stream, tokens: 0..8, region: graph[stream].shape.whole() };
+        puller.request(&mut agent, (), Origin::Output, &name);
+        let asked = |puller: &Puller<()>| {
+            puller.requests.values().next().and_then(PendingRequest::relied_on).unwrap()
+        };
+
+        let (first, old) = (asked(&puller), agent.view().clone());
+        agent.resolved.view.roster.edit(2)[first].shrunk = 2;
+        puller.hear(&mut agent, &News::View(Box::new(old)));
+        assert!(![NodeId(0), first].contains(&asked(&puller)));
+    }
+}

@@ -1,0 +1,202 @@
+//! One name that is being asked for: ask, wait, ask the next.
+
+use retune_compiler::NodeId;
+use retune_graph::Position;
+use smallvec::SmallVec;
+
+use crate::agent::Agent;
+use crate::estimate::SLACK;
+use crate::limits::MAX_NODES_AHEAD;
+use crate::model::block::Key;
+use crate::model::resolved_view::ResolvedRun;
+use crate::model::route::{Origin, Route};
+use crate::model::view::CANDIDATES;
+use crate::rng::mix;
+use crate::{Link, Message, Nodes, Time, Urgency, ValueRequest, Via};
+
+/// Each round of a search for a block asks this many times as many nodes as the last.
+const SEARCH_GROWTH: usize = 4;
+/// Not counting those whose links are lost. When so many are silent too, the cause is overload, and more would add to it.
+const MAX_STAND_INS: usize = 2;
+
+pub(super) struct PendingRequest<T> {
+    pub id: u64,
+    pub tag: T,
+    pub origin: Origin,
+    pub route: Route,
+    /// The route's nodes, and any stand-ins after them.
+    nodes: Nodes,
+    /// How many of them are no longer relied on. Their requests still stand: the first answer wins.
+    given_up: usize,
+    pub width: usize,
+    /// Who has the request, and how many nodes it named as being ahead.
+    sent: SmallVec<[(NodeId, usize); 3]>,
+    /// Since when it has been the first of its stream with all its input there. Until then it only stands ahead.
+    pub awaited: Option<Time>,
+    /// When something no older was first answered, or when we last gave a node up.
+    pub overtaken: Option<Time>,
+}
+
+impl<T> PendingRequest<T> {
+    pub fn new(id: u64, tag: T, origin: Origin, route: Route) -> PendingRequest<T> {
+        let (nodes, width) = (route.nodes.clone(), route.width);
+        PendingRequest {
+            id,
+            tag,
+            origin,
+            route,
+            nodes,
+            given_up: 0,
+            width,
+            sent: SmallVec::new(),
+            awaited: None,
+            overtaken: None,
+        }
+    }
+
+    pub fn position(&self, agent: &Agent) -> Option<Position> {
+        if let Origin::Carry { position, .. } = self.origin {
+            return Some(position);
+        }
+        let (graph, name) = (&agent.resolved.run.as_ref()?.graph, &self.route.name);
+        (name.stream.0 < graph.streams.len()).then(|| graph.position_of(name.stream, name.tokens.start))
+    }
+
+    /// Whoever stands in for a task with state must first do all since the snapshot, and so must those that it asks.
+    pub fn is_costly(&self, run: &ResolvedRun) -> bool {
+        let Some(Via::Job(job)) = self.route.via else { return false };
+        // News of a node can come just before that of a new run, in whose plans the task means nothing.
+        let plan = run.plans.get(&job.epoch).filter(|plan| job.task.piece < plan.plan.pieces.len());
+        plan.is_some_and(|plan| plan.is_sequential(job.task.piece))
+    }
+
+    /// Whether it has been waited for, or has trailed another answer, for longer than is usual for stored input.
+    /// The more nodes have been asked, the longer that is.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        let rounds = self.width.div_ceil(CANDIDATES) as u32;
+        self.awaited.or(self.overtaken).is_some_and(|since| now >= since + SLACK * rounds * rounds)
+    }
+
+    pub fn relied_on(&self) -> Option<NodeId> {
+        self.nodes.get(self.given_up).copied()
+    }
+
+    pub fn nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
+    /// Whether a stand-in has since been spared the task. It would set the request aside, and yet answer pings.
+    pub fn has_spared_stand_in(&self, agent: &Agent) -> bool {
+        let Some(Via::Job(job)) = self.route.via else { return false };
+        self.nodes[self.route.nodes.len()..].iter().any(|&node| agent.view().is_spared(node, job.epoch))
+    }
+
+    pub fn widen(&mut self, agent: &mut Agent) {
+        self.width = self.width.max(CANDIDATES);
+        self.send(agent);
+    }
+
+    /// Asks more nodes for a block of `frame`: all its candidates, and then those to which its source would have
+    /// turned next. A block that full candidates refused lies there, and repair cannot bring it until they have room.
+    /// Nor can it bring a block from a node that is being drained or is down for its disk, so those are asked first.
+    pub fn search(&mut self, agent: &mut Agent, frame: u64) {
+        if self.width >= CANDIDATES {
+            self.width *= SEARCH_GROWTH;
+            let view = agent.view();
+            let out_of_service = view.roster.readable().filter(|&node| !view.roster.serves(node));
+            for node in out_of_service.chain(view.placements.order(&view.roster, frame)) {
+                if self.nodes.len() < self.width && !self.nodes.contains(&node) {
+                    self.nodes.push(node);
+                }
+            }
+        }
+        self.widen(agent);
+    }
+
+    pub fn is_for_input(&self) -> bool {
+        matches!(self.route.via, Some(Via::Block(Key::Input { .. })))
+    }
+
+    /// Asks these nodes too, and all that come before them, from the next [`PendingRequest::send`] on.
+    pub fn include(&mut self, others: impl Iterator<Item = NodeId>) {
+        for node in others {
+            if !self.nodes.contains(&node) {
+                self.nodes.push(node);
+            }
+            self.width = self.width.max(self.nodes.len());
+        }
+    }
+
+    /// Turns to the next node, if there is one.
+    pub fn give_up(&mut self, agent: &mut Agent) -> bool {
+        let is_next = self.given_up + 1 < self.nodes.len();
+        if is_next {
+            self.given_up += 1;
+            self.overtaken = self.overtaken.map(|_| agent.now);
+            self.send(agent);
+        }
+        is_next
+    }
+
+    /// Passes over silent nodes, and brings what each node has been told up to date.
+    pub fn send(&mut self, agent: &mut Agent) {
+        let (Some(via), Some(run)) = (self.route.via, &agent.resolved.run) else { return };
+        let (run, hedging, is_costly) = (run.id, run.hedging, self.is_costly(run));
+        let is_out = |node| match (hedging, is_costly) {
+            (false, _) => agent.peers.is_lost(node),
+            (true, false) => agent.peers.is_silent(node),
+            (true, true) => agent.peers.is_absent(node),
+        };
+        let stand_ins =
+            self.nodes[self.route.nodes.len()..].iter().filter(|&&node| !agent.peers.is_lost(node));
+        let needs_stand_in = self.nodes.iter().all(|&node| is_out(node)) && stand_ins.count() < MAX_STAND_INS;
+        if let (Via::Job(job), true) = (via, needs_stand_in) {
+            // Any node can run any task. All who want this shard try the same stand-ins in the same order.
+            let view = agent.view();
+            let others =
+                view.roster.serving().filter(|&node| !is_out(node) && !view.is_spared(node, job.epoch));
+            let shard = (job.task.piece as u64) << 48 | (job.task.shard as u64) << 32;
+            self.nodes.extend(others.min_by_key(|node| mix(shard | u64::from(node.0))));
+        }
+        while self.given_up + 1 < self.nodes.len() && is_out(self.nodes[self.given_up]) {
+            self.given_up += 1;
+        }
+        let answering: Nodes =
+            self.nodes.iter().skip(self.given_up).copied().filter(|&node| !is_out(node)).collect();
+        for (rank, &node) in self.nodes.iter().enumerate().take(self.given_up + self.width) {
+            // A faulty deal can name a node twice. Told two things in turn, it would be sent requests without end.
+            if self.nodes[..rank].contains(&node) {
+                continue;
+            }
+            // Nobody may leave the answer to a silent node.
+            let ahead: Nodes = answering
+                .iter()
+                .copied()
+                .filter(|it| self.nodes[..rank].contains(it))
+                .take(MAX_NODES_AHEAD)
+                .collect();
+            let told = (node, ahead.len());
+            if self.sent.contains(&told) || agent.peers.is_lost(node) {
+                continue;
+            }
+            self.sent.retain(|(other, _)| *other != node);
+            self.sent.push(told);
+            let urgency =
+                if agent.is_viewer { Some(Urgency::Watch) } else { agent.me.and(self.origin.urgency()) };
+            let name = self.route.name.clone();
+            let want =
+                ValueRequest { id: self.id, run, routing: agent.view().routing(), name, via, ahead, urgency };
+            agent.send(Link::Node(node), Message::ValueRequest(want));
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.sent.retain(|(other, _)| *other != node);
+    }
+
+    pub fn cancel(&self, agent: &mut Agent) {
+        for &(node, _) in &self.sent {
+            agent.send(Link::Node(node), Message::Cancel { id: self.id });
+        }
+    }
+}

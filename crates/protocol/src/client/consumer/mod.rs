@@ -1,0 +1,604 @@
+//! Delivery: asks the producing nodes for a window of outputs, and hands them on in order, each once.
+
+mod assembly;
+mod fallback;
+mod scouts;
+mod trial;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::{NodeId, Plan};
+use retune_graph::{Fault, Graph, Name, Part, Position, Region, Slice, StreamId};
+
+use self::assembly::Assembly;
+use self::fallback::Fallback;
+use self::scouts::{Scouts, split_axes};
+use self::trial::{Evidence, Trial, is_by_choice};
+use crate::agent::pull::Puller;
+use crate::agent::{Agent, DEALER_TIMEOUT, News};
+use crate::client::Client;
+use crate::failure::{Failure, check_run, find_endpoint, granted};
+use crate::limits::max_standing_requests;
+use crate::machine::ms;
+use crate::model::block::checksum;
+use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
+use crate::model::route::Origin;
+use crate::model::view::{RunId, View};
+use crate::wire::report::{ClientReport, ConsumerReport};
+use crate::wire::request::{Reply, Request};
+use crate::{Message, Time, Urgency};
+
+const MAX_ASKS: usize = 32768;
+/// After a stage has failed, outputs from before the failure get this long to stop coming.
+const LAST_OUTPUTS: Duration = ms(2000);
+
+/// How many requests a consumer keeps standing, so that all consumers together stay well within what a node allows.
+fn max_asks(view: &View) -> usize {
+    let memory = view.roster.serving().map(|node| view.roster[node].profile.memory_bytes);
+    // Each request goes to a few nodes, so in a large cluster no node gets more than a part of them.
+    let spread = (memory.clone().count() / 8).max(1);
+    let allowed = max_standing_requests(memory.min().unwrap_or(0)) * spread;
+    (allowed / 2 / view.subscriptions.len().max(2)).clamp(1, MAX_ASKS)
+}
+
+/// Consecutive tokens of the consumer's slice.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub first: u64,
+    pub count: u64,
+    pub bytes: Bytes,
+    /// Of the plan that it was asked under.
+    pub epoch: u64,
+}
+
+pub struct Consumer {
+    agent: Agent,
+    /// A viewer has none.
+    subscription: Option<String>,
+    /// Whether it skips ahead, instead of failing, when outputs that it has yet to get are released.
+    is_best_effort: bool,
+    output_name: String,
+    slice: Slice,
+    from: Option<u64>,
+    most_bytes: usize,
+    run: RunId,
+    subscribing: Option<u64>,
+    reading: Option<Reading>,
+    puller: Puller<Tag>,
+    max_asks: usize,
+    failure: Option<Failure>,
+}
+
+/// What a request is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tag {
+    /// The tokens of one unit, from `first` on, from the plan that is in charge of them.
+    Planned { first: u64 },
+    /// Tokens that a new plan is late with, from the old one.
+    Fallback,
+    /// The tokens of one unit across all sources, to learn that they exist.
+    Scout { first: u64 },
+}
+
+/// `taken <= delivered <= asked`, all in tokens.
+struct Reading {
+    output: usize,
+    stream: StreamId,
+    region: Region,
+    /// How many tokens the caller lets us buffer.
+    fits: u64,
+    start: u64,
+    taken: u64,
+    delivered: u64,
+    asked: u64,
+    answered: u64,
+    confirmed: u64,
+    /// The requests that make `confirmed` durable, with what each covers.
+    commits: Vec<(u64, u64)>,
+    committed: u64,
+    /// The planned requests that reach beyond `delivered`.
+    requests: VecDeque<Range<u64>>,
+    planned: Assembly,
+    /// The same tokens may come from both plans, so the old one's are kept apart.
+    hedged: Assembly,
+    fallback: Fallback,
+    scouts: Scouts,
+    trial: Trial,
+    ready: VecDeque<Delivery>,
+    progressed: Time,
+}
+
+impl Consumer {
+    /// Starts at `from`, or else where the subscription was last confirmed. It asks for no more than
+    /// `most_bytes` beyond what has been taken.
+    #[expect(clippy::too_many_arguments, reason = "all but the subscription are a viewer's too")]
+    pub fn new(
+        run: RunId,
+        subscription: &str,
+        output: &str,
+        slice: Slice,
+        from: Option<u64>,
+        most_bytes: usize,
+        build: Build,
+        seed: u64,
+    ) -> Consumer {
+        let mut viewer = Consumer::viewer(run, output, slice, from, most_bytes, build, seed);
+        viewer.agent.is_viewer = false;
+        Consumer { subscription: Some(subscription.into()), is_best_effort: false, ..viewer }
+    }
+
+    /// A best-effort subscription holds no input back. Its deliveries have gaps wherever its consumer was too slow.
+    pub fn with_best_effort(self, is_best_effort: bool) -> Consumer {
+        Consumer { is_best_effort, ..self }
+    }
+
+    /// One that only looks, from `from` or else from the newest input on. The controller never hears of it, so it
+    /// can neither hold output nor confirm it. When what it has yet to get is released, it skips ahead.
+    pub fn viewer(
+        run: RunId,
+        output: &str,
+        slice: Slice,
+        from: Option<u64>,
+        most_bytes: usize,
+        build: Build,
+        seed: u64,
+    ) -> Consumer {
+        let mut agent = Agent::new(build, seed);
+        agent.is_viewer = true;
+        Consumer {
+            agent,
+            subscription: None,
+            is_best_effort: true,
+            output_name: output.into(),
+            slice,
+            from,
+            most_bytes,
+            run,
+            subscribing: None,
+            reading: None,
+            puller: Puller::new(),
+            max_asks: MAX_ASKS,
+            failure: None,
+        }
+    }
+
+    pub fn resolved(&self) -> &ResolvedView {
+        &self.agent.resolved
+    }
+
+    pub fn failure(&self) -> Option<&Failure> {
+        self.failure.as_ref()
+    }
+
+    /// The index at which it began, once the subscription is there. A best-effort consumer may have skipped since.
+    pub fn start(&self) -> Option<u64> {
+        self.reading.as_ref().map(|reading| reading.start)
+    }
+
+    /// The index of the next token to be taken, once the subscription is there.
+    pub fn position(&self) -> Option<u64> {
+        self.reading.as_ref().map(|reading| reading.taken)
+    }
+
+    pub fn take(&mut self) -> Option<Delivery> {
+        let (reading, run) = (self.reading.as_mut()?, self.agent.resolved.run.as_ref());
+        let mut delivery = reading.ready.pop_front()?;
+        // An output may have been ended while these tokens waited, or were on their way.
+        let length = run.filter(|run| run.id == self.run).map_or(u64::MAX, |run| run.length(reading.stream));
+        let count = delivery.count.min(length.checked_sub(delivery.first).filter(|&left| left > 0)?);
+        delivery.bytes.truncate(delivery.bytes.len() / delivery.count as usize * count as usize);
+        delivery.count = count;
+        reading.taken += delivery.count;
+        Some(delivery)
+    }
+
+    /// Whether the stream has ended and all of it has been taken.
+    pub fn ended(&self) -> bool {
+        let run = self.agent.resolved.run.as_ref().filter(|run| run.id == self.run);
+        self.reading
+            .as_ref()
+            .zip(run)
+            .is_some_and(|(reading, run)| reading.taken >= run.length(reading.stream))
+    }
+
+    /// Why the output ends where it does, if that is because a stage of a guest failed.
+    pub fn guest_fault(&self) -> Option<&Fault> {
+        let view = self.agent.view();
+        view.amendments.fault_of(self.reading.as_ref()?.output).filter(|_| view.run_id() == Some(self.run))
+    }
+
+    /// Lets the cluster forget what only tokens before `index` need. It hears of this with the next heartbeat.
+    pub fn confirm(&mut self, index: u64) {
+        if let Some(reading) = &mut self.reading {
+            reading.confirmed = reading.confirmed.max(index.min(reading.taken));
+        }
+    }
+
+    /// Makes the confirmations so far durable; see [`Consumer::committed`].
+    pub fn commit(&mut self) {
+        if let (Some(reading), Some(name)) = (&mut self.reading, self.subscription.clone()) {
+            let (run, output, confirmed) = (self.run, reading.output, reading.confirmed);
+            reading
+                .commits
+                .push((self.agent.request(Request::Confirm { run, name, output, confirmed }), confirmed));
+        }
+    }
+
+    /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
+    pub fn withdraw_requests(&mut self) -> bool {
+        self.agent.withdraw_all()
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.reading.as_ref().map_or(0, |reading| reading.committed)
+    }
+
+    fn advance(&mut self) -> Result<(), Failure> {
+        let Some(run) = check_run(&self.agent, self.run)? else { return Ok(()) };
+        if self.reading.is_none() {
+            self.reading = self.subscribe(run)?;
+            // The controller must know that we read before it chooses a cut.
+            if self.reading.is_some() {
+                self.agent.hurry();
+            }
+        }
+        let Some(reading) = &mut self.reading else { return Ok(()) };
+        while let Some(&(id, covers)) = reading.commits.first()
+            && let Some(reply) = self.agent.reply(id)
+        {
+            reply.map_err(Failure::Refused)?;
+            reading.commits.remove(0);
+            reading.committed = covers;
+        }
+        let (view, running) =
+            (self.agent.view(), self.agent.resolved.run.as_ref().expect("the run was checked"));
+        let (graph, stream) = (&running.graph, reading.stream);
+        if reading.delivered < graph.output_before(&running.floor, reading.output) {
+            if let Some(name) = self.subscription.as_ref().filter(|_| !self.is_best_effort) {
+                let why =
+                    "was removed, or is confirmed by another consumer, so the outputs it needs are gone";
+                return Err(Failure::Refused(format!("the subscription `{name}` {why}")));
+            }
+            // Well clear of the floor, which would otherwise overtake it again before the first answer.
+            let clear = Position(view.marks.floor.0 + view.marks.window / 2).min(view.marks.ingested);
+            reading.skip_to(graph.output_before(&graph.front(clear, &running.bounds.ends), reading.output));
+            self.puller.clear(&mut self.agent);
+            return Ok(());
+        }
+        if let Some(fault) =
+            view.marks.fault.as_ref().filter(|_| self.agent.now > reading.progressed + LAST_OUTPUTS)
+            && reading.ready.is_empty()
+        {
+            return Err(Failure::Halted(fault.clone()));
+        }
+        let Some(plan) = view.plans.log.last().and_then(|entry| running.plans.get(&entry.epoch)) else {
+            return Ok(());
+        };
+        // Tokens that need only a guest's initial tokens could be made at once, but the guest may never begin.
+        let needs_no_input =
+            || reading.asked < graph.written(&graph.front_given(vec![0; graph.inputs.len()]), stream);
+        if view.marks.ingested < graph.life(stream).from && needs_no_input() {
+            return Ok(());
+        }
+        let rate = graph[stream].rate;
+        let window = (u128::from(view.marks.window) * u128::from(rate.count) / u128::from(rate.per)) as u64;
+        // The work can be just short of the next output. If outputs are rare, a window's worth of tokens would then
+        // ask for nothing beyond it, and the nodes would idle. So that one does not count, and the rest round up.
+        let window = if rate.per / rate.count > graph.frame { window + 2 } else { window };
+        let until = (reading.taken + window.min(reading.fits).max(1)).min(running.length(stream));
+        let sure = graph.written(&running.ingested, stream);
+        let is_held = sure < running.length(stream) && split_axes(graph, view, &self.slice).next().is_some();
+        let sure = if is_held { sure.max(reading.scouts.reached()) } else { u64::MAX };
+        let plan = plan.clone();
+        while reading.asked < until && self.puller.len() < self.max_asks {
+            let end = unit_end(&plan.graph, &plan.plan, stream, reading.asked);
+            if end > sure {
+                break;
+            }
+            self.puller.request(
+                &mut self.agent,
+                Tag::Planned { first: reading.asked },
+                Origin::Output,
+                &reading.name(reading.asked..end),
+            );
+            reading.requests.push_back(reading.asked..end);
+            reading.asked = end;
+        }
+        self.scout(&plan.graph, &plan.plan, if is_held { until } else { 0 });
+        self.fall_back(None);
+        Ok(())
+    }
+
+    /// While the controller is silent, finds out from the nodes which tokens before `until` exist.
+    fn scout(&mut self, graph: &Graph, plan: &Plan, until: u64) {
+        let Some(reading) = &mut self.reading else { return };
+        let is_needed = self.subscription.is_some() && self.agent.controller_silence() >= DEALER_TIMEOUT;
+        // What has been asked for may be confirmed and released, so no scout may reach back into it.
+        if !is_needed || reading.scouts.oldest().is_some_and(|first| first < reading.asked) {
+            for first in reading.scouts.recall() {
+                self.puller.cancel(&mut self.agent, Tag::Scout { first });
+            }
+        }
+        while is_needed
+            && self.puller.len() < self.max_asks / 2
+            && let Some(first) = reading.scouts.next(reading.asked).filter(|&first| first < until)
+        {
+            let mut wide = self.slice.clone();
+            split_axes(graph, self.agent.view(), &self.slice).for_each(|axis| _ = wide.0.remove(axis));
+            let (stream, tokens) = (reading.stream, first..unit_end(graph, plan, reading.stream, first));
+            let name = Name { stream, tokens: tokens.clone(), region: graph[stream].shape.region(&wide) };
+            reading.scouts.asked(tokens, graph.bytes(&name));
+            self.puller.request(&mut self.agent, Tag::Scout { first }, Origin::Output, &name);
+        }
+    }
+
+    /// Asks the last plan that passed its trial for the next tokens too, if a newer plan is late with them.
+    ///
+    /// Outputs without state run ahead of those with, so a cut may lie behind this reader. `committed` is the epoch of a
+    /// plan that it has only just heard of. The unit that it has been waiting for must not begin all over again.
+    fn fall_back(&mut self, committed: Option<u64>) {
+        let (Some(reading), Some(run)) = (&mut self.reading, &self.agent.resolved.run) else { return };
+        let (graph, stream, first) = (&run.graph, reading.stream, reading.delivered);
+        let old = reading.trial.passed();
+        reading.trial.tick(self.agent.now, || is_by_choice(self.agent.view(), old));
+        let passed = reading.trial.passed();
+        let mut plans = self.agent.view().plans.log.iter().skip_while(|entry| entry.epoch != passed);
+        let (Some(old), Some(new)) = (plans.next(), plans.next()) else { return };
+        let asked = reading.asked.min(run.length(stream));
+        let [last, next] = [first.saturating_sub(1), first].map(|token| graph.position_of(stream, token));
+        // An output that is far from the last one is no work for a moment: the old plan would have to catch up.
+        if new.held || first >= asked || next < new.cut || next.0 - last.0 > self.agent.view().marks.window {
+            return;
+        }
+        let unit = unit_end(graph, &old.plan, stream, first) - first;
+        let has_input = run.is_computable(&reading.name(first..first + 1));
+        reading.fallback.set_patient(reading.trial.has_answered());
+        let batch = match committed {
+            None => reading.fallback.poll(self.agent.now, first, unit, has_input),
+            Some(epoch) => {
+                let is_stateless =
+                    reading.trial.evidence(self.agent.view(), run, stream, first) != Evidence::Final;
+                if epoch != new.epoch || last < new.cut || !has_input || !is_stateless {
+                    return;
+                }
+                reading.fallback.keep_going(self.agent.now, first, unit)
+            }
+        };
+        let Some(batch) = batch else { return };
+        let must_yield = graph.is_sequential() && reading.fallback.has_had_head_start(self.agent.now);
+        let batch = if must_yield { unit } else { batch };
+        let end = unit_end(graph, &old.plan, stream, first + batch - 1).min(asked);
+        let origin = Origin::Need { epoch: old.epoch, urgency: Urgency::Replay };
+        reading.fallback.asked_until(end);
+        reading.trial.is_late(plans.take_while(|entry| entry.cut <= next).last().unwrap_or(new).epoch);
+        self.puller.request(&mut self.agent, Tag::Fallback, origin, &reading.name(first..end));
+    }
+
+    /// Takes in an answer, and delivers all that is then whole.
+    fn accept(&mut self, tag: Tag, part: Part, epoch: u64) {
+        let Some(reading) = &mut self.reading else { return };
+        reading.answered = reading.answered.max(part.name.tokens.end);
+        match tag {
+            Tag::Scout { first } => return reading.scouts.answered(first, part.bytes.len()),
+            Tag::Planned { .. } => reading.planned.insert(part, epoch),
+            Tag::Fallback => reading.hedged.insert(part, epoch),
+        }
+        let Some(run) = &self.agent.resolved.run else { return };
+        let evidence = reading.trial.evidence(self.agent.view(), run, reading.stream, reading.delivered);
+        let mut has_fallen_back = false;
+        loop {
+            let (stream, first) = (reading.stream, reading.delivered);
+            let delivery = if let Some(delivery) = reading.planned.next(stream, &reading.region, first) {
+                // Answers with the old plan's between them would make the stream look slower than it is.
+                match reading.trial.has_needed_help() {
+                    true => reading.fallback.start_afresh(),
+                    false => reading.fallback.plan_answered(self.agent.now, first + delivery.count),
+                }
+                reading.trial.answered(self.agent.now, delivery.epoch, evidence);
+                reading.hedged = Assembly::default();
+                self.puller.cancel(&mut self.agent, Tag::Fallback);
+                delivery
+            } else if let Some(delivery) = reading.hedged.next(stream, &reading.region, first) {
+                has_fallen_back = true;
+                reading.fallback.old_plan_answered();
+                if evidence != Evidence::Final && reading.fallback.ends_batch(first + delivery.count) {
+                    reading.trial.helped();
+                }
+                delivery
+            } else {
+                break;
+            };
+            reading.delivered += delivery.count;
+            reading.progressed = self.agent.now;
+            reading.ready.push_back(delivery);
+            while let Some(done) = reading.requests.pop_front_if(|tokens| tokens.end <= reading.delivered) {
+                self.puller.cancel(&mut self.agent, Tag::Planned { first: done.start });
+            }
+        }
+        // What the old plan has delivered may be confirmed and released, so no request may reach back into it.
+        let first = reading.delivered;
+        if let Some(tokens) = reading.requests.front_mut().filter(|it| has_fallen_back && it.start < first) {
+            let (old, end) = (std::mem::replace(&mut tokens.start, first), tokens.end);
+            reading.planned.discard_before(end);
+            self.puller.request(
+                &mut self.agent,
+                Tag::Planned { first },
+                Origin::Output,
+                &reading.name(first..end),
+            );
+            self.puller.cancel(&mut self.agent, Tag::Planned { first: old });
+        }
+    }
+
+    fn subscribe(&mut self, run: RunId) -> Result<Option<Reading>, Failure> {
+        let graph = self.agent.resolved.run.as_ref().expect("the run was checked").graph.clone();
+        let output = find_endpoint("output", &graph.outputs, &self.output_name)?;
+        let stream = graph.outputs[output].stream;
+        let shape = &graph[stream].shape;
+        for (axis, range) in &self.slice.0 {
+            let len = shape.axis(axis).map(|index| shape.axes[index].len);
+            if range.is_empty() || len.is_none_or(|len| range.end > len) {
+                let why = len.map_or("has no such axis".into(), |len| format!("has only 0..{len}"));
+                return Err(Failure::Refused(format!(
+                    "cannot take {axis} {range:?}: `{}` {why}",
+                    self.output_name
+                )));
+            }
+        }
+        let Some(from) = self.first_token(run, output)? else { return Ok(None) };
+        let region = shape.region(&self.slice);
+        let fits = (self.most_bytes / (region.elements() * shape.elem.bytes())) as u64;
+        Ok(Some(Reading {
+            output,
+            stream,
+            region,
+            fits,
+            start: from,
+            taken: from,
+            delivered: from,
+            asked: from,
+            answered: from,
+            confirmed: from,
+            commits: Vec::new(),
+            committed: 0,
+            requests: VecDeque::new(),
+            planned: Assembly::default(),
+            hedged: Assembly::default(),
+            fallback: Fallback::default(),
+            scouts: Scouts::default(),
+            trial: Trial::default(),
+            ready: VecDeque::new(),
+            progressed: self.agent.now,
+        }))
+    }
+
+    fn first_token(&mut self, run: RunId, output: usize) -> Result<Option<u64>, Failure> {
+        let Some(name) = &self.subscription else {
+            let ResolvedRun { graph, ingested, .. } =
+                self.agent.resolved.run.as_ref().expect("the run was checked");
+            let newest = graph.output_before(ingested, output);
+            return Ok(Some(self.from.map_or(newest, |from| from.min(newest))));
+        };
+        let request = || Request::Subscribe {
+            run,
+            name: name.clone(),
+            output,
+            slice: self.slice.clone(),
+            from: self.from,
+            is_best_effort: self.is_best_effort,
+        };
+        let id = *self.subscribing.get_or_insert_with(|| self.agent.request(request()));
+        match granted(&mut self.agent, id)? {
+            Some(Reply::Subscribed { from }) => Ok(Some(from)),
+            _ => Ok(None),
+        }
+    }
+
+    fn progress(&self) -> Option<ConsumerReport> {
+        let (reading, run) = (self.reading.as_ref()?, self.agent.resolved.run.as_ref()?);
+        let subscription = self.subscription.clone()?;
+        self.failure.is_none().then(|| ConsumerReport {
+            run: run.id,
+            subscription,
+            output: reading.output,
+            confirmed: reading.confirmed,
+            delivered: reading.delivered,
+            answered: run.graph.position_of(reading.stream, reading.answered),
+            epoch: reading.trial.passed(),
+            trial: reading.trial.report(),
+            waiting: self.puller.waiting(&self.agent),
+        })
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.failure = Some(failure);
+        self.puller.clear(&mut self.agent);
+    }
+}
+
+/// The end of the plan's shortest unit that has `token` in it. Whole units are asked for, as each request costs a
+/// node the same however little it names.
+fn unit_end(graph: &Graph, plan: &Plan, stream: StreamId, token: u64) -> u64 {
+    let span = plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
+    let end = Position((graph.position_of(stream, token).0 / span + 1) * span);
+    graph.written(&graph.front(end, &graph.open_ends()), stream)
+}
+
+impl Reading {
+    fn name(&self, tokens: Range<u64>) -> Name {
+        Name { stream: self.stream, tokens, region: self.region.clone() }
+    }
+
+    fn skip_to(&mut self, token: u64) {
+        (self.requests, self.planned, self.hedged, self.fallback, self.scouts, self.ready) =
+            Default::default();
+        (self.taken, self.delivered, self.asked, self.trial) = (token, token, token, Trial::default());
+    }
+}
+
+impl Client for Consumer {
+    fn agent(&self) -> &Agent {
+        &self.agent
+    }
+
+    fn agent_mut(&mut self) -> &mut Agent {
+        &mut self.agent
+    }
+
+    fn apply_events(&mut self) {
+        if self.failure.is_none()
+            && let Err(failure) = check_run(&self.agent, self.run)
+        {
+            self.fail(failure);
+        }
+        while let Some(news) = self.agent.news.pop_front() {
+            if matches!(news, News::View(_)) {
+                self.max_asks = max_asks(self.agent.view());
+            }
+            // What has not been taken yet may come from an expelled node's input, so it is asked for again.
+            if let (News::View(old), Some(reading)) = (&news, &mut self.reading)
+                && old.marks.last_expulsion != self.agent.view().marks.last_expulsion
+            {
+                reading.skip_to(reading.taken);
+                self.puller.clear(&mut self.agent);
+            }
+            // Before the requests are routed again, so that the old plan's tasks are wanted throughout.
+            let newest = |view: &View| view.plans.log.last().map(|entry| entry.epoch);
+            if matches!(&news, News::View(old) if newest(old) != newest(self.agent.view()))
+                && self.failure.is_none()
+            {
+                self.fall_back(newest(self.agent.view()));
+            }
+            self.puller.hear(&mut self.agent, &news);
+        }
+    }
+
+    fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
+        if let Message::Answer { id, crc, epoch } = message
+            && let Some((tag, value)) =
+                self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body)
+        {
+            self.accept(tag, value.open(), epoch.unwrap_or(0));
+        }
+    }
+
+    fn watch(&mut self) {
+        self.puller.tick(&mut self.agent);
+    }
+
+    fn report(&mut self) -> ClientReport {
+        self.progress().map_or(ClientReport::Nothing, ClientReport::Consumer)
+    }
+
+    fn act(&mut self) {
+        if self.agent.out.is_empty()
+            && self.failure.is_none()
+            && let Err(failure) = self.advance()
+        {
+            self.fail(failure);
+        }
+    }
+}

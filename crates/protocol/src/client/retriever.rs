@@ -1,0 +1,168 @@
+//! The client that reads back what nodes store: stretches of input, and tables.
+//!
+//! It holds nothing back and tells the controller nothing, so it cannot stall a stream. The price is that what
+//! it asks for may be released first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_buffer::Buffer;
+use retune_compiler::NodeId;
+use retune_graph::{Name, Part, Writer, assemble};
+
+use crate::agent::Agent;
+use crate::agent::pull::Puller;
+use crate::client::Client;
+use crate::failure::{Failure, check_run};
+use crate::machine::ms;
+use crate::model::block::{Hash, Key, checksum};
+use crate::model::frames::frame_tokens;
+use crate::model::resolved_view::{Build, ResolvedView};
+use crate::model::route::Origin;
+use crate::model::view::RunId;
+use crate::settings::FETCHES_IN_FLIGHT;
+use crate::{Link, Message, Time};
+
+const FETCH_TIMEOUT: Duration = ms(1000);
+
+pub struct Retriever {
+    agent: Agent,
+    run: RunId,
+    puller: Puller<u64>,
+    /// The answers so far for each stretch.
+    stretches: BTreeMap<u64, (Name, Vec<Part>)>,
+    next_stretch: u64,
+    chunks: BTreeMap<Key, Chunk>,
+}
+
+enum Chunk {
+    Wanted { ask_at: Time },
+    Here(Bytes),
+}
+
+impl Retriever {
+    pub fn new(run: RunId, build: Build, seed: u64) -> Retriever {
+        let (stretches, chunks) = Default::default();
+        let agent = Agent::new(build, seed);
+        Retriever { agent, run, puller: Puller::new(), stretches, next_stretch: 0, chunks }
+    }
+
+    pub fn resolved(&self) -> &ResolvedView {
+        &self.agent.resolved
+    }
+
+    /// Nothing may be asked for until it is.
+    pub fn is_ready(&self) -> Result<bool, Failure> {
+        Ok(check_run(&self.agent, self.run)?.is_some())
+    }
+
+    /// Asks for a stretch of an input, which need not have come yet. Returns a ticket for [`Retriever::take`].
+    pub fn request(&mut self, name: Name) -> u64 {
+        self.next_stretch += 1;
+        self.puller.request(&mut self.agent, self.next_stretch, Origin::Output, &name);
+        self.stretches.insert(self.next_stretch, (name, Vec::new()));
+        self.next_stretch
+    }
+
+    pub fn take(&mut self, ticket: u64) -> Result<Option<Bytes>, Failure> {
+        self.is_ready()?;
+        let (run, name) =
+            (self.agent.resolved.run.as_ref().expect("it is ready"), &self.stretches[&ticket].0);
+        if self.puller.is_waiting(ticket) {
+            let Writer::Input(input) = run.graph[name.stream].writer else { panic!("only input is stored") };
+            let oldest = frame_tokens(&run.graph, input, self.agent.view().marks.first_frame).start;
+            let why = match run.length(name.stream) {
+                _ if name.tokens.start < oldest => format!(
+                    "the input before token {oldest} has been released; `submit --keep SECONDS` keeps more"
+                ),
+                end if name.tokens.end > end => format!("the stream has ended after {end} tokens"),
+                _ => return Ok(None),
+            };
+            return Err(Failure::Refused(why));
+        }
+        let (name, parts) = self.stretches.remove(&ticket).expect("it was just seen");
+        Ok(Some(assemble(&parts, &name, Buffer::new)))
+    }
+
+    /// Asks for a version of a table, until its chunks are here. It is `Some(None)` if the nodes have let it go.
+    pub fn table(&mut self, hash: Hash) -> Option<Option<Bytes>> {
+        let entry = self.agent.view().tables.iter().find(|entry| entry.hash == hash && !entry.expired);
+        let Some(entry) = entry else {
+            self.chunks.clear();
+            return Some(None);
+        };
+        for chunk in 0..entry.chunks() {
+            self.chunks.entry(Key::Table { hash, chunk }).or_insert(Chunk::Wanted { ask_at: Time::ZERO });
+        }
+        let here = self
+            .chunks
+            .values()
+            .map(|chunk| if let Chunk::Here(bytes) = chunk { Some(&**bytes) } else { None });
+        let bytes = here.collect::<Option<Vec<_>>>()?.concat();
+        self.chunks.clear();
+        Some(Some(bytes.into()))
+    }
+
+    fn fetch_chunks(&mut self) {
+        let (agent, run) = (&mut self.agent, self.run);
+        let wanted = self.chunks.iter_mut().filter_map(|(&key, chunk)| match chunk {
+            Chunk::Wanted { ask_at } => Some((key, ask_at)),
+            Chunk::Here(_) => None,
+        });
+        for (key, ask_at) in wanted.take(FETCHES_IN_FLIGHT) {
+            let nodes = agent.resolved.view.roster.serving().filter(|&node| !agent.peers.is_lost(node));
+            let is_due =
+                ask_at.is_zero() || (agent.now >= *ask_at && !agent.peers.is_any_transferring(agent.now));
+            if let Some(node) = is_due.then(|| agent.rng.pick(nodes)).flatten() {
+                *ask_at = agent.now + FETCH_TIMEOUT;
+                agent.send(Link::Node(node), Message::Fetch { run, key });
+            }
+        }
+    }
+}
+
+impl Client for Retriever {
+    fn agent(&self) -> &Agent {
+        &self.agent
+    }
+
+    fn agent_mut(&mut self) -> &mut Agent {
+        &mut self.agent
+    }
+
+    fn apply_events(&mut self) {
+        if self.is_ready().is_err() {
+            self.puller.clear(&mut self.agent);
+        }
+        while let Some(news) = self.agent.news.pop_front() {
+            self.puller.hear(&mut self.agent, &news);
+        }
+    }
+
+    fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
+        match message {
+            Message::Answer { id, crc, .. } => {
+                if let Some((ticket, value)) =
+                    self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body)
+                {
+                    self.stretches.entry(ticket).and_modify(|(_, parts)| parts.push(value.open()));
+                }
+            }
+            Message::Fetched(item) if item.label.describes(&body) => {
+                self.chunks.entry(item.label.key).and_modify(|chunk| *chunk = Chunk::Here(body));
+            }
+            _ => {}
+        }
+    }
+
+    fn watch(&mut self) {
+        self.puller.tick(&mut self.agent);
+    }
+
+    fn act(&mut self) {
+        if self.agent.out.is_empty() {
+            self.fetch_chunks();
+        }
+    }
+}

@@ -1,0 +1,412 @@
+//! Gets each block synced on two nodes: the holders that its frame was dealt to, or a spare if one of them is late.
+//!
+//! A block is first only *offered*. It is sent when the node grants it, so a slow or paused node ties up nothing of
+//! the source's link, and an offer that a spare has made needless costs no traffic.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+use retune_graph::Position;
+use smallvec::SmallVec;
+
+use super::ballots::Ballots;
+use crate::agent::Agent;
+use crate::estimate::Lateness;
+use crate::machine::ms;
+use crate::model::block::{Key, Label, Refusal};
+use crate::model::view::{CANDIDATES, Dealing, Jury, View};
+use crate::settings::{MAX_OFFERS, TRANSFER_TIMEOUT};
+use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote};
+
+/// With no neighbour to compare it with, a block counts as trailing one after this long. A node that has been silent
+/// for as long is replaced from beyond the frame's candidates.
+const STUCK_TIMEOUT: Duration = ms(700);
+/// A node that has refused a block is probably full, and is passed over for this long.
+const REFUSAL_TIMEOUT: Duration = ms(250);
+/// A block remembers so many of the nodes that have refused it.
+const MAX_REFUSERS: usize = 16;
+/// However late they all are, a block is on offer to no more nodes than this, since every copy takes room.
+const MAX_COPIES: usize = CANDIDATES + 1;
+/// No block is offered while both of these are exceeded. Were seconds of a full link granted at once, the oldest
+/// block would be no sooner than the youngest.
+const MAX_BLOCKS: usize = 32;
+const MAX_BYTES: usize = 256 << 20;
+/// The oldest blocks get these. Where every block takes a while, a ping for each would be a fifth of all messages.
+const MAX_PINGS_PER_TICK: usize = 4;
+
+pub(super) struct Copies {
+    secret: Secret,
+    pub ballots: Ballots,
+    blocks: BTreeMap<u64, Block>,
+    /// The frames of those that are on offer nowhere, and the bytes of the others.
+    unoffered: BTreeSet<u64>,
+    offered_bytes: usize,
+    bytes: usize,
+    /// The frames that have had a receipt or a refusal since they were last looked at.
+    dirty: BTreeSet<u64>,
+    backoffs: BTreeMap<NodeId, Backoff>,
+    lateness: Lateness,
+    /// The frame after the last that was offered, and the last that is on two nodes.
+    next_frame: u64,
+    newest_stored: u64,
+}
+
+/// A node that has refused a block is passed over for a while.
+struct Backoff {
+    until: Time,
+    /// If it had no room: for which frame, and with input up to which kept and acknowledged. It may have room for
+    /// earlier frames, and for any once those marks have moved.
+    no_room: Option<(u64, (u64, Position))>,
+}
+
+impl Backoff {
+    fn covers(&self, view: &View, frame: u64) -> bool {
+        self.no_room.is_none_or(|(refused, marks)| refused <= frame && marks == input_marks(view))
+    }
+}
+
+fn input_marks(view: &View) -> (u64, Position) {
+    (view.marks.first_frame, view.marks.ingested)
+}
+
+struct Block {
+    label: Label,
+    body: Bytes,
+    votes: Vec<Vote>,
+    /// Since when nodes have said that they can get no copy of the earlier block, with none storing this one.
+    no_copy_since: Option<Time>,
+    /// The nodes that the recovery scan found an earlier block of the frame on.
+    found_on: Nodes,
+    copies: SmallVec<[Copy; CANDIDATES]>,
+    /// They are asked again only after the others. Full nodes that are slow to refuse would otherwise take turns at it.
+    refusers: Vec<NodeId>,
+    /// Whether any of them had no room for it.
+    has_lacked_room: bool,
+    /// When it was last offered to a node.
+    offered: Time,
+    /// Since when one of its copies, or a younger block, has been stored.
+    overtaken: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Copy {
+    node: NodeId,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Offered,
+    Sent,
+    Stored(SignedReceipt),
+}
+
+impl Copies {
+    pub fn new(secret: Secret) -> Copies {
+        Copies {
+            secret,
+            ballots: Ballots::default(),
+            blocks: BTreeMap::new(),
+            unoffered: BTreeSet::new(),
+            offered_bytes: 0,
+            bytes: 0,
+            dirty: BTreeSet::new(),
+            backoffs: BTreeMap::new(),
+            lateness: Lateness::default(),
+            next_frame: 0,
+            newest_stored: 0,
+        }
+    }
+
+    /// Of all blocks that are not yet on two nodes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn block_count(&self) -> usize {
+        self.blocks.len()
+    }
+
+    /// The number and the bytes of those that lie beyond `frame`.
+    pub fn beyond(&self, frame: u64) -> (usize, usize) {
+        self.blocks
+            .range(frame + 1..)
+            .fold((0, 0), |(count, bytes), (_, it)| (count + 1, bytes + it.label.len))
+    }
+
+    /// The frame of the oldest of them, and whether a node has refused it.
+    pub fn oldest(&self) -> Option<(u64, bool)> {
+        self.blocks.first_key_value().map(|(&frame, block)| (frame, !block.refusers.is_empty()))
+    }
+
+    /// Whether a node has had no room for the oldest of them.
+    pub fn lacks_room(&self) -> bool {
+        self.blocks.first_key_value().is_some_and(|(_, block)| block.has_lacked_room)
+    }
+
+    pub fn next_frame(&self) -> u64 {
+        self.next_frame
+    }
+
+    /// Replaces any shorter block of the frame.
+    pub fn add(&mut self, frame: u64, label: Label, body: Bytes, found_on: Nodes) {
+        self.remove(frame);
+        self.bytes += label.len;
+        self.unoffered.insert(frame);
+        self.blocks.insert(
+            frame,
+            Block {
+                label,
+                body,
+                votes: Vec::new(),
+                no_copy_since: None,
+                found_on,
+                copies: SmallVec::new(),
+                refusers: Vec::new(),
+                has_lacked_room: false,
+                offered: Time::ZERO,
+                overtaken: None,
+            },
+        );
+    }
+
+    fn remove(&mut self, frame: u64) -> Option<Block> {
+        let block = self.blocks.remove(&frame)?;
+        self.bytes -= block.label.len;
+        if !self.unoffered.remove(&frame) {
+            self.offered_bytes -= block.label.len;
+        }
+        Some(block)
+    }
+
+    pub fn label(&self, frame: u64) -> Option<Label> {
+        self.blocks.get(&frame).map(|block| block.label)
+    }
+
+    /// The tokens of the frame's block, if it is not yet on two nodes.
+    pub fn tokens(&self, frame: u64) -> Option<Bytes> {
+        self.blocks.get(&frame).map(|Block { label, body, .. }| label.unpack(body, 0..label.len))
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = u64> {
+        self.blocks.keys().copied()
+    }
+
+    /// Whether the oldest block must repeat one that seems to have gone.
+    pub fn lacks_original(&self, now: Time) -> bool {
+        let since = self.blocks.first_key_value().and_then(|(_, block)| block.no_copy_since);
+        since.is_some_and(|since| now > since + TRANSFER_TIMEOUT)
+    }
+
+    /// Gets votes for the blocks of the frames before `limit`.
+    pub fn consult(&mut self, agent: &mut Agent, jury: &Jury, limit: u64) {
+        for (frame, votes) in self.ballots.advance(agent, jury, self.secret, limit) {
+            self.blocks.entry(frame).and_modify(|block| block.votes = votes);
+        }
+    }
+
+    pub fn drop_before(&mut self, frame: u64) {
+        self.ballots.drop_before(frame);
+        while let Some((&first, _)) = self.blocks.first_key_value().filter(|&(&first, _)| first < frame) {
+            self.remove(first);
+        }
+    }
+
+    /// The block with exactly this label, if it still waits.
+    fn find(&mut self, label: Label) -> Option<(u64, &mut Block)> {
+        let Key::Input { frame, .. } = label.key else { return None };
+        self.blocks.get_mut(&frame).filter(|block| block.label == label).map(|block| (frame, block))
+    }
+
+    pub fn granted(&mut self, agent: &mut Agent, node: NodeId, label: Label) {
+        let secret = self.secret;
+        let Some((_, Block { copies, body, votes, .. })) = self.find(label) else { return };
+        if let Some(copy) = copies.iter_mut().find(|copy| copy.node == node && copy.state == State::Offered) {
+            copy.state = State::Sent;
+            agent.send_with(
+                Link::Node(node),
+                Message::Write { label, secret, votes: votes.clone() },
+                body.clone(),
+            );
+        }
+    }
+
+    pub fn stored(&mut self, now: Time, node: NodeId, label: Label, receipt: SignedReceipt) {
+        let Some((frame, block)) = self.find(label) else { return };
+        block.copies.retain(|copy| copy.node != node);
+        block.copies.push(Copy { node, state: State::Stored(receipt) });
+        block.no_copy_since = None;
+        let trailed = now - *block.overtaken.get_or_insert(now);
+        self.lateness.record(trailed);
+        self.dirty.insert(frame);
+    }
+
+    pub fn refused(&mut self, agent: &Agent, node: NodeId, label: Label, why: Refusal) {
+        let Key::Input { frame, .. } = label.key else { return };
+        let no_room = (why == Refusal::NoRoom).then(|| (frame, input_marks(agent.view())));
+        if no_room.is_none()
+            || self.backoffs.get(&node).is_none_or(|backoff| !backoff.covers(agent.view(), frame))
+        {
+            self.backoffs.insert(node, Backoff { until: agent.now + REFUSAL_TIMEOUT, no_room });
+        }
+        if let Some((frame, block)) = self.find(label) {
+            block.copies.retain(|copy| copy.node != node);
+            block.refusers.retain(|&other| other != node);
+            block.refusers.insert(0, node);
+            block.refusers.truncate(MAX_REFUSERS);
+            block.has_lacked_room |= why == Refusal::NoRoom;
+            if why == Refusal::NoCopy {
+                block.no_copy_since.get_or_insert(agent.now);
+            }
+            self.dirty.insert(frame);
+        }
+    }
+
+    /// The node has forgotten our offers, and may not have got what we sent.
+    pub fn lost(&mut self, node: NodeId) {
+        self.ballots.lost(node);
+        for (&frame, block) in &mut self.blocks {
+            block.copies.retain(|copy| copy.node != node || matches!(copy.state, State::Stored(_)));
+            self.dirty.insert(frame);
+        }
+    }
+
+    /// Has every block that is on offer looked at again, and the silence of the nodes that it waits for noticed.
+    pub fn tick(&mut self, agent: &mut Agent) {
+        self.backoffs.retain(|_, backoff| agent.now < backoff.until);
+        let mut pings = 0;
+        for (&frame, block) in self.blocks.range(..self.next_frame) {
+            self.dirty.insert(frame);
+            for copy in block.copies.iter().filter(|copy| !matches!(copy.state, State::Stored(_))) {
+                pings +=
+                    usize::from(pings < MAX_PINGS_PER_TICK && agent.watch_since(copy.node, block.offered));
+            }
+        }
+    }
+
+    /// Offers what can be offered of the frames before `limit`, and returns the blocks that are now on two nodes.
+    ///
+    /// The dealer keeps only a little ahead of the blocks that nodes have begun to receive. So it may never get to a frame
+    /// that `follows_a_gap`, in which this input has no token, and such a frame goes by the ring if it has not been dealt.
+    pub fn advance(
+        &mut self,
+        agent: &mut Agent,
+        limit: u64,
+        follows_a_gap: impl Fn(u64) -> bool,
+    ) -> Vec<(u64, Label)> {
+        let mut replicated = Vec::new();
+        while let Some(frame) = self.dirty.pop_first() {
+            if !self.blocks.contains_key(&frame) || self.unoffered.contains(&frame) {
+                continue;
+            }
+            match self.receipts(agent, frame) {
+                Some(receipts) => {
+                    let Block { label, copies, .. } = self.remove(frame).expect("it was just seen");
+                    let message = Message::Acknowledged { label, receipts };
+                    copies.iter().for_each(|it| agent.send(Link::Node(it.node), message.clone()));
+                    self.newest_stored = self.newest_stored.max(frame);
+                    replicated.push((frame, label));
+                }
+                None => self.offer(agent, frame),
+            }
+        }
+        while let Some(&frame) = self.unoffered.first()
+            && frame < limit
+            && !self.ballots.is_open(frame)
+            && (agent.resolved.is_routable(frame) || follows_a_gap(frame))
+            && (self.has_room() || self.oldest().is_some_and(|(oldest, _)| oldest == frame))
+        {
+            self.unoffered.remove(&frame);
+            self.offered_bytes += self.blocks[&frame].label.len;
+            self.next_frame = self.next_frame.max(frame + 1);
+            self.offer(agent, frame);
+        }
+        replicated
+    }
+
+    fn has_room(&self) -> bool {
+        let offered = self.blocks.len() - self.unoffered.len();
+        offered < MAX_BLOCKS || (self.offered_bytes < MAX_BYTES && offered < MAX_OFFERS / 2)
+    }
+
+    /// Two nodes' receipts for the frame's block that stand, if there are.
+    fn receipts(&mut self, agent: &mut Agent, frame: u64) -> Option<[SignedReceipt; 2]> {
+        let (roster, copies) = (agent.view().roster.clone(), &mut self.blocks.get_mut(&frame)?.copies);
+        let mut holders: SmallVec<[SignedReceipt; CANDIDATES]> = SmallVec::new();
+        copies.retain(|copy| match copy.state {
+            State::Stored(SignedReceipt { receipt, .. }) if receipt.roster > roster.changed => {
+                agent.need_view(Link::Node(copy.node), receipt.roster);
+                true
+            }
+            State::Stored(signed @ SignedReceipt { receipt, .. }) => {
+                // A drain does not wait for blocks that come after it began, so they must not rest on its node.
+                let counts = roster.vouches_for(receipt.holder) && roster.serves(receipt.holder.node);
+                // An old address may lead to a node that has another number now, and must not count twice.
+                let counts = counts && receipt.holder.node == copy.node;
+                holders.extend(counts.then_some(signed));
+                counts
+            }
+            _ => true,
+        });
+        if let [first, second, ..] = holders[..] { Some([first, second]) } else { None }
+    }
+
+    /// Offers the block to as many more nodes as it takes for two copies to be stored or to be expected.
+    fn offer(&mut self, agent: &mut Agent, frame: u64) {
+        let (now, block) =
+            (agent.now, self.blocks.get_mut(&frame).expect("only blocks that wait are offered"));
+        if self.newest_stored > frame || (!block.copies.is_empty() && now >= block.offered + STUCK_TIMEOUT) {
+            block.overtaken.get_or_insert(now);
+        }
+        let is_stored = |copy: &Copy| matches!(copy.state, State::Stored(_));
+        let is_gone = |node| {
+            !agent.view().roster.serves(node)
+                || agent.peers.is_lost(node)
+                || agent.peers.silent_for(now, node) > STUCK_TIMEOUT
+        };
+        let under_way = block.copies.iter().filter(|copy| is_stored(copy) || !is_gone(copy.node)).count();
+        let expected =
+            block.copies.iter().filter(|copy| is_stored(copy) || !agent.peers.is_silent(copy.node));
+        // A copy beyond the candidates must later be moved by repair, so it is waited for longer.
+        let has_spare = under_way < CANDIDATES;
+        let timeout = self.lateness.timeout() + if has_spare { Duration::ZERO } else { STUCK_TIMEOUT };
+        let is_late = block.overtaken.is_some_and(|since| now >= since.max(block.offered) + timeout);
+        let needs_spare = (is_late && under_way < MAX_COPIES) || (has_spare && expected.count() < 2);
+        let wanted = if under_way < 2 { 2 - under_way } else { usize::from(needs_spare) };
+        if wanted == 0 {
+            return;
+        }
+
+        let is_new = |node: NodeId| block.copies.iter().all(|copy| copy.node != node);
+        let others = agent.resolved.view.placements.order(&agent.resolved.view.roster, frame);
+        let others = others.take(if under_way < 2 || is_late { usize::MAX } else { 0 });
+        let mut chosen = Nodes::new();
+        let all = agent.resolved.candidates(frame).into_iter().chain(others);
+        let is_backed_off =
+            |node| self.backoffs.get(&node).is_some_and(|backoff| backoff.covers(agent.view(), frame));
+        let has_refused = |node: &NodeId| block.refusers.contains(node);
+        for node in all.clone().filter(|node| !has_refused(node)).chain(all.filter(has_refused)) {
+            if is_new(node) && !chosen.contains(&node) && !is_gone(node) && !is_backed_off(node) {
+                chosen.push(node);
+            }
+            if chosen.len() == wanted {
+                break;
+            }
+        }
+        // Only an offer says where to find the copy to compare with.
+        let is_pushed = block.found_on.is_empty()
+            && agent.view().run.as_ref().is_some_and(|run| run.dealing == Dealing::Push);
+        let label = block.label;
+        for &node in &chosen {
+            block.copies.push(Copy { node, state: State::Offered });
+            block.offered = now;
+            if !is_pushed {
+                let (found_on, version) = (block.found_on.clone(), agent.view().version());
+                agent.send(Link::Node(node), Message::Offer { label, found_on, version });
+            }
+        }
+        chosen.into_iter().filter(|_| is_pushed).for_each(|node| self.granted(agent, node, label));
+    }
+}

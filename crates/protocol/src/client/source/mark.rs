@@ -1,0 +1,65 @@
+//! How far a source has got, made durable at the controller: when its caller asks, and before it is refused.
+
+use super::Source;
+use super::opening::Phase;
+use super::writer::Identity;
+use crate::failure::{Failure, granted};
+use crate::wire::request::Request;
+
+pub(super) enum Mark {
+    Done,
+    Wanted {
+        note: String,
+        end: bool,
+    },
+    Requested(u64),
+    /// It is about to be refused. Output waits for every source, so it first says that it got as far as the end.
+    Parting,
+}
+
+impl Source {
+    /// Fails if the source is held at a limit that will never rise.
+    pub(super) fn leave_mark(&mut self) -> Result<(), Failure> {
+        let (agent, Phase::Writing(writer)) = (&mut self.agent, &self.phase) else { return Ok(()) };
+        let Identity { run, source, incarnation, input, secret, .. } = writer.id;
+        let marks = &agent.view().marks;
+        let is_at_limit = writer.replicated >= writer.id.graph.input_before(input, marks.limit);
+        // A mark that is on its way may yet end the stream, so its caller must not be told that it failed.
+        let is_marking = matches!(self.mark, Mark::Requested(_));
+        if let Some(fault) = marks.fault.as_ref().filter(|_| is_at_limit && !is_marking) {
+            return Err(Failure::Halted(fault.clone()));
+        }
+        let is_halted = marks.fault.is_some();
+        // The limit follows the floor, which may never pass the end.
+        let (end, entry) = (agent.view().input_end(input), &agent.view().sources[source]);
+        let is_cut_short = is_at_limit && (end..writer.cursor).contains(&writer.replicated);
+        if is_cut_short && entry.acknowledged >= end {
+            return Err(Failure::Ended { end });
+        }
+        let is_acknowledged =
+            writer.checked == writer.cursor && writer.replicated >= writer.cursor.max(writer.extent);
+        let mark = |acknowledged, note, end| Request::Mark {
+            run,
+            source,
+            incarnation,
+            acknowledged,
+            note,
+            end,
+            secret,
+        };
+        match &self.mark {
+            Mark::Done | Mark::Wanted { .. } if is_cut_short => {
+                agent.request(mark(end, entry.note.clone(), false));
+                self.mark = Mark::Parting;
+            }
+            Mark::Wanted { note, end } if is_acknowledged => {
+                self.mark = Mark::Requested(agent.request(mark(writer.replicated, note.clone(), *end)));
+            }
+            &Mark::Requested(id) if granted(agent, id)?.is_some() => {
+                (self.mark, self.dirty) = (Mark::Done, is_cut_short || is_halted)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,391 @@
+//! Ingress: one source's slice of an input, from its first token to an acknowledgement.
+//!
+//! A position has one content for ever. Within an incarnation that is easy, as it writes each position once.
+//! A new incarnation fences the old, scans the nodes and adopts what it finds before it writes anything.
+
+mod ballots;
+mod copies;
+mod draft;
+mod filling;
+mod mark;
+mod opening;
+mod recovery_scan;
+mod renewal;
+mod writer;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+
+pub use self::draft::Draft;
+use self::filling::{Filling, Role};
+use self::mark::Mark;
+use self::opening::Phase;
+use self::writer::Writer;
+use crate::agent::keep_alive::KeepAlive;
+use crate::agent::{Agent, News};
+use crate::client::Client;
+use crate::failure::{Failure, check_run};
+use crate::machine::ms;
+use crate::model::block::{Key, Refusal};
+use crate::model::resolved_view::{Build, ResolvedView};
+use crate::model::view::RunId;
+use crate::wire::report::{ClientReport, SourceReport};
+use crate::{Link, Message, Packing, Right, Secret, Time};
+
+/// A source that a node has fenced waits this long for the view, in order to tell its caller why.
+const FENCE_VIEW_TIMEOUT: Duration = ms(500);
+/// A source that is held up tells so many nodes. An inventory poll may miss one of them, and another may be out of reach.
+const WITNESSES: usize = 3;
+
+/// What earlier incarnations left.
+#[derive(Clone, Debug)]
+pub struct Found {
+    /// How many tokens exist. Sending any of them again is harmless, if the bytes are the same.
+    pub extent: u64,
+    /// The tokens that exist beyond a gap, in order, and frame by frame.
+    pub strays: Vec<Range<u64>>,
+    /// The tokens that are zeros because the source was absent. Sending any of them is refused.
+    pub filled: Vec<Range<u64>>,
+    pub note: String,
+}
+
+pub struct Source {
+    agent: Agent,
+    input: String,
+    range: Option<Range<usize>>,
+    most_bytes: usize,
+    packing: Packing,
+    is_member: bool,
+    run: RunId,
+    secret: Secret,
+    phase: Phase,
+    /// The request for a renewal, when the next may be made, and the writer that the caller uses until it is over.
+    renewal: Option<u64>,
+    next_renewal: Time,
+    predecessor: Option<Box<Writer>>,
+    /// The version of the roster under which its jury was last found good enough.
+    jury_kept_under: u64,
+    mark: Mark,
+    role: Role,
+    filling: Filling,
+    /// When a node first said that a later incarnation has begun. The view will say whose that is.
+    fenced_at: Option<Time>,
+    keep_alive: KeepAlive,
+    /// How many tokens its last report said were acknowledged.
+    reported: u64,
+    /// Whether anything has happened that could let it go on.
+    dirty: bool,
+    failure: Option<Failure>,
+}
+
+impl Source {
+    /// `range` is along the input's first axis. It holds at most about `most_bytes` that are not acknowledged.
+    pub fn new(
+        run: RunId,
+        input: &str,
+        range: Option<Range<usize>>,
+        most_bytes: usize,
+        build: Build,
+        seed: u64,
+        secret: Secret,
+    ) -> Source {
+        Source {
+            agent: Agent::new(build, seed),
+            input: input.into(),
+            range,
+            most_bytes,
+            packing: Packing::default(),
+            is_member: false,
+            run,
+            secret,
+            phase: Phase::Opening(None),
+            renewal: None,
+            next_renewal: Time::ZERO,
+            predecessor: None,
+            jury_kept_under: 0,
+            mark: Mark::Done,
+            role: Role::Real,
+            filling: Filling::Undecided,
+            fenced_at: None,
+            keep_alive: KeepAlive::default(),
+            reported: 0,
+            dirty: true,
+            failure: None,
+        }
+    }
+
+    /// One that writes zeros for an absent source, as far as the others have got, until it is fenced.
+    /// It takes no tokens.
+    pub fn filler(
+        run: RunId,
+        input: &str,
+        range: Range<usize>,
+        most_bytes: usize,
+        build: Build,
+        seed: u64,
+        secret: Secret,
+    ) -> Source {
+        Source { role: Role::Filler, ..Source::new(run, input, Some(range), most_bytes, build, seed, secret) }
+    }
+
+    /// Makes it one that takes tokens on behalf of an absent source, before a filler begins. The source stays absent.
+    /// It fails if a fill is open already.
+    pub fn standing_in(self) -> Source {
+        Source { role: Role::StandIn, ..self }
+    }
+
+    pub fn with_packing(self, packing: Packing) -> Source {
+        Source { packing, ..self }
+    }
+
+    /// Says which right it has. A member is trusted, which spares it some work.
+    pub fn with_right(self, right: Right) -> Source {
+        Source { is_member: right == Right::Member, ..self }
+    }
+
+    pub fn resolved(&self) -> &ResolvedView {
+        &self.agent.resolved
+    }
+
+    pub fn failure(&self) -> Option<&Failure> {
+        self.failure.as_ref()
+    }
+
+    fn writer(&self) -> Option<&Writer> {
+        if let Phase::Writing(writer) = &self.phase { Some(writer) } else { self.predecessor.as_deref() }
+    }
+
+    fn writer_mut(&mut self) -> &mut Writer {
+        self.dirty = true;
+        match &mut self.phase {
+            Phase::Writing(writer) => writer,
+            _ => self.predecessor.as_mut().expect("a source is used only after `found`"),
+        }
+    }
+
+    /// `None` until the source may be used.
+    pub fn found(&self) -> Option<Found> {
+        let writer = self.writer().filter(|_| self.filling == Filling::Done)?;
+        let entry = self.agent.view().sources.get(writer.id.source)?;
+        let (note, filled) = (entry.note.clone(), entry.fills.ranges().collect());
+        Some(Found { extent: writer.extent, strays: writer.strays(), filled, note })
+    }
+
+    /// The stray that begins at `token`, if it is not on two nodes yet. Until it is, no node gives it to a reader.
+    pub fn unreplicated_stray(&self, token: u64) -> Option<Bytes> {
+        self.writer().and_then(|writer| writer.copies.tokens(writer.id.frame_of(token)))
+    }
+
+    /// Whether a node has had no room for the oldest block that is not on two nodes yet.
+    pub fn lacks_room(&self) -> bool {
+        self.writer().is_some_and(|writer| writer.copies.lacks_room())
+    }
+
+    /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
+    pub fn withdraw_requests(&mut self) -> bool {
+        self.agent.withdraw_all()
+    }
+
+    /// Says which token the first `push` starts with. Without this it is token zero.
+    pub fn begin(&mut self, token: u64) {
+        let writer = self.writer_mut();
+        let extent = writer.extent;
+        writer.begin(token.min(extent));
+        if token > extent {
+            let why =
+                format!("cannot begin at token {token}: the stream has only {extent}, and may have no gaps");
+            self.failure = Some(Failure::Refused(why));
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.writer().is_some_and(|writer| self.filling == Filling::Done && writer.has_room(self.most_bytes))
+    }
+
+    /// The tokens to the end of the current frame. Pushing exactly a frame saves a copy.
+    pub fn frame_rest(&self) -> u64 {
+        self.writer().map_or(0, Writer::frame_rest)
+    }
+
+    /// Whether nothing of the current frame is waiting for the rest.
+    pub fn is_between_frames(&self) -> bool {
+        self.writer().is_some_and(Writer::is_between_frames)
+    }
+
+    pub fn push(&mut self, tokens: Bytes) {
+        self.writer_mut().push(tokens);
+    }
+
+    /// The same, with the heavy work done already. That is wasted unless the tokens are a whole frame.
+    pub fn push_draft(&mut self, draft: Draft) {
+        self.writer_mut().push_draft(draft);
+    }
+
+    /// Sends the frame that has been begun, so that it too will be acknowledged.
+    pub fn flush(&mut self) {
+        self.writer_mut().flush();
+    }
+
+    /// Every token before this is synced on two nodes, with the bytes that were pushed for it.
+    pub fn acknowledged(&self) -> u64 {
+        self.writer().map_or(0, |writer| writer.replicated.min(writer.checked))
+    }
+
+    /// Once all is acknowledged, leaves `note` for the next incarnation, and with `end` ends the stream.
+    pub fn mark(&mut self, note: String, end: bool) {
+        self.flush();
+        self.mark = Mark::Wanted { note, end };
+    }
+
+    pub fn marked(&self) -> bool {
+        matches!(self.mark, Mark::Done)
+    }
+
+    /// The leader may not hear us, and asks the nodes before it has zeros recorded in our place.
+    fn tell_witnesses(&mut self, report: &SourceReport) {
+        let (view, peers) = (self.agent.view(), &self.agent.peers);
+        let input = view.sources.get(report.source).map(|entry| entry.input);
+        if view.run.as_ref().and_then(|run| *run.fill_after.get(input?)?).is_none() {
+            return;
+        }
+        let is_heard = |&node: &NodeId| !peers.is_lost(node) && !peers.is_silent(node);
+        let (have, mut nodes) = (view.head(), Vec::from_iter(view.roster.alive().filter(is_heard)));
+        let first = report.source * WITNESSES % nodes.len().max(1);
+        nodes.rotate_left(first);
+        for node in nodes.into_iter().take(WITNESSES) {
+            self.agent.send(
+                Link::Node(node),
+                Message::Watch {
+                    have,
+                    heard: None,
+                    is_checking: false,
+                    report: ClientReport::Source(report.clone()),
+                },
+            );
+        }
+    }
+
+    fn advance(&mut self) -> Result<(), Failure> {
+        let Some(run) = check_run(&self.agent, self.run)? else { return Ok(()) };
+        self.take_over(run)?;
+        if self.renewal.is_none()
+            && self.fenced_at.is_some_and(|since| self.agent.now > since + FENCE_VIEW_TIMEOUT)
+        {
+            return Err(Failure::Fenced);
+        }
+        let (agent, Phase::Writing(writer)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
+        if let Some(end) = agent.view().sources[writer.id.source].end.filter(|&end| writer.cursor > end) {
+            return Err(Failure::Refused(format!("the stream was closed after {end} tokens")));
+        }
+        writer.advance(agent)?;
+        if writer.cannot_adopt(agent.now) && !writer.has_adopted && self.renewal.is_none() {
+            // Only a new incarnation can take back what this one has found.
+            self.phase = Phase::Opening(None);
+            return Ok(());
+        }
+        if self.renewal.is_none() {
+            self.settle_fills()?;
+            self.leave_mark()?;
+            self.consider_renewal();
+        }
+        Ok(())
+    }
+}
+
+impl Client for Source {
+    fn agent(&self) -> &Agent {
+        &self.agent
+    }
+
+    fn agent_mut(&mut self) -> &mut Agent {
+        &mut self.agent
+    }
+
+    fn apply_events(&mut self) {
+        self.dirty = true;
+        while let Some(news) = self.agent.news.pop_front() {
+            if let (News::Lost(node), Phase::Writing(writer)) = (news, &mut self.phase) {
+                writer.copies.lost(node);
+            }
+        }
+    }
+
+    fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
+        match (message, &mut self.phase) {
+            (Message::Scanned { incarnation, page, receipt, first_frame }, Phase::Scanning(id, scan))
+                if incarnation == id.incarnation =>
+            {
+                scan.answer(node, receipt, page, first_frame);
+            }
+            (Message::Stored { label, receipt }, Phase::Writing(writer)) => {
+                match label.incarnation > writer.id.incarnation {
+                    true => _ = self.fenced_at.get_or_insert(self.agent.now),
+                    false => writer.copies.stored(self.agent.now, node, label, receipt),
+                }
+            }
+            (Message::Voted { label, vote }, Phase::Writing(writer)) => {
+                writer.copies.ballots.count(self.agent.now, node, label, vote)
+            }
+            (Message::Grant { label }, Phase::Writing(writer)) => {
+                writer.copies.granted(&mut self.agent, node, label)
+            }
+            (Message::Refused { label, why }, Phase::Writing(writer)) => match (why, label.key) {
+                _ if label.incarnation != writer.id.incarnation => {}
+                (Refusal::Fenced, _) => _ = self.fenced_at.get_or_insert(self.agent.now),
+                (Refusal::Different, Key::Input { frame, .. }) => {
+                    let Range { start: first, end } = writer.id.tokens(frame);
+                    self.failure = Some(Failure::Different { first, end });
+                }
+                (Refusal::NoCopy, Key::Input { frame, .. }) => {
+                    writer.adopt_again(self.agent.now, frame, label);
+                    writer.copies.refused(&self.agent, node, label, why);
+                }
+                _ => writer.copies.refused(&self.agent, node, label, why),
+            },
+            (Message::Fetched(item), Phase::Writing(writer)) => {
+                if let Key::Input { frame, .. } = item.label.key {
+                    writer.fetched(&self.agent.resolved, frame, item, body);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn watch(&mut self) {
+        if let Phase::Writing(writer) = &mut self.phase {
+            writer.copies.tick(&mut self.agent);
+            self.keep_alive.tick(&mut self.agent, |agent| agent.view().roster.serving().collect());
+        }
+    }
+
+    fn report(&mut self) -> ClientReport {
+        let Some(id) = self.phase.identity().filter(|_| self.failure.is_none()) else {
+            return ClientReport::Nothing;
+        };
+        let report = SourceReport {
+            run: id.run,
+            source: id.source,
+            incarnation: id.incarnation,
+            secret: id.secret,
+            acknowledged: self.writer().map_or(0, |writer| writer.replicated),
+            is_busy: self.filling != Filling::Done
+                || self.predecessor.is_some()
+                || self.writer().is_some_and(Writer::is_sending),
+            next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
+        };
+        if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
+        {
+            self.tell_witnesses(&report);
+        }
+        ClientReport::Source(report)
+    }
+
+    fn act(&mut self) {
+        if std::mem::take(&mut self.dirty) && self.failure.is_none() {
+            self.failure = self.advance().err();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! How an incarnation comes to write: it gets a number, scans what earlier ones left, and adopts that.
+
+use super::Source;
+use super::filling::Role;
+use super::recovery_scan::{Conclusion, RecoveryScan};
+use super::writer::{Identity, Writer};
+use crate::failure::{Failure, find_endpoint, granted};
+use crate::model::frames::{input_width, source_token_bytes};
+use crate::model::view::RunId;
+use crate::wire::request::{Adoption, Reply, Request};
+
+/// The numbers are those of requests to the controller.
+pub(super) enum Phase {
+    Opening(Option<u64>),
+    Scanning(Identity, RecoveryScan),
+    Adopting(u64, Box<Writer>),
+    Writing(Box<Writer>),
+}
+
+impl Phase {
+    pub fn identity(&self) -> Option<&Identity> {
+        match self {
+            Phase::Opening(_) => None,
+            Phase::Scanning(id, _) => Some(id),
+            Phase::Adopting(_, writer) | Phase::Writing(writer) => Some(&writer.id),
+        }
+    }
+}
+
+impl Source {
+    /// Goes through as many phases as it can. In any of them, it fails once a later incarnation has begun.
+    pub(super) fn take_over(&mut self, run: RunId) -> Result<(), Failure> {
+        self.open(run)?;
+        self.follow_renewal()?;
+        // Until a renewal is answered, the later incarnation may be our own.
+        let Some(id) = self.phase.identity().filter(|_| self.renewal.is_none()) else { return Ok(()) };
+        let entry = &self.agent.view().sources[id.source];
+        if entry.incarnation != id.incarnation {
+            return Err(if entry.is_absent { Failure::Absent } else { Failure::Fenced });
+        }
+        self.scan()?;
+        let Phase::Adopting(request, _) = self.phase else { return Ok(()) };
+        let reply = match granted(&mut self.agent, request) {
+            // A source that has begun must not fail, and another scan is always safe.
+            Err(Failure::OutcomeUnknown) if self.predecessor.is_some() => Some(Reply::ScanAgain),
+            reply => reply?,
+        };
+        if let Some(reply) = reply {
+            self.adopted(reply);
+        }
+        Ok(())
+    }
+
+    fn adopted(&mut self, reply: Reply) {
+        if matches!(reply, Reply::ScanAgain) && self.predecessor.is_some() {
+            self.renew(true);
+        } else if let Phase::Adopting(_, mut writer) =
+            std::mem::replace(&mut self.phase, Phase::Opening(None))
+            && !matches!(reply, Reply::ScanAgain)
+        {
+            if let Some(old) = self.predecessor.take() {
+                writer.resume_from(*old);
+            }
+            self.phase = Phase::Writing(writer);
+        }
+    }
+
+    fn open(&mut self, run: RunId) -> Result<(), Failure> {
+        let (agent, Phase::Opening(request)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
+        let graph = agent.resolved.run.as_ref().expect("the run was checked").graph.clone();
+        let input = find_endpoint("input", &graph.inputs, &self.input)?;
+        let range = self.range.clone().unwrap_or(0..input_width(&graph, input));
+        let secret = self.secret;
+        let id = *request.get_or_insert_with(|| {
+            agent.request(Request::Open { run, input, range, is_filler: self.role != Role::Real, secret })
+        });
+        let Some(Reply::Opened { source, incarnation }) = granted(agent, id)? else { return Ok(()) };
+        let unknown = || Failure::Refused("the controller opened a source that is not in its view".into());
+        let token_bytes = source_token_bytes(&graph, agent.view().sources.get(source).ok_or_else(unknown)?);
+        let (packing, has_jury) = (self.packing, !self.is_member);
+        let id = Identity { run, graph, input, source, incarnation, secret, token_bytes, packing, has_jury };
+        (self.phase, self.fenced_at) = (Phase::Scanning(id, RecoveryScan::default()), None);
+        Ok(())
+    }
+
+    fn scan(&mut self) -> Result<(), Failure> {
+        let (agent, Phase::Scanning(id, scan)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
+        let Identity { run, source, incarnation, secret, .. } = *id;
+        let is_first = agent.view().sources[source].adoptions.latest().is_none();
+        let found =
+            if is_first { Some(Default::default()) } else { scan.advance(agent, run, source, incarnation) };
+        // A node that trimmed a frame says nothing of it, so our floor must be as new as theirs.
+        let is_current = agent.view().marks.first_frame >= scan.first_frame;
+        let Some(Conclusion { findings, roster, write_offs }) = found.filter(|_| is_current) else {
+            return Ok(());
+        };
+        let (writer, found) = Writer::new(id.clone(), findings, agent.view())?;
+        // Nodes that were given up have acknowledged tokens. A new source is refused for that. One that has begun
+        // keeps its buffer, and its recovery scan goes on until they are back or the floor has passed those tokens.
+        let acknowledged = agent.view().sources[source].acknowledged;
+        if self.predecessor.as_ref().is_some_and(|old| found.extent < old.replicated.max(acknowledged)) {
+            return Ok(());
+        }
+        let adoption = Adoption { found, roster, write_offs, needs_jury: id.has_jury };
+        let request = agent.request(Request::Adopt { run, source, incarnation, adoption, secret });
+        self.phase = Phase::Adopting(request, Box::new(writer));
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! How a restarted source learns what its earlier incarnations left, so that it never contradicts them.
+//!
+//! Any two nodes can acknowledge a block, so all nodes but one must answer. A node that is in doubt may have
+//! lost its disk, so it counts as that one, unless every node has answered. Only the operator can waive this, by
+//! writing nodes off. The recovery scan then says that it relied on that, and the controller expels them.
+//!
+//! A damaged block that no other node knows of was never acknowledged. Its bytes are gone, so it is passed over.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use retune_compiler::NodeId;
+
+use crate::agent::Agent;
+use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
+use crate::model::resolved_view::ResolvedView;
+use crate::model::view::{RunId, Standing, State};
+use crate::settings::RETRY_INTERVAL;
+use crate::wire::inventory::{Condition, Page};
+use crate::{Link, Message, Time};
+
+#[derive(Default)]
+pub(super) struct RecoveryScan {
+    answers: BTreeMap<NodeId, Answer>,
+    asked: BTreeMap<NodeId, Time>,
+    /// The version of the roster under which they were asked.
+    roster: u64,
+    /// The highest that any node has trimmed to.
+    pub first_frame: u64,
+}
+
+/// The pages that one node has sent so far, all under the same receipt.
+struct Answer {
+    receipt: Receipt,
+    items: Vec<(Item, Condition)>,
+    /// `None` once the last page has come.
+    next_frame: Option<u64>,
+}
+
+/// The block that stands at one frame.
+#[derive(Clone)]
+pub(super) struct Finding {
+    pub label: Label,
+    /// How many of its bytes have not been overruled. Only those count as found.
+    pub len: usize,
+    pub nodes: Vec<NodeId>,
+    /// How many of them surely have it synced. A replicated block counts for two.
+    pub copies: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Conclusion {
+    /// By frame.
+    pub findings: BTreeMap<u64, Finding>,
+    /// The version of the roster under which the nodes answered.
+    pub roster: u64,
+    /// The roster's version, if too few nodes answered and the others are written off in it.
+    pub write_offs: Option<u64>,
+}
+
+impl RecoveryScan {
+    /// A page that is out of turn answers a repeated or outdated request, and is ignored.
+    pub fn answer(&mut self, node: NodeId, receipt: Receipt, page: Page, first_frame: u64) {
+        self.first_frame = self.first_frame.max(first_frame);
+        if self.answers.get(&node).is_some_and(|answer| answer.receipt != receipt) {
+            self.answers.remove(&node);
+        }
+        if self.next_frame(node) == Some(page.from_frame) {
+            let answer =
+                self.answers.entry(node).or_insert(Answer { receipt, items: Vec::new(), next_frame: None });
+            answer.items.extend(page.items);
+            answer.next_frame = page.next_frame;
+            if page.next_frame.is_some() {
+                self.asked.remove(&node);
+            }
+        }
+    }
+
+    /// Where the next page of `node` begins. `None` if it has sent them all.
+    fn next_frame(&self, node: NodeId) -> Option<u64> {
+        self.answers.get(&node).map_or(Some(0), |answer| answer.next_frame)
+    }
+
+    /// Asks whoever has not answered, and concludes once enough have.
+    pub fn advance(
+        &mut self,
+        agent: &mut Agent,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+    ) -> Option<Conclusion> {
+        let roster = agent.view().roster.clone();
+        // Repair may move a block to a node that has answered, from one that then loses it and answers too.
+        // Any such loss shows in the roster, so only answers under the newest roster count.
+        if std::mem::replace(&mut self.roster, roster.changed) != roster.changed {
+            self.asked.clear();
+        }
+        // One that is down for its disk still runs. It is asked if it cannot be spared.
+        let can_spare_none = roster.in_doubt().nth(1).is_some();
+        let is_asked = |node| roster.is_alive(node) || (can_spare_none && roster.is_readable(node));
+        self.answers.retain(|&node, Answer { receipt, .. }| {
+            let is_standing = is_asked(node) && receipt.holder == Holder { node, since: roster[node].since };
+            receipt.roster > roster.changed || (receipt.roster == roster.changed && is_standing)
+        });
+        let mut missing = BTreeSet::new();
+        for (node, _) in
+            roster.iter().filter(|(_, member)| member.state != State::Down || member.is_awaited())
+        {
+            let is_due = self.asked.get(&node).is_none_or(|&asked| agent.now >= asked + RETRY_INTERVAL);
+            match self.next_frame(node) {
+                None if self.answers[&node].receipt.roster <= roster.changed => continue,
+                None => agent.need_view(Link::Node(node), self.answers[&node].receipt.roster),
+                Some(_) if !is_asked(node) => {}
+                Some(_) if !is_due => agent.watch(node),
+                Some(from_frame) => {
+                    self.asked.insert(node, agent.now);
+                    agent.send(
+                        Link::Node(node),
+                        Message::RecoveryScan { run, source, incarnation, from_frame },
+                    );
+                }
+            }
+            missing.insert(node);
+        }
+        // A node that is only slow is waited for, or blocks that it shares might look single and be written again.
+        let are_absent = missing.iter().all(|&node| !roster.is_alive(node) || agent.peers.is_silent(node));
+        let can_spare = are_absent && missing.union(&roster.in_doubt().collect()).count() == 1;
+        let are_written_off = missing.iter().all(|&node| roster[node].standing == Standing::WrittenOff);
+        let lone = (can_spare || are_written_off).then(|| {
+            self.drop_overruled(&agent.resolved);
+            self.lone_damaged()
+        })?;
+        // The absent node could have the other copy of a damaged block.
+        let is_complete = missing.is_empty() || (can_spare && lone.is_empty());
+        (is_complete || are_written_off).then(|| Conclusion {
+            findings: self.findings(&agent.resolved, &lone),
+            roster: roster.changed,
+            write_offs: (!is_complete).then_some(roster.changed),
+        })
+    }
+
+    /// A node frees them by itself, but only once it has heard of the adoption that overruled them.
+    fn drop_overruled(&mut self, resolved: &ResolvedView) {
+        for answer in self.answers.values_mut() {
+            answer.items.retain(|&(item, _)| resolved.standing_bytes(item) > 0);
+        }
+    }
+
+    /// The damaged blocks of which nothing shows that they were ever on two nodes.
+    fn lone_damaged(&self) -> BTreeSet<Label> {
+        let items = || self.answers.values().flat_map(|answer| &answer.items);
+        let damaged =
+            || items().filter(|(_, condition)| *condition == Condition::Damaged).map(|(item, _)| item);
+        // One pass over the backlog, however many blocks are damaged.
+        let mut by_key: BTreeMap<Key, Vec<Label>> =
+            damaged().map(|item| (item.label.key, Vec::new())).collect();
+        for (item, _) in items() {
+            by_key.entry(item.label.key).and_modify(|labels| labels.push(item.label));
+        }
+        let is_lone = |item: &&Item| {
+            let alike = || by_key[&item.label.key].iter();
+            // It may have grown out of a shorter block that was replicated, and then that one must stand in for it.
+            let is_covered = item.replicated == 0
+                || alike().any(|other| item.label.supersedes(other) && other.len >= item.replicated);
+            is_covered && alike().filter(|other| !item.label.supersedes(other)).count() == 1
+        };
+        damaged().filter(is_lone).map(|item| item.label).collect()
+    }
+
+    fn findings(&self, resolved: &ResolvedView, lone: &BTreeSet<Label>) -> BTreeMap<u64, Finding> {
+        let mut findings: BTreeMap<u64, Finding> = BTreeMap::new();
+        for (&node, Answer { items, .. }) in &self.answers {
+            let items = items.iter().filter(|(item, _)| !lone.contains(&item.label));
+            for &(item @ Item { label, replicated }, condition) in items {
+                let Key::Input { frame, .. } = label.key else { continue };
+                let new = || Finding { label, len: 0, nodes: Vec::new(), copies: 0 };
+                let finding = findings.entry(frame).or_insert_with(new);
+                if label.supersedes(&finding.label) {
+                    *finding = new();
+                }
+                if label == finding.label {
+                    finding.len = finding.len.max(resolved.standing_bytes(item));
+                    finding.nodes.push(node);
+                    finding.copies +=
+                        if replicated == label.len { 2 } else { usize::from(condition == Condition::Synced) };
+                }
+            }
+        }
+        findings
+    }
+}

@@ -1,0 +1,555 @@
+//! One incarnation's pen: cuts tokens into blocks, and checks them against whatever is there already.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use retune_buffer::{Buffer, PAGE};
+use retune_graph::Graph;
+
+use super::copies::Copies;
+use super::draft::Draft;
+use super::recovery_scan::Finding;
+use crate::agent::Agent;
+use crate::failure::Failure;
+use crate::model::block::{Item, Key, Label, SourceId, checksum};
+use crate::model::frames::{frame_of, frame_tokens};
+use crate::model::resolved_view::ResolvedView;
+use crate::model::view::{Adopted, CANDIDATES, RunId, View};
+use crate::settings::{FETCHES_IN_FLIGHT, RETRY_INTERVAL, TRANSFER_TIMEOUT};
+use crate::{Link, Message, Nodes, Packing, Secret, Time};
+
+/// Even a small buffer takes this many tiny blocks, so that they can share syncs.
+const MIN_BUFFERED_BLOCKS: usize = 256;
+
+/// Who is writing what.
+#[derive(Clone)]
+pub(super) struct Identity {
+    pub run: RunId,
+    pub graph: Arc<Graph>,
+    pub input: usize,
+    pub source: SourceId,
+    pub incarnation: u32,
+    pub secret: Secret,
+    pub token_bytes: usize,
+    pub packing: Packing,
+    /// Whether it is no member, so that its blocks need digests and votes.
+    pub has_jury: bool,
+}
+
+pub(super) struct Writer {
+    pub id: Identity,
+    pub copies: Copies,
+    /// What earlier incarnations left, by frame.
+    found: BTreeMap<u64, Finding>,
+    /// The same as the controller records it.
+    claim: Adopted,
+    /// Found frames that are yet to be written again under our own number, which is what makes them final.
+    adopting: BTreeSet<u64>,
+    /// When the last of them was fetched, or the first asked for.
+    adopted_last: Option<Time>,
+    /// Once all are on two nodes. Until then `extent` could still shrink, so the caller must not rely on it.
+    pub has_adopted: bool,
+    /// Found blocks whose bytes we need, with when to ask next; and those bytes.
+    fetching: BTreeMap<u64, Time>,
+    fetched: BTreeMap<u64, Bytes>,
+    /// Tokens that exist from the start without a gap.
+    pub extent: u64,
+    /// Tokens that are on two nodes from the start without a gap, and the bytes that are in later frames.
+    pub replicated: u64,
+    replicated_beyond: BTreeMap<u64, usize>,
+    /// The caller's next token, and the first that has not been checked against what was found.
+    pub cursor: u64,
+    pub checked: u64,
+    /// The caller's bytes of the frame that the cursor is in.
+    open: Vec<Bytes>,
+    /// Where the caller began.
+    begun: u64,
+    /// Frames, or their beginnings, in order.
+    sealed: VecDeque<(u64, Draft)>,
+    /// The strays that were freed before the caller's tokens were compared with them. Only their labels are left.
+    freed_strays: BTreeMap<u64, Label>,
+    /// The last frame of zeros that it wrote, which serves for the next too.
+    zeros: Option<Draft>,
+}
+
+impl Writer {
+    /// Returns the writer, and what the controller is to record of its recovery scan.
+    pub fn new(
+        id: Identity,
+        found: BTreeMap<u64, Finding>,
+        view: &View,
+    ) -> Result<(Writer, Adopted), Failure> {
+        let (first_frame, entry) = (view.marks.first_frame, &view.sources[id.source]);
+        // Nothing is left to show how far beyond the end an earlier incarnation got, unless it said so.
+        let (freed, end) = (id.tokens(first_frame).start, view.input_end(id.input));
+        if entry.end.is_none() && end.max(entry.acknowledged) < freed {
+            return Err(Failure::Ended { end });
+        }
+        let held = |frame| found.get(&frame).map_or(0, |finding| (finding.len / id.token_bytes) as u64);
+        let is_whole = |frame| id.tokens(frame).start + held(frame) == id.tokens(frame).end;
+        let is_final = |frame| {
+            found.get(&frame).is_none_or(|finding| {
+                finding.copies >= 2 && !entry.is_taken_over(finding.label.incarnation, frame)
+            })
+        };
+        let short = (first_frame..).find(|&frame| !is_whole(frame)).expect("only so much was found");
+        let from = (first_frame..short).find(|&frame| !is_final(frame)).unwrap_or(short);
+        let mut adopted = Adopted { from, extent: id.tokens(short).start + held(short), strays: Vec::new() };
+        for &frame in found.range(short + 1..).map(|(frame, _)| frame) {
+            let first = id.tokens(frame).start;
+            let start = adopted.strays.pop_if(|last| last.end == first).map_or(first, |last| last.start);
+            adopted.strays.push(start..first + held(frame));
+        }
+        let own_end = entry.end.unwrap_or(u64::MAX);
+        let writer = Writer {
+            copies: Copies::new(id.secret),
+            adopting: found.range(from..).map(|(&frame, _)| frame).collect(),
+            adopted_last: None,
+            has_adopted: false,
+            fetching: BTreeMap::new(),
+            fetched: BTreeMap::new(),
+            extent: adopted.extent.min(own_end),
+            replicated: id.tokens(from).start.min(own_end),
+            replicated_beyond: BTreeMap::new(),
+            cursor: 0,
+            checked: 0,
+            open: Vec::new(),
+            begun: 0,
+            sealed: VecDeque::new(),
+            freed_strays: BTreeMap::new(),
+            zeros: None,
+            found,
+            claim: adopted.clone(),
+            id,
+        };
+        Ok((writer, adopted))
+    }
+
+    /// Goes on where the same client's last incarnation was, with all that it had not had acknowledged.
+    pub fn resume_from(&mut self, old: Writer) {
+        (self.begun, self.cursor, self.checked) = (old.begun, old.cursor, old.checked);
+        (self.open, self.sealed, self.freed_strays) = (old.open, old.sealed, old.freed_strays);
+        (self.replicated, self.has_adopted) = (self.replicated.max(old.replicated), true);
+        for frame in old.copies.frames() {
+            let bytes = old.copies.tokens(frame).expect("it was just listed");
+            let found_len = self.found.get(&frame).map_or(0, |finding| finding.len);
+            if frame < self.claim.from || bytes.len() < found_len {
+                continue;
+            }
+            self.put(frame, self.id.draft(bytes));
+            self.adopting.remove(&frame);
+            // The caller has been told of this stray, and must still repeat it.
+            if let Some(stray) = old.found.get(&frame).filter(|it| it.len > found_len) {
+                self.found.insert(frame, stray.clone());
+            }
+        }
+    }
+
+    /// A found block that was on only one node may have gone since.
+    pub fn cannot_adopt(&self, now: Time) -> bool {
+        !self.adopting.is_empty() && self.adopted_last.is_some_and(|since| now > since + TRANSFER_TIMEOUT)
+    }
+
+    /// Whether only strays are still to be adopted, and nodes refuse them. They may have no room before the gap is filled.
+    pub fn is_held_by_strays(&self) -> bool {
+        let is_stray = |frame| self.id.tokens(frame).start > self.extent;
+        self.adopting.is_empty()
+            && self.copies.oldest().is_some_and(|(frame, is_refused)| is_refused && is_stray(frame))
+    }
+
+    /// A node could get no copy of a block that we adopt. If we cannot either, it has gone.
+    pub fn adopt_again(&mut self, now: Time, frame: u64, label: Label) {
+        if !self.has_adopted && self.found.contains_key(&frame) && self.copies.label(frame) == Some(label) {
+            if self.adopting.is_empty() {
+                self.adopted_last = Some(now);
+            }
+            self.adopting.insert(frame);
+            self.fetched.remove(&frame);
+        }
+    }
+
+    pub fn strays(&self) -> Vec<Range<u64>> {
+        let blocks = self.found.iter().map(|(&frame, finding)| {
+            let first = self.id.tokens(frame).start;
+            first..first + (finding.len / self.id.token_bytes) as u64
+        });
+        blocks.filter(|tokens| tokens.start > self.extent).collect()
+    }
+
+    pub fn begin(&mut self, token: u64) {
+        (self.begun, self.cursor, self.checked) = (token, token, token);
+    }
+
+    pub fn frame_rest(&self) -> u64 {
+        self.id.tokens(self.id.frame_of(self.cursor)).end - self.cursor
+    }
+
+    /// Whether the blocks that are not yet acknowledged take less than `max_bytes` of memory. Strays do not count.
+    pub fn has_room(&self, max_bytes: usize) -> bool {
+        let (strays, stray_bytes) = self.copies.beyond(self.last_frame());
+        let bytes = self.copies.bytes() - stray_bytes
+            + self.sealed.iter().map(|(_, draft)| draft.bytes.len()).sum::<usize>();
+        // However short a block is, its buffer takes a page.
+        let max_blocks = (max_bytes / PAGE).max(MIN_BUFFERED_BLOCKS);
+        bytes < max_bytes && self.copies.block_count() - strays + self.sealed.len() < max_blocks
+    }
+
+    /// Whether any block but a stray is yet to be acknowledged.
+    pub fn is_sending(&self) -> bool {
+        !self.sealed.is_empty() || self.is_storing(self.last_frame())
+    }
+
+    fn is_storing(&self, last_frame: u64) -> bool {
+        self.copies.oldest().is_some_and(|(frame, _)| frame <= last_frame)
+    }
+
+    /// Blocks beyond this one are strays.
+    fn last_frame(&self) -> u64 {
+        self.id.frame_of(self.cursor.max(self.extent))
+    }
+
+    /// Moves `extent` on, by putting zeros in the gaps of the frames that end by token `until`.
+    /// Returns whether it wrote any.
+    pub fn fill(&mut self, agent: &mut Agent, until: u64, max_bytes: usize) -> bool {
+        let (mut has_written, first_frame) = (false, agent.view().marks.first_frame);
+        while self.extent < until || self.found_end(self.id.frame_of(self.extent)) > self.extent {
+            let frame = self.id.frame_of(self.extent);
+            let (tokens, found_end) = (self.id.tokens(frame), self.found_end(frame));
+            if found_end < tokens.end && frame >= first_frame {
+                self.extent = self.extent.max(found_end);
+                if tokens.end > until || !self.has_room(max_bytes) {
+                    break;
+                }
+                let zeros = self.zeros((tokens.end - found_end) as usize * self.id.token_bytes);
+                let draft = if found_end == tokens.start {
+                    zeros
+                } else {
+                    let Some(samples) = self.contents(agent, frame) else { break };
+                    self.id.draft(join(&[samples, zeros.bytes]))
+                };
+                self.put(frame, draft);
+                has_written = true;
+            }
+            self.extent = tokens.end;
+        }
+        has_written
+    }
+
+    /// The token after those that were found in a frame.
+    fn found_end(&self, frame: u64) -> u64 {
+        let len = self.found.get(&frame).map_or(0, |finding| finding.len);
+        self.id.tokens(frame).start + (len / self.id.token_bytes) as u64
+    }
+
+    fn zeros(&mut self, len: usize) -> Draft {
+        self.zeros.take_if(|zeros| zeros.bytes.len() != len);
+        self.zeros.get_or_insert_with(|| self.id.draft(Buffer::zeroed(len).freeze())).clone()
+    }
+
+    pub fn push(&mut self, mut bytes: Bytes) {
+        assert!(bytes.len().is_multiple_of(self.id.token_bytes), "a source is given whole tokens");
+        while !bytes.is_empty() {
+            let rest = self.frame_rest();
+            let tokens = rest.min((bytes.len() / self.id.token_bytes) as u64);
+            self.open.push(bytes.split_to(tokens as usize * self.id.token_bytes));
+            self.cursor += tokens;
+            if tokens == rest {
+                self.flush();
+                self.open.clear();
+            }
+        }
+    }
+
+    pub fn is_between_frames(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn push_draft(&mut self, draft: Draft) {
+        let rest = self.frame_rest();
+        if !self.is_between_frames() || draft.bytes.len() != rest as usize * self.id.token_bytes {
+            return self.push(draft.bytes);
+        }
+        self.sealed.push_back((self.id.frame_of(self.cursor), draft));
+        self.cursor += rest;
+    }
+
+    pub fn flush(&mut self) {
+        if self.open.len() > 1 {
+            self.open = vec![join(&self.open)];
+        }
+        if let Some(bytes) = self.open.first() {
+            self.sealed.push_back((self.id.frame_of(self.cursor - 1), self.id.draft(bytes.clone())));
+        }
+    }
+
+    pub fn fetched(&mut self, resolved: &ResolvedView, frame: u64, item: Item, body: Bytes) {
+        // Any block will do of which enough stands, such as one that we have since made longer.
+        if let (Some(found), label) = (self.found.get(&frame), item.label)
+            && (label.run, label.key) == (self.id.run, self.id.key(frame))
+            && label.incarnation <= self.id.incarnation
+            && resolved.standing_bytes(item) >= found.len
+            && label.fits(&body)
+            && label.body_crc == checksum(&body)
+            && self.fetching.remove(&frame).is_some()
+        {
+            self.fetched.insert(frame, label.unpack(&body, 0..found.len));
+        }
+    }
+
+    pub fn advance(&mut self, agent: &mut Agent) -> Result<(), Failure> {
+        let (first_frame, limit) = (agent.view().marks.first_frame, agent.view().marks.limit);
+        if self.found.first_key_value().is_some_and(|(&frame, _)| frame < first_frame) {
+            let kept = self.found.split_off(&first_frame);
+            for (frame, Finding { label, len, .. }) in std::mem::replace(&mut self.found, kept) {
+                let tokens = self.id.tokens(frame);
+                if tokens.start > self.claim.extent && tokens.end > self.checked && len == label.len {
+                    self.freed_strays.insert(frame, label);
+                }
+            }
+            self.adopting = self.adopting.split_off(&first_frame);
+            self.fetching = self.fetching.split_off(&first_frame);
+        }
+        // A found block is written again first, since no node takes it after a longer one.
+        while let Some((frame, draft)) = self.sealed.front().filter(|_| self.adopting.is_empty()).cloned() {
+            let first = self.begun.max(self.id.tokens(frame).start);
+            let tokens = first..first + (draft.bytes.len() / self.id.token_bytes) as u64;
+            let outcome = match agent.view().sources[self.id.source].fills.overlapping(&tokens) {
+                Some(filled) => Err(Failure::Filled { first: filled.start, end: filled.end }),
+                None if frame < first_frame => self.compare_with_freed(frame, &draft).map(|()| true),
+                None => self.write(agent, frame, &draft),
+            };
+            match outcome {
+                Ok(true) => {}
+                // What comes before is stored first. It may fill a gap, and let the next incarnation begin beyond this.
+                Err(failure) if !self.is_storing(frame) => return Err(failure),
+                _ => break,
+            }
+            self.sealed.pop_front();
+            self.checked = tokens.end;
+        }
+        for frame in self.adopting.iter().copied().take(FETCHES_IN_FLIGHT).collect::<Vec<_>>() {
+            if let Some(bytes) = self.contents(agent, frame) {
+                self.put(frame, self.id.draft(bytes));
+                self.adopting.remove(&frame);
+                self.adopted_last = Some(agent.now);
+            }
+        }
+        let current = [self.checked, self.extent].map(|token| self.id.frame_of(token));
+        self.fetched.retain(|frame, _| current.contains(frame));
+
+        self.copies.drop_before(first_frame);
+        let limit = limit.0.div_ceil(self.id.graph.frame);
+        if let Some(jury) = agent.view().sources[self.id.source].jury.clone() {
+            // Jurors forget the earliest frames, so strays wait for their turn.
+            let last_frame = self.id.frame_of(self.checked.max(self.extent));
+            self.copies.consult(agent, &jury, limit.min(last_frame + 1));
+        }
+        let follows_a_gap = |frame: u64| frame > 0 && self.id.tokens(frame - 1).is_empty();
+        for (frame, label) in self.copies.advance(agent, limit, follows_a_gap) {
+            self.replicated_beyond.insert(frame, label.len);
+            // One node may have had no copy to compare it with, while two others took it.
+            self.adopting.remove(&frame);
+        }
+        if self.adopted_last.is_none() || agent.peers.is_any_transferring(agent.now) {
+            self.adopted_last = Some(agent.now);
+        }
+        self.has_adopted |= self.adopting.is_empty() && self.copies.bytes() == 0;
+        // What has been freed was on two nodes, up to the input's end. Beyond that the floor waits for no source.
+        let (freed, end) = (self.id.tokens(first_frame).start, agent.view().input_end(self.id.input));
+        self.replicated = self.replicated.max(freed.min(end));
+        while let Some((&frame, &len)) = self.replicated_beyond.first_key_value()
+            && self.id.tokens(frame).start <= self.replicated
+        {
+            self.replicated_beyond.remove(&frame);
+            self.replicated =
+                self.replicated.max(self.id.tokens(frame).start + (len / self.id.token_bytes) as u64);
+        }
+        if self.replicated < freed.min(self.cursor) { Err(Failure::Ended { end }) } else { Ok(()) }
+    }
+
+    /// Once the gap before a stray is filled, its outputs may be confirmed before we have fetched it.
+    fn compare_with_freed(&self, frame: u64, draft: &Draft) -> Result<(), Failure> {
+        let first = self.id.tokens(frame).start;
+        match self.freed_strays.get(&frame).filter(|_| self.begun <= first) {
+            Some(label) if draft.bytes.get(..label.len).is_some_and(|ours| checksum(ours) != label.crc) => {
+                Err(Failure::Different { first, end: first + (label.len / self.id.token_bytes) as u64 })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns false if it must wait for a found block's bytes.
+    fn write(&mut self, agent: &mut Agent, frame: u64, draft: &Draft) -> Result<bool, Failure> {
+        if !self.found.contains_key(&frame) {
+            self.put(frame, draft.clone());
+            return Ok(true);
+        }
+        // Checksums would not do, since other bytes with the same checksum are easy to make.
+        let Some(theirs) = self.contents(agent, frame) else { return Ok(false) };
+        let (first, ours, len) = (self.id.tokens(frame).start, &draft.bytes, theirs.len());
+        let skipped = self.begun.saturating_sub(first) as usize * self.id.token_bytes;
+        let shared = ours.len().min(len - skipped);
+        let agrees = theirs[skipped..][..shared] == ours[..shared];
+        if !agrees {
+            return Err(Failure::Different { first, end: first + (len / self.id.token_bytes) as u64 });
+        }
+        if ours.len() > shared {
+            let joined = || self.id.draft(join(&[theirs, ours.slice(shared..)]));
+            self.put(frame, if skipped == 0 { draft.clone() } else { joined() });
+        }
+        Ok(true)
+    }
+
+    fn put(&mut self, frame: u64, draft: Draft) {
+        if self.copies.label(frame).is_none_or(|sent| sent.len < draft.bytes.len()) {
+            let nodes = self.found.get(&frame).into_iter().flat_map(|finding| &finding.nodes);
+            let found_on: Nodes = nodes.copied().take(CANDIDATES).collect();
+            let label = draft.label(self.id.run, self.id.key(frame), self.id.incarnation);
+            let label = if self.id.has_jury { label.with_digest(&draft.body) } else { label };
+            let Range { start, end: frame_end } = self.id.tokens(frame);
+            let end = start + (label.len / self.id.token_bytes) as u64;
+            if self.id.has_jury && self.claim.omits(start..end) {
+                self.copies.ballots.add(frame, label, &draft.body, end == frame_end);
+            }
+            self.copies.add(frame, label, draft.body, found_on);
+        }
+    }
+
+    /// The bytes of a found block, which are asked for if need be.
+    fn contents(&mut self, agent: &mut Agent, frame: u64) -> Option<Bytes> {
+        if let Some(bytes) = self.fetched.get(&frame) {
+            return Some(bytes.clone());
+        }
+        // Once we have gone on, we cannot take back a stray whose only holder is lost. But it still waits here.
+        if self.has_adopted
+            && let Some(bytes) = self.copies.tokens(frame)
+        {
+            return Some(bytes.slice(..self.found[&frame].len));
+        }
+        let next_try = self.fetching.entry(frame).or_default();
+        if next_try.is_zero() || (agent.now >= *next_try && !agent.peers.is_any_transferring(agent.now)) {
+            let is_first = std::mem::replace(next_try, agent.now + RETRY_INTERVAL).is_zero();
+            let candidates = if is_first { Default::default() } else { agent.resolved.candidates(frame) };
+            let nodes = self.found[&frame].nodes.iter().chain(&candidates).copied();
+            let nodes: Vec<_> = nodes.filter(|&node| !agent.peers.is_lost(node)).collect();
+            if let Some(node) = agent.rng.pick(nodes.into_iter()) {
+                agent.send(Link::Node(node), Message::Fetch { run: self.id.run, key: self.id.key(frame) });
+                agent.watch(node);
+            }
+        }
+        None
+    }
+}
+
+impl Identity {
+    pub fn tokens(&self, frame: u64) -> Range<u64> {
+        frame_tokens(&self.graph, self.input, frame)
+    }
+
+    pub fn frame_of(&self, token: u64) -> u64 {
+        frame_of(&self.graph, self.input, token)
+    }
+
+    fn draft(&self, bytes: Bytes) -> Draft {
+        Draft::new(bytes, self.packing)
+    }
+
+    fn key(&self, frame: u64) -> Key {
+        Key::Input { frame, source: self.source }
+    }
+}
+
+fn join(pieces: &[Bytes]) -> Bytes {
+    let mut buffer = Buffer::new(pieces.iter().map(Bytes::len).sum());
+    pieces.iter().fold(0, |at, piece| {
+        buffer[at..][..piece.len()].copy_from_slice(piece);
+        at + piece.len()
+    });
+    buffer.freeze()
+}
+
+#[cfg(test)]
+#[path = "../../../../sim/src/open_bug.rs"]
+mod open_bug;
+
+#[cfg(test)]
+mod tests {
+    use retune_compiler::NodeId;
+    use retune_graph::{Builder, Definition, Edge, Elem, Fault, Firing, Op, Shape};
+
+    use super::*;
+    use crate::model::view::SourceEntry;
+
+    #[derive(Debug)]
+    struct Idle;
+
+    impl Op for Idle {
+        fn fire(&self, _: Firing<'_>) -> Result<(), Fault> {
+            unreachable!("there is no plan")
+        }
+
+        fn seconds(&self) -> f64 {
+            1.0
+        }
+    }
+
+    /// A frame is four bytes. The writer has gone on while a stray in the second still waits, and no node answers any
+    /// more. Returns how many of `tokens` it accepts.
+    fn checked(stray: &'static [u8], tokens: &'static [u8]) -> u64 {
+        let (mut writer, mut agent) = beside_a_stray(stray);
+        writer.push(tokens.into());
+        writer.advance(&mut agent).unwrap();
+        writer.checked
+    }
+
+    fn beside_a_stray(stray: &'static [u8]) -> (Writer, Agent) {
+        let (mut builder, byte) = (Builder::default(), || Shape::new(Elem::I8, &[]));
+        builder.frame(4).input("x", byte());
+        builder.stage("idle", Definition::new(Idle).read(1, 1).write(1, byte()), vec![Edge::new("x")]);
+        let id = Identity {
+            run: RunId(1),
+            graph: Arc::new(builder.output("y", "idle").finish().unwrap()),
+            input: 0,
+            source: 0,
+            incarnation: 2,
+            secret: Secret([0; 16]),
+            token_bytes: 1,
+            packing: Packing::default(),
+            has_jury: false,
+        };
+        let mut agent = Agent::new(|_| Err(String::new()), 0);
+        agent.resolved.view.sources.edit(1).push(SourceEntry::new(0, 0..1));
+        let label = Label::new(id.run, id.key(1), 1, stray);
+        let finding = Finding { label, len: stray.len(), nodes: vec![NodeId(0)], copies: 1 };
+        let (mut writer, _) = Writer::new(id, [(1, finding)].into(), agent.view()).unwrap();
+        writer.fetched.insert(1, stray.into());
+        writer.advance(&mut agent).unwrap();
+        writer.has_adopted = true;
+        (writer, agent)
+    }
+
+    #[test]
+    fn other_bytes_are_refused_although_the_stray_has_been_freed() {
+        let is_refused = |tokens: &'static [u8]| {
+            let (mut writer, mut agent) = beside_a_stray(b"left");
+            writer.push(b"gap "[..].into());
+            writer.advance(&mut agent).unwrap();
+            agent.resolved.view.marks.edit(2).first_frame = 2;
+            writer.advance(&mut agent).unwrap();
+            writer.push(tokens.into());
+            writer.flush();
+            matches!(writer.advance(&mut agent), Err(Failure::Different { .. }))
+        };
+        assert!(!is_refused(b"left") && !is_refused(b"le") && is_refused(b"lift"));
+        open_bug::open_bug("A31", || assert!(is_refused(b"li")));
+    }
+
+    #[test]
+    fn a_stray_that_still_waits_is_compared_although_its_only_holder_is_lost() {
+        assert_eq!(checked(b"left", b"gap left new"), 12);
+        assert_eq!(checked(b"le", b"gap left new"), 12);
+        assert_eq!(checked(b"left", b"gap lift new"), 4);
+    }
+}

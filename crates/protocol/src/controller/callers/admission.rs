@@ -1,0 +1,102 @@
+//! What the controller has room for: in the view, which must always fit the control store, and in its own queues.
+//!
+//! Each section of the view has a budget of its own, so filling one never keeps a caller out of another.
+
+use retune_graph::Slice;
+use retune_rights::limits::*;
+
+use crate::controller::Controller;
+use crate::model::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, View};
+use crate::wire::bounds::{Checked, at_most};
+use crate::wire::request::Request;
+use crate::{Link, Right};
+
+/// Whether the view would stay within its budgets if the request were carried out.
+pub(in crate::controller) fn check_room(view: &View, request: &Request) -> Checked {
+    use Request::*;
+    let sources = |added| check_sources(view, added);
+    match request {
+        Submit(submission) => {
+            let tables: usize = submission.tables.iter().map(TableEntry::max_bytes).sum();
+            let count = submission.tables.len();
+            if tables > MAX_FIRST_TABLES_BYTES {
+                at_most(
+                    "the number of the program's tables",
+                    count,
+                    count * MAX_FIRST_TABLES_BYTES / tables,
+                )?;
+            }
+            let whole = Slice::default();
+            check_subscriptions(submission.subscriptions.iter().map(|(name, _)| (name, &whole)))
+        }
+        Open { input, range, .. } | DeclareAbsent { input, range } => {
+            let is_known = view.sources.iter().any(|old| old.input == *input && old.range == *range);
+            sources(if is_known { 0 } else { SourceEntry::BASE_BYTES })
+        }
+        Fill { gaps, .. } => sources(gaps.len() * Fills::ENTRY_BYTES),
+        // Thousands of these may wait, and be tried with every tick. So they are checked only as they act.
+        Adopt { .. } | Mark { .. } => Ok(()),
+        Subscribe { name, output, slice, .. } => {
+            let others = view.subscriptions.iter().filter(|old| old.name != *name || old.output != *output);
+            check_subscriptions(others.map(|old| (&old.name, &old.slice)).chain([(name, slice)]))
+        }
+        // Expired versions make way for a new one, and plans are checked as they are made.
+        StageTable { .. } | Switch(_) => Ok(()),
+        // These are checked as they are committed.
+        Add(_) | Remove { .. } => Ok(()),
+        Submitting { .. } | Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => {
+            Ok(())
+        }
+        Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } => Ok(()),
+        Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } | Probe { .. } => Ok(()),
+    }
+}
+
+/// The same if the sources grew by so many bytes.
+pub(in crate::controller) fn check_sources(view: &View, added: usize) -> Checked {
+    let bytes = view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>() + added;
+    at_most("the size in bytes of all sources with their notes", bytes, MAX_SOURCES_BYTES)
+}
+
+fn check_subscriptions<'a>(all: impl Iterator<Item = (&'a String, &'a Slice)>) -> Checked {
+    let bytes = all.map(|(name, slice)| Subscription::max_bytes(name, slice)).sum();
+    at_most("the size in bytes of all subscriptions", bytes, MAX_SUBSCRIPTIONS_BYTES)
+}
+
+/// The same for a node that joins, in place of any earlier one of its name.
+pub(in crate::controller) fn check_room_for_node(view: &View, profile: &Profile) -> Checked {
+    let number = view.roster.number_for(&profile.name);
+    let others = view.roster.iter().filter(|&(node, _)| node != number).map(|(_, member)| &member.profile);
+    at_most("the number of nodes", others.clone().count() + 1, MAX_NODES)?;
+    let bytes = others.chain([profile]).map(Profile::max_bytes).sum();
+    at_most("the size in bytes of the list of nodes", bytes, MAX_ROSTER_BYTES)
+}
+
+impl Controller {
+    pub(in crate::controller) fn check_room_to_subscribe(
+        &self,
+        added: &[Subscription],
+    ) -> Result<(), String> {
+        let all = self.view().subscriptions.iter().chain(added);
+        check_subscriptions(all.map(|it| (&it.name, &it.slice))).map_err(|error| error.to_string())
+    }
+
+    /// Whether there is room for one more unanswered request: on its link, and among those that need its right.
+    pub(in crate::controller) fn has_room_to_wait(&self, link: Link, request: &Request) -> bool {
+        let links =
+            self.pending.iter().map(|pending| pending.link).chain(self.owed.iter().map(|owed| owed.1));
+        let right = request.right();
+        let alike = self.pending.iter().filter(|pending| pending.request.right() == right);
+        let is_submission = |request: &Request| matches!(request, Request::Submit(_));
+        let submissions = self.pending.iter().filter(|pending| is_submission(&pending.request));
+        let caller = self.right_of(link);
+        let bytes = match request.is_query() {
+            true => self.queries.bytes(caller),
+            false => alike.clone().map(|pending| pending.request.waiting_bytes()).sum(),
+        };
+        links.filter(|&it| it == link).count() + self.queries.count(link) < MAX_REQUESTS_PER_LINK
+            && (caller == Right::Member || bytes < MAX_WAITING_BYTES)
+            && (!is_submission(request) || submissions.count() < MAX_PENDING_SUBMISSIONS)
+            && alike.count() < Quota::of(right).pending_requests
+    }
+}

@@ -1,0 +1,103 @@
+//! The queries that wait for a commit, and then for their turn.
+//!
+//! Anybody may ask, and a query of a few bytes can take milliseconds to answer. So the callers with one right get only
+//! a share of the leader's time, which is measured, since it depends on all that the view holds. Beyond that their
+//! queries wait, and everything else goes first.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::controller::Pending;
+use crate::machine::ms;
+use crate::wire::request::Request;
+use crate::{Link, Right, Time};
+
+/// Each right but a member's gets one of so many parts of the time.
+const TIME_PARTS: u32 = 5;
+/// It saves up for this long.
+const BURST: Duration = ms(100);
+/// An answer that seems to have taken longer was interrupted by a pause of the process.
+const MAX_CHARGE: Duration = ms(200);
+
+#[derive(Default)]
+pub(in crate::controller) struct Queries {
+    queues: BTreeMap<Right, Queue>,
+    /// How many each link has.
+    counts: BTreeMap<Link, usize>,
+    /// Whether any are of links that have gone.
+    has_orphans: bool,
+    /// Whose query was taken last, and when, unless that has been paid for.
+    unpaid: Option<(Right, Time)>,
+}
+
+/// Each query comes with the version that must be committed first.
+#[derive(Default)]
+struct Queue {
+    held: Vec<(u64, Pending)>,
+    due: VecDeque<(u64, Pending)>,
+    bytes: usize,
+    /// A token bucket, kept as the time at which it would be full again.
+    full_at: Time,
+}
+
+impl Queries {
+    pub fn count(&self, link: Link) -> usize {
+        self.counts.get(&link).copied().unwrap_or(0)
+    }
+
+    /// The memory of those from callers with this right.
+    pub fn bytes(&self, right: Right) -> usize {
+        self.queues.get(&right).map_or(0, |queue| queue.bytes)
+    }
+
+    pub fn hold(&mut self, right: Right, version: u64, query: Pending, is_due: bool) {
+        *self.counts.entry(query.link).or_default() += 1;
+        let queue = self.queues.entry(right).or_default();
+        queue.bytes += query.request.waiting_bytes();
+        if is_due { queue.due.push_back((version, query)) } else { queue.held.push((version, query)) }
+    }
+
+    pub fn release(&mut self, is_due: impl Fn(Right, u64, &Request) -> bool) {
+        for (&right, Queue { held, due, .. }) in &mut self.queues {
+            due.extend(held.extract_if(.., |(version, query)| is_due(right, *version, &query.request)));
+        }
+    }
+
+    /// The next to answer. All the time until the following call is charged for it, so call until there is none.
+    pub fn next(&mut self, now: Time) -> Option<(Right, u64, Pending)> {
+        if let Some((right, began)) = self.unpaid.take() {
+            let queue = self.queues.entry(right).or_default();
+            queue.full_at = queue.full_at.max(began) + now.saturating_sub(began).min(MAX_CHARGE) * TIME_PARTS;
+        }
+        self.drop_orphans();
+        let has_turn = |queue: &Queue| !queue.due.is_empty() && queue.full_at <= now + BURST;
+        let (&right, _) = self.queues.iter().rfind(|(_, queue)| has_turn(queue))?;
+        self.unpaid = Some((right, now));
+        self.next_of(right).map(|(version, query)| (right, version, query))
+    }
+
+    /// The next of one right, free of charge.
+    pub fn next_of(&mut self, right: Right) -> Option<(u64, Pending)> {
+        self.drop_orphans();
+        let queue = self.queues.get_mut(&right)?;
+        let (version, query) = queue.due.pop_front()?;
+        queue.bytes -= query.request.waiting_bytes();
+        self.counts.entry(query.link).and_modify(|count| *count -= 1);
+        Some((version, query))
+    }
+
+    /// Its queries are dropped later, so that a crowd which goes at once costs one pass over them.
+    pub fn forget(&mut self, link: Link) {
+        self.has_orphans |= self.counts.remove(&link).is_some_and(|count| count > 0);
+    }
+
+    fn drop_orphans(&mut self) {
+        if std::mem::take(&mut self.has_orphans) {
+            for Queue { held, due, bytes, .. } in self.queues.values_mut() {
+                held.retain(|(_, query)| self.counts.contains_key(&query.link));
+                due.retain(|(_, query)| self.counts.contains_key(&query.link));
+                *bytes = held.iter().chain(&*due).map(|(_, query)| query.request.waiting_bytes()).sum();
+            }
+        }
+    }
+}

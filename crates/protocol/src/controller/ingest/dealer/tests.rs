@@ -1,0 +1,170 @@
+use super::*;
+use crate::model::view::{Member, Profile};
+use crate::wire::report::Station;
+
+const RUN: RunId = RunId(1);
+const STEP: Duration = ms(20);
+
+/// Nodes that store a frame at once, and compute their frames one after another.
+struct Cluster {
+    dealer: Dealer,
+    roster: Roster,
+    now: Time,
+    /// For each node: its time for a frame, and until when it is busy.
+    nodes: Vec<(Duration, Time)>,
+    silent: Option<NodeId>,
+    probing: Option<NodeId>,
+    next_frame: u64,
+    limit: u64,
+    /// The worst time from a frame's arrival to its result.
+    delay: Duration,
+}
+
+impl Cluster {
+    fn new(milliseconds: &[u64]) -> Cluster {
+        let member = |index| {
+            let profile = Profile { host: format!("host{index}"), ..Profile::default() };
+            Member::new(profile, 0, 0)
+        };
+        Cluster {
+            dealer: Dealer::new(RUN, 1, Time::ZERO),
+            roster: Roster((0..milliseconds.len()).map(member).collect()),
+            now: Time::ZERO,
+            nodes: milliseconds.iter().map(|&time| (ms(time), Time::ZERO)).collect(),
+            silent: None,
+            probing: None,
+            next_frame: 0,
+            limit: 1 << 20,
+            delay: Duration::ZERO,
+        }
+    }
+
+    /// A frame comes with each step. Returns how many each node computed.
+    fn run(&mut self, frames: u64) -> Vec<u64> {
+        let mut counts = vec![0; self.nodes.len()];
+        for _ in 0..frames {
+            self.round();
+            let node = self.dealer.log.holders(self.next_frame).expect("it was dealt in time")[0].0 as usize;
+            let (each, free) = &mut self.nodes[node];
+            *free = self.now.max(*free) + *each;
+            (self.delay, self.next_frame) = (self.delay.max(*free - self.now), self.next_frame + 1);
+            counts[node] += 1;
+        }
+        counts
+    }
+
+    fn round(&mut self) {
+        self.now += STEP;
+        let (now, next_frame) = (self.now, self.next_frame);
+        for (node, &(each, free)) in (0..).map(NodeId).zip(&self.nodes).filter(|it| Some(it.0) != self.silent)
+        {
+            let processor = Station { queued: free.saturating_sub(now), per_frame: Some(each) };
+            let (dealt, (link, disk)) = (self.dealer.log.cursor(), Default::default());
+            let is_probing = self.probing == Some(node);
+            self.dealer.hear(
+                now,
+                node,
+                Load { run: RUN, dealt, awaited: None, next_frame, link, disk, processor, is_probing },
+            );
+        }
+        let table = Table {
+            roster: &self.roster,
+            shares: &Vec::from_iter(self.roster.serving().map(|node| (node, 1))),
+            circuit: None,
+            first_frame: 0,
+            ingested: 0,
+            asked: u64::MAX,
+            limit: self.limit,
+            span: 1,
+            deals_by_queue: true,
+        };
+        self.dealer.round(now, &table);
+    }
+}
+
+#[test]
+fn near_capacity_each_node_gets_frames_by_its_speed_and_no_queue_grows() {
+    let mut cluster = Cluster::new(&[105, 105, 105, 105, 105, 300]);
+    // The slow node is rightly left out until the others have queues.
+    cluster.run(200);
+    let counts = cluster.run(2000);
+    assert!((90..140).contains(&counts[5]), "{counts:?}");
+    assert!(cluster.delay < ms(600), "{:?}", cluster.delay);
+}
+
+#[test]
+fn with_room_to_spare_equal_nodes_take_turns_and_a_slow_one_is_only_tried() {
+    let counts = Cluster::new(&[40, 40, 40, 40, 40, 600]).run(2000);
+    assert!(
+        counts[..5].iter().all(|count| (360..440).contains(count)) && (1..20).contains(&counts[5]),
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn a_slow_node_is_tried_only_when_it_has_waited_for_its_turn() {
+    // Three seconds slower than the others, so its turn comes after a minute.
+    assert_eq!(Cluster::new(&[40, 40, 40, 40, 40, 3040]).run(2000)[5], 0);
+}
+
+#[test]
+fn a_node_that_measures_its_slow_processor_by_itself_is_not_tried() {
+    let mut cluster = Cluster { probing: Some(NodeId(5)), ..Cluster::new(&[40, 40, 40, 40, 40, 600]) };
+    assert_eq!(cluster.run(2000)[5], 0);
+}
+
+#[test]
+fn the_spare_is_seldom_the_node_that_gets_the_next_frame() {
+    let mut cluster = Cluster::new(&[60; 8]);
+    cluster.run(200);
+    let holders = |frame| cluster.dealer.log.holders(frame).unwrap();
+    assert!((0..199).filter(|&frame| holders(frame)[2] == holders(frame + 1)[0]).count() < 20);
+}
+
+#[test]
+fn a_frames_second_holder_computes_the_frame_before() {
+    let mut cluster = Cluster::new(&[60; 6]);
+    cluster.run(100);
+    let holders = |frame| cluster.dealer.log.holders(frame).unwrap();
+    assert!((1..100).all(|frame| holders(frame)[1] == holders(frame - 1)[0] && holders(frame).len() == 3));
+}
+
+#[test]
+fn a_node_that_falls_silent_gets_nothing_beyond_what_was_dealt_ahead() {
+    let mut cluster = Cluster::new(&[60; 6]);
+    cluster.run(100);
+    cluster.silent = Some(NodeId(2));
+    cluster.run(15);
+    assert_eq!(cluster.run(200)[2], 0);
+}
+
+#[test]
+fn frames_that_went_by_the_ring_while_the_dealer_was_held_up_stay_there() {
+    let mut cluster = Cluster::new(&[60; 6]);
+    cluster.run(100);
+    let end = cluster.dealer.next_frame();
+    (cluster.now, cluster.next_frame) = (cluster.now + 100 * STEP, 200);
+    for _ in 0..50 {
+        cluster.round();
+        cluster.next_frame += 1;
+    }
+    let is_by_ring = |frame| cluster.dealer.log.holders(frame).unwrap().is_empty();
+    assert!((end..220).all(is_by_ring) && !is_by_ring(cluster.dealer.next_frame() - 1));
+}
+
+#[test]
+fn a_backlog_fills_the_disks_evenly_whatever_the_speeds() {
+    let mut cluster = Cluster { limit: 600, ..Cluster::new(&[20, 20, 20, 20, 200, 200]) };
+    cluster.run(600);
+    let held = Vec::from_iter(cluster.roster.serving().map(|node| cluster.dealer.held.of(node)));
+    assert!(held.iter().all(|&frames| frames <= 204), "{held:?}");
+}
+
+#[test]
+fn a_quick_node_that_is_full_is_the_spare_of_slow_holders() {
+    let mut cluster = Cluster { limit: 600, ..Cluster::new(&[20, 20, 900, 900, 900, 900]) };
+    cluster.run(600);
+    let has_quick = |frame| cluster.dealer.log.holders(frame).unwrap().iter().any(|node| node.0 < 2);
+    // The quick ones are full after 200 frames.
+    assert_eq!((200..600).find(|&frame| !has_quick(frame)), None);
+}

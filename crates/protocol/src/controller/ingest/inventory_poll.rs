@@ -1,0 +1,455 @@
+//! The leader's part in an [inventory poll](crate::wire::inventory_poll).
+//!
+//! Acknowledged input is on two nodes, so an inventory poll shows all of it once all nodes but one have answered. A node that
+//! is in doubt may have lost its disk, so it counts as that one, unless every node has answered. A restarted source
+//! goes by the same rule in its recovery scan.
+//!
+//! One inventory poll runs at a time, and serves all who asked before it began.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+use retune_graph::overlap;
+
+use crate::controller::log::edit;
+use crate::controller::requests::Outcome;
+use crate::controller::{Controller, Pending};
+use crate::machine::ms;
+use crate::model::block::SourceId;
+use crate::model::frames::input_width;
+use crate::model::resolved_view::ResolvedRun;
+use crate::model::view::{Adopted, Roster, Standing};
+use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
+use crate::wire::inventory_poll::{Answer, Question};
+use crate::wire::request::Reply;
+use crate::{Link, Message, Time};
+
+/// An operator's request waits this long for the nodes, which outlasts a change of leader, and is then refused.
+const INVENTORY_POLL_TIMEOUT: Duration = ms(10_000);
+/// A seal outlasts so many commits of other things, which may come while the nodes answer. Each time that this proves
+/// too few, it is doubled.
+const MIN_SEALED_VERSIONS: u64 = 2;
+const MAX_SEALED_VERSIONS: u64 = 64;
+/// An inventory poll checks no further claim once it has so many stretches to send. The others wait for the next.
+const MAX_CLAIMED_STRETCHES: usize = 4096;
+
+/// The newest inventory poll, and whether somebody needs another.
+#[derive(Default)]
+pub(in crate::controller) struct InventoryPolls {
+    newest: Option<InventoryPoll>,
+    is_wanted: bool,
+    is_seal_wanted: bool,
+    /// The tokens that the next is to probe.
+    to_probe: BTreeSet<(SourceId, u64)>,
+    /// The recovery scans that it is to check.
+    claims: BTreeMap<SourceId, Adopted>,
+    /// The last version for which any inventory poll has sealed the nodes.
+    sealed_until: u64,
+    /// How many versions the last seal was for, while a stop still waits.
+    sealed_versions: u64,
+}
+
+pub(in crate::controller) struct InventoryPoll {
+    question: Question,
+    /// The version of the roster. Any loss of a node's blocks shows there, so answers count only while it stands.
+    roster: u64,
+    /// The nodes that may hold input and have not answered, and when each was last asked.
+    missing: BTreeMap<NodeId, Option<Time>>,
+    in_doubt: BTreeSet<NodeId>,
+    held: Stretches,
+    replicated: Stretches,
+    /// The holders of each probed token, and whether their copies are damaged.
+    probed: BTreeMap<(SourceId, u64), BTreeMap<NodeId, bool>>,
+    /// The same for the tokens that each source's claim leaves out.
+    omitted: BTreeMap<SourceId, BTreeMap<NodeId, bool>>,
+    waiting: BTreeSet<SourceId>,
+}
+
+/// The tokens of each source that nodes have shown.
+#[derive(Default)]
+struct Stretches(BTreeMap<SourceId, Vec<Range<u64>>>);
+
+impl Stretches {
+    fn add(&mut self, stretches: Vec<(SourceId, Range<u64>)>) {
+        for (source, tokens) in stretches {
+            self.0.entry(source).or_default().push(tokens);
+        }
+    }
+
+    /// The first token from `from` on that no node has shown.
+    fn first_gap(&self, source: SourceId, from: u64) -> u64 {
+        let mut stretches = Vec::from_iter(self.0.get(&source).into_iter().flatten());
+        stretches.sort_by_key(|tokens| tokens.start);
+        stretches.iter().fold(from, |end, it| if it.start <= end { end.max(it.end) } else { end })
+    }
+}
+
+impl InventoryPoll {
+    fn new(question: Question, roster: &Roster, roster_version: u64) -> InventoryPoll {
+        // The operator has accepted the loss of whatever only those that are written off may hold.
+        let counted = roster.iter().filter(|(_, member)| member.standing < Standing::WrittenOff);
+        let asked = counted.clone().filter(|&(node, member)| roster.is_alive(node) || member.is_awaited());
+        InventoryPoll {
+            probed: question.probed.iter().map(|&token| (token, BTreeMap::new())).collect(),
+            question,
+            roster: roster_version,
+            missing: asked.map(|(node, _)| (node, None)).collect(),
+            in_doubt: counted.filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node).collect(),
+            held: Stretches::default(),
+            replicated: Stretches::default(),
+            omitted: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+        }
+    }
+
+    fn record(&mut self, node: NodeId, answer: Answer) {
+        if answer.began == self.question.began && self.missing.remove(&node).is_some() {
+            self.held.add(answer.held);
+            self.replicated.add(answer.replicated);
+            for (token, is_damaged) in answer.probed {
+                self.probed.entry(token).and_modify(|holders| _ = holders.insert(node, is_damaged));
+            }
+            for (source, is_damaged) in answer.omitted {
+                self.omitted.entry(source).or_default().insert(node, is_damaged);
+            }
+            self.waiting.extend(answer.waiting);
+        }
+    }
+
+    pub fn missing(&self) -> impl Iterator<Item = NodeId> {
+        self.missing.keys().copied()
+    }
+
+    /// The nodes that may have had blocks which the answers do not show.
+    pub fn uncertain(&self) -> BTreeSet<NodeId> {
+        self.missing.keys().chain(&self.in_doubt).copied().collect()
+    }
+
+    /// Whether the answers show every acknowledged token that still exists.
+    pub fn is_conclusive(&self) -> bool {
+        self.missing.len() <= 1 && (self.missing.is_empty() || self.uncertain().len() == 1)
+    }
+
+    /// Whether all live nodes but one have answered. After two losses, that may be all that can be learned.
+    pub fn has_heard_the_living(&self, roster: &Roster) -> bool {
+        self.missing.keys().filter(|&&node| roster.is_alive(node)).nth(1).is_none()
+    }
+
+    /// The first token from `known` on that no node has shown. No later one can have been acknowledged.
+    pub fn extent(&self, source: SourceId, known: u64) -> u64 {
+        self.held.first_gap(source, known)
+    }
+
+    /// The same for what is surely on two nodes, which is as good as acknowledged.
+    pub fn replicated_extent(&self, source: SourceId, known: u64) -> u64 {
+        self.replicated.first_gap(source, known)
+    }
+
+    pub fn probes(&self, source: SourceId, token: u64) -> bool {
+        self.probed.contains_key(&(source, token))
+    }
+
+    /// The nodes that have shown a token which it probes.
+    pub fn holders(&self, source: SourceId, token: u64) -> BTreeSet<NodeId> {
+        self.probed[&(source, token)].keys().copied().collect()
+    }
+
+    /// Whether every node has answered, and none has a sound copy of a token which it probes.
+    pub fn is_lost(&self, source: SourceId, token: u64) -> bool {
+        self.missing.is_empty() && self.probed[&(source, token)].values().all(|&is_damaged| is_damaged)
+    }
+
+    pub fn checks(&self, source: SourceId, claim: &Adopted) -> bool {
+        self.question.claims.iter().any(|(theirs, checked)| *theirs == source && checked == claim)
+    }
+
+    /// Whether a claim that it checks leaves out nothing that can be on two nodes. An honest scan leaves out only the
+    /// blocks of the one node that it missed, or damaged ones. `None` until the live nodes have answered.
+    pub fn confirms(&self, source: SourceId, roster: &Roster) -> Option<bool> {
+        let Some(holders) = self.omitted.get(&source) else { return Some(true) };
+        let is_one_node = holders.len() == 1 && self.uncertain().iter().all(|it| holders.contains_key(it));
+        let are_lost = self.missing.is_empty() && holders.values().all(|&is_damaged| is_damaged);
+        let is_confirmed = is_one_node || are_lost;
+        (is_confirmed || !self.missing().any(|node| roster.is_alive(node))).then_some(is_confirmed)
+    }
+
+    /// Whether the source has told a node that it waits for the cluster.
+    pub fn is_waiting(&self, source: SourceId) -> bool {
+        self.waiting.contains(&source)
+    }
+}
+
+impl Controller {
+    /// Has an inventory poll taken, unless the newest began at `since` or later.
+    pub(in crate::controller) fn want_inventory_poll(&mut self, since: Time) {
+        self.flow.inventory_polls.is_wanted |= self.inventory_poll(since).is_none();
+    }
+
+    /// The same, for one that says exactly who holds `token`.
+    pub(in crate::controller) fn want_probe(&mut self, source: SourceId, token: u64, since: Time) {
+        self.flow.inventory_polls.is_wanted |=
+            !self.inventory_poll(since).is_some_and(|it| it.probes(source, token));
+        self.flow.inventory_polls.to_probe.insert((source, token));
+    }
+
+    /// The same, for one that says who holds tokens which `claim` leaves out.
+    pub(in crate::controller) fn want_check(&mut self, source: SourceId, claim: &Adopted, since: Time) {
+        self.flow.inventory_polls.is_wanted |=
+            !self.inventory_poll(since).is_some_and(|it| it.checks(source, claim));
+        self.flow.inventory_polls.claims.insert(source, claim.clone());
+    }
+
+    /// The newest inventory poll, if it began at `since` or later. Answers may still be coming.
+    pub(in crate::controller) fn inventory_poll(&self, since: Time) -> Option<&InventoryPoll> {
+        let newest = self.flow.inventory_polls.newest.as_ref();
+        newest.filter(|it| it.question.began >= since && it.roster == self.view().roster.changed)
+    }
+
+    /// For each input, the tokens that are stored without a gap. That covers all that was acknowledged before `since`,
+    /// and perhaps a little that is about to be. `None` until the nodes have said.
+    pub(in crate::controller) fn stored_since(&mut self, since: Time) -> Option<Vec<u64>> {
+        let run = self.log.draft.run.as_ref()?;
+        if self.knows_all_input(run) {
+            return Some(self.acknowledged_inputs(run));
+        }
+        self.want_inventory_poll(since);
+        let (run, inventory_poll) =
+            (self.running(), self.inventory_poll(since).filter(|it| it.is_conclusive())?);
+        Some(self.input_tokens(run, |source| inventory_poll.extent(source, self.acknowledged(run, source))))
+    }
+
+    /// Answers [`Request::Stored`](crate::wire::request::Request::Stored).
+    pub(in crate::controller) fn stored(
+        &mut self,
+        input: usize,
+        range: &Range<usize>,
+        query: &mut Pending,
+    ) -> Outcome {
+        self.current(query.origin.run)?.graph.inputs.get(input).ok_or("no such input")?;
+        let since = *query.since.get_or_insert(self.now);
+        // Anybody may ask, and must not be able to give the nodes more to do than their heartbeats.
+        let lately = self.now.saturating_sub(heartbeat_interval(self.view().roster.0.len()));
+        let must_wait = self.inventory_poll(since).is_none() && self.inventory_poll(lately).is_some();
+        if must_wait || self.stored_since(since).is_none() {
+            return self.await_inventory_poll(since);
+        }
+        let (run, inventory_poll) = (self.running(), self.inventory_poll(since));
+        let sources = self.view().sources.iter().enumerate().filter(|(_, entry)| entry.input == input);
+        // Nothing of an input can be read until all its sources have opened.
+        let is_covered =
+            sources.clone().map(|(_, it)| it.range.len()).sum::<usize>() == input_width(&run.graph, input);
+        let extents = sources.filter(|(_, it)| overlap(&it.range, range).is_some()).map(|(source, _)| {
+            let known = self.acknowledged(run, source);
+            inventory_poll.map_or(known, |inventory_poll| inventory_poll.extent(source, known))
+        });
+        let tokens = extents.min().filter(|_| is_covered).unwrap_or(0).min(run.bounds.ends[input]);
+        Ok(Some(Reply::Stored { tokens }))
+    }
+
+    /// Whether no source has been opened yet, or all have got to the end.
+    fn knows_all_input(&self, run: &ResolvedRun) -> bool {
+        self.view().sources.is_empty() || self.acknowledged_inputs(run) == run.bounds.ends
+    }
+
+    /// Whether [`Self::stored_since`] is still true when the draft is committed. If not, has the nodes sealed.
+    pub(in crate::controller) fn seal_input(&mut self, since: Time) -> bool {
+        let is_sealed = self.knows_all_input(self.running())
+            || self.inventory_poll(since).is_some_and(|it| it.question.sealed_until >= self.log.next());
+        self.flow.inventory_polls.is_seal_wanted |= !is_sealed;
+        is_sealed
+    }
+
+    /// What becomes of an operator's request that has waited for an inventory poll from `since` until now.
+    pub(in crate::controller) fn await_inventory_poll(&self, since: Time) -> Outcome {
+        if self.now < since + INVENTORY_POLL_TIMEOUT {
+            return Ok(None);
+        }
+        let missing = self.flow.inventory_polls.newest.iter().flat_map(InventoryPoll::missing);
+        let silent = Some(self.names(missing)).filter(|names| !names.is_empty());
+        Err(format!(
+            "it is not known how much input was acknowledged, since no word has come from {}; try again when the \
+             nodes are back",
+            silent.as_deref().unwrap_or("some nodes")
+        ))
+    }
+
+    /// Begins an inventory poll if one is wanted, and asks the nodes that have yet to answer.
+    pub(in crate::controller) fn take_inventory_poll(&mut self) {
+        let (view, inventory_polls) = (&self.log.draft.view, &mut self.flow.inventory_polls);
+        inventory_polls.newest.take_if(|inventory_poll| inventory_poll.roster != view.roster.changed);
+        // Or a stream of requests would keep a slow inventory poll from ever ending.
+        let is_free = inventory_polls.newest.as_ref().is_none_or(|it| it.has_heard_the_living(&view.roster));
+        let (is_wanted, seals) = (
+            std::mem::take(&mut inventory_polls.is_wanted),
+            std::mem::take(&mut inventory_polls.is_seal_wanted),
+        );
+        let to_probe = std::mem::take(&mut inventory_polls.to_probe);
+        let claims = std::mem::take(&mut inventory_polls.claims);
+        if is_free && (is_wanted || seals) && self.log.draft.run.is_some() {
+            self.begin_inventory_poll(seals, to_probe, claims);
+        }
+        if !self.is_stopping() {
+            self.flow.inventory_polls.sealed_versions = 0;
+            // Only commits lift a seal, and a stream that is held up by one moves no mark.
+            if self.log.next() <= self.flow.inventory_polls.sealed_until {
+                edit!(self, marks);
+            }
+        }
+        self.ask_nodes();
+    }
+
+    fn begin_inventory_poll(
+        &mut self,
+        seals: bool,
+        to_probe: BTreeSet<(SourceId, u64)>,
+        claims: BTreeMap<SourceId, Adopted>,
+    ) {
+        let inventory_polls = &mut self.flow.inventory_polls;
+        if seals {
+            inventory_polls.sealed_versions =
+                (2 * inventory_polls.sealed_versions).clamp(MIN_SEALED_VERSIONS, MAX_SEALED_VERSIONS);
+            inventory_polls.sealed_until =
+                inventory_polls.sealed_until.max(self.log.next() + inventory_polls.sealed_versions);
+        }
+        let (view, run) = (self.view(), self.running());
+        let mut stretches = 0;
+        let claims = claims.into_iter().take_while(|(_, claim)| {
+            let has_room = stretches < MAX_CLAIMED_STRETCHES;
+            stretches += claim.strays.len();
+            has_room
+        });
+        let question = Question {
+            began: self.now,
+            run: run.id,
+            version: view.routing().max(self.term_began),
+            known: (0..view.sources.len()).map(|source| self.acknowledged(run, source)).collect(),
+            probed: to_probe.into_iter().collect(),
+            claims: claims.collect(),
+            sealed_until: self.flow.inventory_polls.sealed_until,
+        };
+        self.flow.inventory_polls.newest =
+            Some(InventoryPoll::new(question, &view.roster, view.roster.changed));
+    }
+
+    fn ask_nodes(&mut self) {
+        let (now, committed) = (self.now, self.log.committed.version());
+        let newest = self.flow.inventory_polls.newest.as_mut();
+        let Some(inventory_poll) =
+            newest.filter(|inventory_poll| inventory_poll.question.version <= committed)
+        else {
+            return;
+        };
+        let mut links = Vec::new();
+        for (&node, asked) in &mut inventory_poll.missing {
+            let is_due = asked.is_none_or(|asked| now >= asked + RETRY_INTERVAL);
+            if let Some(link) = self.detector.link(node).filter(|_| is_due) {
+                *asked = Some(now);
+                links.push(link);
+            }
+        }
+        let question = inventory_poll.question.clone();
+        for link in links {
+            if self.callers.get(&link).is_some_and(|caller| caller.have.version < question.version) {
+                self.tell(link);
+            }
+            self.send(link, Message::Count(question.clone()));
+        }
+    }
+
+    pub(in crate::controller) fn hear_inventory_poll(&mut self, link: Link, answer: Answer) {
+        let node = self.callers.get(&link).and_then(|caller| caller.node);
+        let node = node.filter(|&node| self.detector.link(node) == Some(link));
+        let (Some(node), Some(inventory_poll)) = (node, &mut self.flow.inventory_polls.newest) else {
+            return;
+        };
+        let was_conclusive = inventory_poll.is_conclusive();
+        inventory_poll.record(node, answer);
+        if inventory_poll.is_conclusive() && !was_conclusive {
+            self.end_leases();
+            self.retry_pending();
+            self.release_for_inventory_poll();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_graph::Position;
+
+    use super::*;
+    use crate::model::view::{Doubt, Member, Profile, RunId, State};
+
+    const DOUBT: Option<Doubt> = Some(Doubt { version: 2, limit: Position(100), has_restarted: true });
+
+    fn four_nodes() -> Roster {
+        Roster(vec![Member::new(Profile::default(), 0, 1); 4])
+    }
+
+    fn answered_by(roster: &Roster, nodes: &[u32]) -> InventoryPoll {
+        let question = Question {
+            began: ms(5),
+            run: RunId(1),
+            version: 1,
+            known: vec![0],
+            probed: vec![(0, 22), (0, 25), (0, 30)],
+            claims: Vec::new(),
+            sealed_until: 0,
+        };
+        let mut inventory_poll = InventoryPoll::new(question, roster, 1);
+        for &node in nodes {
+            inventory_poll.record(NodeId(node), Answer { began: ms(5), ..Answer::default() });
+        }
+        inventory_poll
+    }
+
+    #[test]
+    fn one_node_may_be_silent_or_in_doubt_but_not_one_of_each() {
+        let mut roster = four_nodes();
+        let is_conclusive = |roster: &Roster, nodes: &[u32]| answered_by(roster, nodes).is_conclusive();
+        assert!(is_conclusive(&roster, &[0, 1, 2]) && !is_conclusive(&roster, &[0, 1]));
+        roster.0[0].doubt = DOUBT;
+        assert!(is_conclusive(&roster, &[1, 2, 3]) && !is_conclusive(&roster, &[0, 1, 2]));
+        (roster.0[3].doubt, roster.0[3].state) = (DOUBT, State::Down);
+        assert!(!is_conclusive(&roster, &[0, 1, 2]) && is_conclusive(&roster, &[0, 1, 2, 3]));
+        roster.0[3].standing = Standing::WrittenOff;
+        assert!(is_conclusive(&roster, &[0, 1, 2]));
+    }
+
+    #[test]
+    fn a_claim_may_leave_out_only_the_blocks_of_one_node_or_damaged_ones() {
+        let confirms = |roster: &Roster, silent: &[u32], holders: &[(u32, bool)]| {
+            let mut inventory_poll = answered_by(roster, &[]);
+            for node in (0..4).filter(|node| !silent.contains(node)) {
+                let omitted = holders.iter().filter(|it| it.0 == node).map(|it| (0, it.1)).collect();
+                inventory_poll.record(NodeId(node), Answer { began: ms(5), omitted, ..Answer::default() });
+            }
+            inventory_poll.confirms(0, roster)
+        };
+        let mut roster = four_nodes();
+        assert_eq!(confirms(&roster, &[3], &[]), Some(true));
+        assert_eq!(confirms(&roster, &[3], &[(0, false)]), None);
+        assert_eq!(confirms(&roster, &[], &[(0, false)]), Some(true));
+        assert_eq!(confirms(&roster, &[], &[(0, true), (1, true)]), Some(true));
+        assert_eq!(confirms(&roster, &[], &[(0, true), (1, false)]), Some(false));
+        (roster.0[3].doubt, roster.0[3].state) = (DOUBT, State::Down);
+        assert_eq!(confirms(&roster, &[3], &[(0, false)]), Some(false));
+    }
+
+    #[test]
+    fn the_extent_ends_at_the_first_gap_and_an_answer_to_an_earlier_inventory_poll_counts_for_nothing() {
+        let mut inventory_poll = answered_by(&four_nodes(), &[]);
+        let answers = [(5, vec![(0, 20..30), (0, 50..60)]), (5, vec![(0, 10..25)]), (4, vec![(0, 30..50)])];
+        for (node, (began, held)) in (0..).zip(answers) {
+            let is_held = |(_, token): &&(SourceId, u64)| held.iter().any(|(_, it)| it.contains(token));
+            let probed =
+                inventory_poll.question.probed.iter().filter(is_held).map(|&it| (it, false)).collect();
+            inventory_poll
+                .record(NodeId(node), Answer { began: ms(began), held, probed, ..Answer::default() });
+        }
+        assert_eq!([5, 10, 35].map(|known| inventory_poll.extent(0, known)), [5, 30, 35]);
+        assert_eq!([22, 25, 30].map(|token| inventory_poll.holders(0, token).len()), [2, 1, 0]);
+        assert_eq!(inventory_poll.uncertain(), [NodeId(2), NodeId(3)].into());
+    }
+}

@@ -1,0 +1,135 @@
+//! Decides when an old plan may leave the view.
+//!
+//! A plan goes once every reader is done with it. Without state, a reader that trails can simply be served by a
+//! newer plan. With state it would first have to wait for a replay from the snapshot, so the plan stays for as long
+//! as that reader advances. Plans need not go in order: those between a trailing reader's and the newest go first.
+
+use std::collections::BTreeMap;
+
+use crate::Time;
+use crate::settings::RETIRE_TIMEOUT;
+
+/// How an old plan is being used.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::controller) struct Usage {
+    /// Whether a newer plan is answering, or has had its time to.
+    pub is_superseded: bool,
+    /// Whether a reader that is trying a newer plan falls back on this one.
+    pub is_standing_by: bool,
+    /// A number that changes whenever a reader that depends on the plan advances. `None` if no reader does.
+    pub progress: Option<u64>,
+    /// Whether it has state that no snapshot has yet.
+    pub has_unsaved_state: bool,
+    /// Whether stand-ins do some of its work. A replay is then better than going on with it.
+    pub has_lost_nodes: bool,
+    /// Whether a newer plan cannot start until it has gone.
+    pub is_in_the_way: bool,
+    /// Whether it has a guest that the plan before it lacks.
+    pub has_new_guest: bool,
+}
+
+#[derive(Default)]
+pub(in crate::controller) struct Retirement {
+    /// By epoch.
+    plans: BTreeMap<u64, Countdown>,
+}
+
+#[derive(Default)]
+struct Countdown {
+    deadline: Option<Time>,
+    progress: Option<u64>,
+}
+
+impl Retirement {
+    /// Takes the epoch and usage of every plan but the newest, oldest first. Returns one that may go now.
+    pub fn next(&mut self, now: Time, old: &[(u64, Usage)]) -> Option<u64> {
+        self.plans.retain(|epoch, _| old.iter().any(|(kept, _)| kept == epoch));
+        let mut due = None;
+        for (index, &(epoch, usage)) in old.iter().enumerate() {
+            let has_timed_out = self.plans.entry(epoch).or_default().has_timed_out(now, usage);
+            let is_unused = usage.progress.is_none();
+            let is_due = match index {
+                0 => has_timed_out || (is_unused && (!usage.has_unsaved_state || usage.is_in_the_way)),
+                // The plan before it takes over its positions, so that one must be fit to.
+                _ => {
+                    is_unused
+                        && usage.is_superseded
+                        && !old[index - 1].1.has_lost_nodes
+                        && !usage.has_new_guest
+                }
+            };
+            due = due.or((is_due && !usage.is_standing_by).then_some(epoch));
+        }
+        due
+    }
+}
+
+impl Countdown {
+    fn has_timed_out(&mut self, now: Time, usage: Usage) -> bool {
+        let has_advanced = usage.progress.is_some() && usage.progress != self.progress;
+        if has_advanced && usage.has_unsaved_state && !usage.has_lost_nodes {
+            self.deadline = None;
+        }
+        self.progress = usage.progress;
+        self.deadline = self.deadline.or(usage.is_superseded.then_some(now + RETIRE_TIMEOUT));
+        self.deadline.is_some_and(|deadline| now > deadline)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::machine::ms;
+
+    const LEFT: Usage = Usage {
+        is_superseded: true,
+        is_standing_by: false,
+        progress: None,
+        has_unsaved_state: false,
+        has_lost_nodes: false,
+        is_in_the_way: false,
+        has_new_guest: false,
+    };
+
+    /// The first second at which a plan goes, and which.
+    fn first_retirement(old: impl Fn(u64) -> Vec<(u64, Usage)>) -> Option<(u64, u64)> {
+        let mut retirement = Retirement::default();
+        (0..60).find_map(|second| Some((second, retirement.next(ms(1000 * second), &old(second))?)))
+    }
+
+    fn trailed(progress: u64) -> Usage {
+        Usage { progress: Some(progress), has_unsaved_state: true, ..LEFT }
+    }
+
+    #[test]
+    fn a_plan_stays_until_a_newer_one_answers() {
+        let serving = Usage { is_superseded: false, progress: Some(0), ..LEFT };
+        assert_eq!(
+            first_retirement(|second| vec![(1, if second < 9 { serving } else { LEFT })]),
+            Some((9, 1))
+        );
+    }
+
+    #[test]
+    fn a_plan_stays_until_every_reader_has_tried_the_new_one() {
+        let tried = |second| Usage { is_standing_by: second < 9, progress: Some(0), ..LEFT };
+        assert_eq!(first_retirement(|second| vec![(1, tried(second))]), Some((9, 1)));
+    }
+
+    #[test]
+    fn only_state_is_worth_keeping_for_a_reader_that_trails_and_only_while_it_advances() {
+        let stateless = |second| Usage { has_unsaved_state: false, ..trailed(second) };
+        assert_eq!(first_retirement(|second| vec![(1, stateless(second))]), Some((3, 1)));
+        assert_eq!(first_retirement(|second| vec![(1, trailed(second))]), None);
+        assert_eq!(first_retirement(|second| vec![(1, trailed(second.min(20)))]), Some((23, 1)));
+        let damaged = |second| Usage { has_lost_nodes: true, ..trailed(second) };
+        assert_eq!(first_retirement(|second| vec![(1, damaged(second))]), Some((3, 1)));
+    }
+
+    #[test]
+    fn a_plan_between_a_trailing_reader_and_the_punctual_ones_goes_first() {
+        let middle =
+            |second| if second < 5 { trailed(second) } else { Usage { progress: None, ..trailed(0) } };
+        assert_eq!(first_retirement(|second| vec![(1, trailed(second)), (2, middle(second))]), Some((5, 2)));
+    }
+}

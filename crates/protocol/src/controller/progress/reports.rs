@@ -1,0 +1,59 @@
+//! The last report of each client, found by its link or by the subscription that it reads.
+//!
+//! Ticks and queries look up the reader of every subscription. Anybody with `read` can have a thousand of each, so that
+//! must not be a search.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::Link;
+use crate::controller::Client;
+use crate::wire::report::ClientReport;
+
+#[derive(Default)]
+pub(in crate::controller) struct ClientReports {
+    by_link: BTreeMap<Link, Client>,
+    by_subscription: BTreeMap<String, BTreeSet<Link>>,
+}
+
+fn subscription(client: &Client) -> Option<&String> {
+    match &client.report {
+        ClientReport::Consumer(consumer) => Some(&consumer.subscription),
+        _ => None,
+    }
+}
+
+impl ClientReports {
+    pub fn get(&self, link: &Link) -> Option<&Client> {
+        self.by_link.get(link)
+    }
+
+    /// In the order of their links.
+    pub fn values(&self) -> impl Iterator<Item = &Client> + Clone {
+        self.by_link.values()
+    }
+
+    /// Those that name this subscription, in the same order.
+    pub fn readers(&self, name: &str) -> impl Iterator<Item = &Client> {
+        self.by_subscription.get(name).into_iter().flatten().map(|link| &self.by_link[link])
+    }
+
+    pub fn insert(&mut self, link: Link, client: Client) {
+        self.remove(&link);
+        if let Some(name) = subscription(&client) {
+            self.by_subscription.entry(name.clone()).or_default().insert(link);
+        }
+        self.by_link.insert(link, client);
+    }
+
+    pub fn remove(&mut self, link: &Link) {
+        let Some(client) = self.by_link.remove(link) else { return };
+        if let Some(name) = subscription(&client)
+            && let Some(links) = self.by_subscription.get_mut(name)
+        {
+            links.remove(link);
+            if links.is_empty() {
+                self.by_subscription.remove(name);
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Blocks: the only bytes that are precious, and so the only ones that must be on disk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+use retune_packing::{is_whole, unpack};
+use serde::{Deserialize, Serialize};
+
+use crate::model::view::RunId;
+use retune_graph::Position;
+
+pub type Hash = [u8; 32];
+
+/// Tables travel and rest in blocks of this size.
+pub const TABLE_CHUNK: usize = crate::limits::TABLE_CHUNK_BYTES;
+/// CRC-32C.
+pub(crate) const CHECKSUM: crc_fast::CrcAlgorithm = crc_fast::CrcAlgorithm::Crc32Iscsi;
+
+/// An index into the view's sources.
+pub type SourceId = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Key {
+    Input {
+        frame: u64,
+        source: SourceId,
+    },
+    /// See [`crate::model::view::Amendments::revision_at`].
+    Snapshot {
+        position: Position,
+        revision: usize,
+        chunk: usize,
+    },
+    Table {
+        hash: Hash,
+        chunk: usize,
+    },
+    /// A result that a node has no memory for. Unlike the others it is not precious, and never leaves its node.
+    Spill {
+        number: u64,
+    },
+}
+
+/// Says exactly what a block is. It is checksummed wherever it goes, which ties `crc` to the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Label {
+    pub run: RunId,
+    pub key: Key,
+    /// Of the source that wrote it. Zero for snapshots and tables, which can only have one content.
+    pub incarnation: u32,
+    /// In bytes. A source that flushes writes the start of a frame, and later a longer block over it.
+    pub len: usize,
+    pub crc: u32,
+    /// Of the form in which it travels and rests, which may be packed.
+    pub body_crc: u32,
+    /// Of the body, if its source might have made two with the same checksum, as any may that is no member.
+    pub digest: Option<Hash>,
+}
+
+impl Label {
+    pub fn new(run: RunId, key: Key, incarnation: u32, bytes: &[u8]) -> Label {
+        let crc = checksum(bytes);
+        Label { run, key, incarnation, len: bytes.len(), crc, body_crc: crc, digest: None }
+    }
+
+    pub fn with_digest(self, body: &[u8]) -> Label {
+        Label { digest: Some(blake3::hash(body).into()), ..self }
+    }
+
+    pub fn unpack(&self, body: &Bytes, wanted: Range<usize>) -> Bytes {
+        unpack(body, self.len, wanted)
+    }
+
+    /// Whether the body has a form that this block may have. Only input is ever packed.
+    pub fn fits(&self, body: &[u8]) -> bool {
+        body.len() == self.len || (matches!(self.key, Key::Input { .. }) && is_whole(body, self.len))
+    }
+
+    pub fn describes(&self, bytes: &[u8]) -> bool {
+        self.len == bytes.len() && self.crc == checksum(bytes)
+    }
+
+    /// Of two blocks with one key, the later begins with all of the earlier that was ever on two nodes.
+    pub fn supersedes(&self, other: &Label) -> bool {
+        (self.incarnation, self.len) > (other.incarnation, other.len)
+    }
+
+    /// For the disk. One without a digest lacks the last byte, as did those of earlier releases.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(self).expect("a label always encodes");
+        bytes.pop_if(|_| self.digest.is_none());
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Label> {
+        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+    }
+}
+
+/// CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(CHECKSUM, bytes) as u32
+}
+
+/// A node that said it has a block, during one stretch of being up. Its word lapses with that stretch,
+/// because it may come back with an old or empty disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub node: NodeId,
+    pub since: u64,
+}
+
+/// A holder's signature under what it says it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub holder: Holder,
+    /// The version of its roster. Whoever counts copies must know one as new, or they might count a node
+    /// that the rest of the cluster has already written off.
+    pub roster: u64,
+}
+
+/// One line of a node's inventory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    pub label: Label,
+    /// How many of its bytes are known to have been synced on two nodes. Only those are computed from.
+    pub replicated: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Short of memory or disk, or not yet part of this run. Try elsewhere, or later.
+    NotNow,
+    /// A later incarnation of the source has taken over.
+    Fenced,
+    /// The position already has other bytes.
+    Different,
+    /// The position has bytes already, and the node could get no copy of them to compare these with.
+    NoCopy,
+    /// What is left of the disk is kept for earlier input. That changes as the marks move.
+    NoRoom,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_label_is_read_back_with_its_digest_or_without() {
+        let label = Label::new(RunId(1), Key::Input { frame: 2, source: 3 }, 4, &[]);
+        assert_eq!(label.encode(), [1, 0, 2, 3, 4, 0, 0, 0]);
+        for label in [label, label.with_digest(&[])] {
+            assert_eq!(Label::decode(&label.encode()), Some(label));
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! The data that every role shares: the view, the blocks and frames, and what follows from them.
+
+pub(crate) mod awaited;
+pub mod block;
+pub mod deals;
+pub(crate) mod footprint;
+pub mod frames;
+pub(crate) mod kernels;
+pub(crate) mod resolved_view;
+pub(crate) mod revisions;
+pub(crate) mod route;
+pub(crate) mod storage;
+pub mod view;

@@ -1,0 +1,132 @@
+//! The graphs of a run: the one that was submitted, and the one after each amendment.
+//!
+//! Checking a program can take seconds. So only [`Revisions::for_view`] and [`amended`] do that, away from the event
+//! loop, and following the view finds each guest's graph made already.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use retune_graph::{Graph, Guest};
+
+use crate::model::resolved_view::Build;
+use crate::model::view::{Amendment, AmendmentEntry, GuestEntry, Run, RunId, View};
+
+/// Keeps the first graph and those that are in use, so that following the view applies each amendment once.
+#[derive(Clone)]
+pub(crate) struct Revisions {
+    pub run: RunId,
+    graphs: BTreeMap<usize, Arc<Graph>>,
+    proposal: Option<Proposal>,
+}
+
+/// What came of adding a guest that is proposed to a revision.
+#[derive(Clone)]
+struct Proposal {
+    revision: usize,
+    guest: Arc<GuestEntry>,
+    graph: Result<Arc<Graph>, String>,
+}
+
+impl Revisions {
+    pub fn new(run: RunId, submitted: Arc<Graph>) -> Revisions {
+        Revisions { run, graphs: BTreeMap::from([(0, submitted)]), proposal: None }
+    }
+
+    /// Checks each program of the view that `known` lacks. This may take seconds.
+    pub fn for_view(
+        view: &View,
+        run: &Run,
+        known: Option<Revisions>,
+        build: Build,
+    ) -> Result<Revisions, String> {
+        let mut revisions = match known {
+            Some(known) => known,
+            None => Revisions::new(run.id, build(&run.program.unpack().ok_or("it is damaged")?)?),
+        };
+        let log = &view.amendments.log;
+        for revision in in_force(view) {
+            revisions.after(&log[..revision], build)?;
+        }
+        if let Some(amendment @ Amendment::Add(guest)) = &view.amendments.proposed
+            && revisions.with_guest(log.len(), guest).is_none()
+        {
+            let graph = amended(&revisions.graphs[&log.len()], amendment, build);
+            revisions.propose(log.len(), guest, graph);
+        }
+        Ok(revisions)
+    }
+
+    /// Whether the graphs of all that `view` has committed can be had without checking a program.
+    pub fn covers(&self, view: &View) -> bool {
+        let is_quick = |revision: usize| match &view.amendments.log[revision].amendment {
+            Amendment::Add(guest) => self.with_guest(revision, guest).is_some(),
+            Amendment::Remove { .. } | Amendment::Retire { .. } => true,
+        };
+        view.run_id() == Some(self.run) && in_force(view).all(|it| (self.nearest(it).0..it).all(is_quick))
+    }
+
+    /// The graph after all of `log`.
+    pub fn after(&mut self, log: &[AmendmentEntry], build: Build) -> Result<Arc<Graph>, String> {
+        let (known, graph) = self.nearest(log.len());
+        let graph = (known..log.len()).try_fold(graph.clone(), |graph, revision| {
+            let amendment = &log[revision].amendment;
+            let proposed = match amendment {
+                Amendment::Add(guest) => self.with_guest(revision, guest),
+                Amendment::Remove { .. } | Amendment::Retire { .. } => None,
+            };
+            proposed.unwrap_or_else(|| amended(&graph, amendment, build))
+        })?;
+        self.graphs.insert(log.len(), graph.clone());
+        Ok(graph)
+    }
+
+    /// Keeps what came of adding `guest` to a revision, for when that is committed.
+    pub fn propose(&mut self, revision: usize, guest: &GuestEntry, graph: Result<Arc<Graph>, String>) {
+        self.proposal = Some(Proposal { revision, guest: Arc::new(guest.clone()), graph });
+    }
+
+    /// `None` if that has not been tried.
+    pub fn with_guest(&self, revision: usize, guest: &GuestEntry) -> Option<Result<Arc<Graph>, String>> {
+        let proposal = self.proposal.as_ref().filter(|it| it.revision == revision && *it.guest == *guest)?;
+        Some(proposal.graph.clone())
+    }
+
+    /// Takes in more graphs of the same run.
+    pub fn merge(&mut self, other: Revisions) {
+        self.graphs.extend(other.graphs);
+        self.proposal = other.proposal;
+    }
+
+    /// Call once the graphs that `view` needs have been made.
+    pub fn forget_unused(&mut self, view: &View) {
+        let oldest = self.nearest(in_force(view).next().unwrap_or(0)).0;
+        self.graphs.retain(|&revision, _| revision == 0 || revision >= oldest);
+        self.proposal
+            .take_if(|it| view.amendments.proposed.is_none() && it.revision <= view.amendments.log.len());
+    }
+
+    fn nearest(&self, revision: usize) -> (usize, &Arc<Graph>) {
+        let (&known, graph) = self.graphs.range(..=revision).next_back().expect("the first graph is kept");
+        (known, graph)
+    }
+}
+
+/// The revisions of the committed plans and the newest, in order.
+fn in_force(view: &View) -> impl Iterator<Item = usize> {
+    let newest = view.amendments.log.len();
+    view.plans.log.iter().map(move |entry| entry.revision.min(newest)).chain([newest])
+}
+
+/// For a guest this checks its program, which may take seconds.
+pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc<Graph>, String> {
+    Ok(Arc::new(match amendment {
+        Amendment::Add(GuestEntry { id, name, program, taps, from }) => {
+            let alone = build(&program.unpack().ok_or("the guest's program is damaged")?)?;
+            let guest = Guest { id: *id, name, graph: &alone, taps, from: *from };
+            graph.with_guest(&guest).map_err(|diagnostic| diagnostic.in_one_line())?
+        }
+        Amendment::Remove { outputs, at, fault: None } => graph.with_removal(outputs, *at),
+        Amendment::Remove { outputs, at, fault: Some(fault) } => graph.with_fault(outputs, *at, fault),
+        Amendment::Retire { floor } => graph.with_retirement(*floor),
+    }))
+}

@@ -1,0 +1,234 @@
+//! How much of the nodes' disks and memory a run's blocks take.
+//!
+//! Each source writes one block for each frame, and each block takes whole pages, a journal entry and an entry in
+//! memory. So the cost of input depends on how it is split among sources, which is known only once all have opened.
+
+use retune_graph::Graph;
+
+use crate::Footprint;
+use crate::model::block::TABLE_CHUNK;
+use crate::model::frames::input_width;
+use crate::model::view::{Profile, TableEntry, View};
+
+/// The part of each disk that blocks are meant to fill. The rest is the node's disk reserve of 5%, and slack.
+const DISK_SHARE: f64 = 0.93;
+/// Of that, at least this part is left for copies on spares, and for more versions of tables.
+const MIN_RESERVE: f64 = 1.0 / 12.0;
+/// Advice on the size of disks leaves the rest of them to spare.
+const ADVISED_FILL: f64 = 0.75;
+/// Beside its share, a disk needs room for so many whole frames. One is kept for the next frame that is wanted, whose
+/// copies may fall anywhere. Without the other, input would come in a frame at a time.
+const WHOLE_FRAMES: f64 = 2.0;
+/// The part of a node's memory that keeping track of its blocks may take. Plans leave twice this unused.
+const INDEX_SHARE: f64 = 0.125;
+
+/// What to assume of the part of an input for which no source has opened yet.
+#[derive(Clone, Copy)]
+pub(crate) enum Unopened {
+    /// One source takes all of it, which costs least.
+    OneSource,
+    /// Every index of the first axis gets its own source, which costs most.
+    SourcePerIndex,
+}
+
+pub(crate) struct StorageNeeds {
+    /// For one copy of each position of input.
+    disk_per_position: f64,
+    memory_per_position: f64,
+    /// For tables and snapshots, on each node.
+    fixed_disk: f64,
+    /// What a disk may lose since blocks come whole: a frame of each input that often has none.
+    rare: f64,
+    /// The most that a frame takes.
+    pub frame_bytes: u64,
+    /// A block that replaces another needs room beside it for a moment.
+    pub largest_block: u64,
+}
+
+impl StorageNeeds {
+    /// `newcomer` is a source that the view lacks: its input, and its width along that input's first axis.
+    pub fn new(
+        graph: &Graph,
+        view: &View,
+        newcomer: Option<(usize, usize)>,
+        unopened: Unopened,
+    ) -> StorageNeeds {
+        let sources = view.sources.iter().map(|source| (source.input, source.range.len())).chain(newcomer);
+        let footprints = view.roster.0.iter().map(|member| member.profile.footprint);
+        let footprint = footprints.fold(Footprint::default(), Footprint::max);
+        let (mut disk, mut blocks, mut rare, mut frame_bytes, mut largest_block) = (0.0, 0.0, 0.0, 0_u64, 0);
+        for (input, endpoint) in graph.inputs.iter().enumerate() {
+            let (stream, width) = (&graph[endpoint.stream], input_width(graph, input));
+            let tokens_per_frame = graph.frame as f64 * stream.rate.count as f64 / stream.rate.per as f64;
+            let bytes_per_index = (stream.shape.bytes() / width) * tokens_per_frame.ceil() as usize;
+            // A slow input has no block in the frames where it has no token.
+            let blocks_per_source = tokens_per_frame.min(1.0) / graph.frame as f64;
+
+            let widths = sources.clone().filter(|&(of, _)| of == input).map(|(_, width)| width);
+            let rest = width.saturating_sub(widths.clone().sum());
+            let assumed = match unopened {
+                Unopened::OneSource => (rest.min(1), rest),
+                Unopened::SourcePerIndex => (rest, 1),
+            };
+            for (count, width) in widths.map(|width| (1, width)).chain([assumed]) {
+                let rate = count as f64 * blocks_per_source;
+                let block = footprint.on_disk(width * bytes_per_index);
+                disk += rate * block as f64;
+                blocks += rate;
+                rare += if tokens_per_frame < 1.0 { count as f64 * block as f64 } else { 0.0 };
+                frame_bytes = frame_bytes.saturating_add(block.saturating_mul(count as u64));
+                largest_block = largest_block.max(if count > 0 { block } else { 0 });
+            }
+        }
+        let tables = view.tables.iter().filter(|entry| !entry.expired);
+        let tables: f64 = tables.map(|entry| table_bytes(footprint, entry) as f64).sum();
+        StorageNeeds {
+            disk_per_position: disk,
+            memory_per_position: blocks * f64::from(footprint.index_bytes),
+            fixed_disk: tables + footprint.of_snapshots(graph) as f64,
+            rare,
+            frame_bytes,
+            largest_block,
+        }
+    }
+
+    /// How many positions of input the nodes can hold twice over, and still restore the copies of any one of them.
+    ///
+    /// Each node takes its share, which the dealer sees to. Input that has yet to come may not pack at all, so only
+    /// the `saved_bytes` that packing has saved on the disks so far are counted on.
+    pub fn window<'a>(
+        &self,
+        nodes: impl Iterator<Item = (&'a Profile, u32)> + Clone,
+        saved_bytes: f64,
+    ) -> u64 {
+        let mut shares: Vec<f64> = nodes.clone().map(|(_, share)| f64::from(share)).collect();
+        shares.sort_by(|a, b| b.total_cmp(a));
+        let total: f64 = shares.iter().sum();
+        // Two disks are left out: the one that is lost, and one whose room is of no use to its own single copies.
+        let left = total - shares.iter().take(2).sum::<f64>().max(total * MIN_RESERVE);
+        let windows = nodes.clone().map(|(profile, share)| {
+            let held = (2.0 * f64::from(share) / left).min(1.0 / (1.0 - MIN_RESERVE));
+            let on_disk = self.on_disk(profile.disk_bytes as f64 * DISK_SHARE) / held;
+            (on_disk + saved_bytes / 2.0 / self.disk_per_position).min(self.in_memory(profile) / held) as u64
+        });
+        windows.min().unwrap_or(0)
+    }
+
+    /// Fails with advice unless `nodes` can take two copies of so many positions, however those are spread, and
+    /// after the loss of the `lost` largest. Two nodes are always taken to remain.
+    pub fn check<'a>(
+        &self,
+        positions: u64,
+        nodes: impl Iterator<Item = &'a Profile> + Clone,
+        lost: usize,
+    ) -> Result<(), String> {
+        let positions = positions as f64;
+        let filled = self.rooms_to_fill(positions, nodes.clone(), lost);
+        let two_hold_all = filled.first().is_some_and(|&second| second >= positions);
+        if !two_hold_all && filled.iter().sum::<f64>() < 2.0 * positions {
+            let share = self.bytes(positions * share_of_copies(filled.len()))
+                + WHOLE_FRAMES * self.frame_bytes as f64;
+            let each = share.min(self.bytes(positions));
+            let megabytes = ((each + self.fixed_disk) / ADVISED_FILL / 1e6).ceil();
+            return Err(format!(
+                "the nodes' disks are too small for this program; give each --disk {megabytes}MB or more"
+            ));
+        }
+        if nodes.map(|profile| self.in_memory(profile)).sum::<f64>() < 2.0 * positions {
+            return Err(
+                "the nodes have too little memory to keep track of so many blocks; raise --memory".into()
+            );
+        }
+        Ok(())
+    }
+
+    /// The disk that one of `nodes` must have for its share of so many positions, if two of them are always to have
+    /// room left. As far as its disk allows, that provides for the loss of a node.
+    pub fn share<'a>(&self, positions: u64, node: &Profile, nodes: impl Iterator<Item = &'a Profile>) -> f64 {
+        let positions = positions as f64;
+        let (room, filled) = (self.room(positions, node), self.rooms_to_fill(positions, nodes, 1));
+        (positions * (2.0 * room / filled.iter().sum::<f64>()).min(1.0)).min(room) * self.disk_per_position
+    }
+
+    /// A block needs two nodes, so ingress is stuck once all but one are full, however empty that one is.
+    /// Returns the room of those, without the `lost` largest, from large to small.
+    fn rooms_to_fill<'a>(
+        &self,
+        positions: f64,
+        nodes: impl Iterator<Item = &'a Profile>,
+        lost: usize,
+    ) -> Vec<f64> {
+        let mut rooms: Vec<f64> = nodes.map(|profile| self.room(positions, profile)).collect();
+        rooms.sort_by(|a, b| b.total_cmp(a));
+        rooms.split_off(rooms.len().min(1 + lost.min(rooms.len().saturating_sub(2))))
+    }
+
+    /// How large a share of `positions` a node can take. One that has room for them all needs no whole frames beside them.
+    fn room(&self, positions: f64, profile: &Profile) -> f64 {
+        let disk_bytes = profile.disk_bytes as f64 * DISK_SHARE - self.bytes(0.0);
+        let beside_frames = self.on_disk(disk_bytes - WHOLE_FRAMES * self.frame_bytes as f64);
+        if self.on_disk(disk_bytes) >= positions { beside_frames.max(positions) } else { beside_frames }
+    }
+
+    /// The disk that one copy of so many positions takes, and the replacement of any block.
+    fn bytes(&self, positions: f64) -> f64 {
+        positions * self.disk_per_position + self.rare + self.largest_block as f64
+    }
+
+    fn on_disk(&self, disk_bytes: f64) -> f64 {
+        (disk_bytes - self.fixed_disk).max(0.0) / self.disk_per_position
+    }
+
+    fn in_memory(&self, profile: &Profile) -> f64 {
+        if self.memory_per_position == 0.0 {
+            return f64::INFINITY;
+        }
+        profile.memory_bytes as f64 * INDEX_SHARE / self.memory_per_position
+    }
+}
+
+/// The part of some input that each of so many equal disks must have room for, if they are to hold it twice.
+fn share_of_copies(disks: usize) -> f64 {
+    2.0 / disks.max(2) as f64
+}
+
+/// The disk that one version of a table takes.
+pub(crate) fn table_bytes(footprint: Footprint, entry: &TableEntry) -> u64 {
+    let (whole, rest) = (entry.bytes / TABLE_CHUNK, entry.bytes % TABLE_CHUNK);
+    let last = if rest > 0 { footprint.on_disk(rest) } else { 0 };
+    (whole as u64).saturating_mul(footprint.on_disk(TABLE_CHUNK)).saturating_add(last)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The part of the disks' total size that a backlog may take, counted once and unpacked.
+    fn backlog(nodes: usize, saved: f64) -> f64 {
+        let needs = StorageNeeds {
+            disk_per_position: 1.0,
+            memory_per_position: 0.0,
+            fixed_disk: 0.0,
+            rare: 0.0,
+            frame_bytes: 0,
+            largest_block: 0,
+        };
+        let (profile, total) = (Profile { disk_bytes: 1 << 30, ..Profile::default() }, (nodes << 30) as f64);
+        needs.window(std::iter::repeat_n((&profile, 1000), nodes), saved * total) as f64 / total
+    }
+
+    #[test]
+    fn two_copies_of_the_window_fit_without_a_lost_disk_and_the_emptiest_one() {
+        for nodes in [3, 4, 5, 12, 200] {
+            // Two disks that are left simply hold everything.
+            let left = DISK_SHARE * (nodes - 2).max(2) as f64 / nodes as f64;
+            assert!(2.0 * backlog(nodes, 0.0) <= left, "{nodes}");
+        }
+        assert!(backlog(12, 0.0) > 0.387);
+    }
+
+    #[test]
+    fn what_packing_has_saved_is_room_for_more() {
+        assert!((backlog(12, 0.2) - backlog(12, 0.0) - 0.1).abs() < 1e-6);
+    }
+}

@@ -1,0 +1,100 @@
+//! How much of the control store each section of the view takes. [`limits`](retune_rights::limits) has the budgets.
+//!
+//! A number takes more bytes as it grows. Records whose numbers change without a check are counted at their largest.
+
+use retune_rights::limits::*;
+
+use super::{
+    Adopted, Fills, Jury, MAX_JURORS, Placements, Profile, SourceEntry, Subscription, TableEntry, View,
+};
+use crate::SecretHash;
+use crate::wire::bounds::{Checked, at_most, check_packed_run, encoded_bytes};
+
+/// The most that one encoded number takes.
+const NUMBER: usize = 10;
+
+impl Profile {
+    /// Of the whole member: its boot, its state, and the versions and position that date it.
+    pub(crate) fn max_bytes(&self) -> usize {
+        encoded_bytes(self) + 5 * NUMBER + 5
+    }
+}
+
+impl Jury {
+    /// The number of a node takes two bytes at most.
+    pub(crate) const MAX_BYTES: usize = 1 + 3 * MAX_JURORS + 3;
+}
+
+impl SourceEntry {
+    /// Without a note, adoptions, a jury or fills.
+    pub(crate) const BASE_BYTES: usize = 6 * NUMBER + 3 + size_of::<SecretHash>();
+
+    /// What the record of one more adoption takes.
+    pub(crate) fn adoption_bytes(adopted: &Adopted) -> usize {
+        encoded_bytes(&(u32::MAX, adopted))
+    }
+
+    pub(crate) fn max_bytes(&self) -> usize {
+        Self::BASE_BYTES
+            + self.note.len()
+            + encoded_bytes(&self.adoptions)
+            + self.jury.as_ref().map_or(0, |_| Jury::MAX_BYTES)
+            + Fills::ENTRY_BYTES * self.fills.count()
+    }
+}
+
+impl Subscription {
+    pub(crate) fn max_bytes(name: &str, slice: &retune_graph::Slice) -> usize {
+        encoded_bytes(&(name, slice)) + 3 * NUMBER + 1
+    }
+}
+
+impl TableEntry {
+    pub(crate) fn max_bytes(&self) -> usize {
+        8 * NUMBER + self.origin.len() + size_of_val(self.chunk_hashes.as_slice())
+    }
+}
+
+impl Placements {
+    pub(crate) fn check_budget(&self) -> Checked {
+        at_most("the size of the placements in bytes", encoded_bytes(self), MAX_PLACEMENTS_BYTES)
+    }
+}
+
+impl View {
+    /// Whether every section is within its budget. The controller sees to that, and the simulator checks it.
+    pub fn check_budgets(&self) -> Checked {
+        let View {
+            lineage,
+            roster,
+            run,
+            amendments,
+            plans,
+            placements,
+            sources,
+            tables,
+            subscriptions,
+            marks,
+            control_ledger,
+            feed_ledger,
+            read_ledger,
+            following,
+        } = self;
+        at_most("the size of the roster", encoded_bytes(&**roster), MAX_ROSTER_BYTES)?;
+        run.iter().try_for_each(check_packed_run)?;
+        at_most("the size of the amendments", encoded_bytes(&**amendments), MAX_AMENDMENTS_BYTES)?;
+        at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
+        placements.check_budget()?;
+        at_most("the size of the sources", encoded_bytes(&**sources), MAX_SOURCES_BYTES)?;
+        at_most("the size of the table versions", encoded_bytes(&**tables), MAX_TABLES_BYTES)?;
+        at_most("the size of the subscriptions", encoded_bytes(&**subscriptions), MAX_SUBSCRIPTIONS_BYTES)?;
+        for request_log in [control_ledger, feed_ledger, read_ledger] {
+            at_most("the size of a ledger", encoded_bytes(&**request_log), MAX_LEDGER_BYTES)?;
+        }
+        at_most(
+            "the size of the rest of the view",
+            encoded_bytes(&(lineage, marks, following)),
+            MAX_OTHER_BYTES,
+        )
+    }
+}

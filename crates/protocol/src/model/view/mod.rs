@@ -1,0 +1,239 @@
+//! The view: all that the controller has committed. Every process follows it, a little behind.
+//!
+//! An old view can waste time but cannot make an answer wrong.
+
+mod adoptions;
+mod amendments;
+mod budget;
+mod delta;
+mod fills;
+mod format;
+mod jury;
+mod placement;
+mod program;
+mod request_log;
+mod roster;
+mod run;
+mod table_hash;
+mod term_history;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use retune_compiler::NodeId;
+use retune_graph::{Front, Graph, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+use crate::limits::MAX_TOKEN;
+use crate::model::block::Key;
+
+pub use adoptions::*;
+pub use amendments::*;
+pub use fills::*;
+pub use format::*;
+pub use jury::*;
+pub use placement::*;
+pub use program::*;
+pub use request_log::*;
+pub use roster::*;
+pub use run::*;
+pub use term_history::*;
+
+/// A part of the view that is stored and sent only when it changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Section<T> {
+    /// The version in which it last changed.
+    pub changed: u64,
+    value: Arc<T>,
+}
+
+impl<T> Deref for Section<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T: Clone> Section<T> {
+    pub fn edit(&mut self, version: u64) -> &mut T {
+        self.changed = version;
+        Arc::make_mut(&mut self.value)
+    }
+}
+
+macro_rules! sections {
+    ($($(#[$on_the_wire:meta])* $name:ident: $kind:ty,)*) => {
+        #[derive(Clone, Debug, Default)]
+        pub struct View {
+            $(pub $name: Section<$kind>,)*
+        }
+
+        /// The sections that changed after version `since`.
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub struct Update {
+            pub since: u64,
+            pub head: Head,
+            /// The leader's, as it sent this. Zero from anybody else.
+            pub clock: Time,
+            $($(#[$on_the_wire])* pub $name: Option<Section<$kind>>,)*
+            /// In place of the roster, if few of its members have changed.
+            pub members: Option<Section<Vec<(NodeId, Member)>>>,
+        }
+
+        impl View {
+            pub fn version(&self) -> u64 {
+                0$(.max(self.$name.changed))*
+            }
+
+            pub fn update_since(&self, since: u64) -> Update {
+                $(let $name = (self.$name.changed > since).then(|| self.$name.clone());)*
+                Update { since, head: self.head(), clock: Time::ZERO, members: None, $($name,)* }
+            }
+
+            pub(crate) fn apply(&mut self, mut update: Update) {
+                update.expand(self);
+                $(if let Some(section) = update.$name.filter(|new| new.changed > self.$name.changed) {
+                    self.$name = section;
+                })*
+            }
+
+            /// Reads back what [`Update::entries`] gave to the control store.
+            pub fn from_entries(entries: &[(String, Vec<u8>)]) -> Result<View, postcard::Error> {
+                let mut view = View::default();
+                for (key, value) in entries {
+                    $(if key == stringify!($name) {
+                        view.$name = postcard::from_bytes(value)?;
+                    })*
+                }
+                Ok(view)
+            }
+        }
+
+        impl Update {
+            /// Keys and values for the control store.
+            pub fn entries(&self) -> Vec<(String, Vec<u8>)> {
+                // The first commit of every term changes the lineage.
+                let mut entries = Vec::from_iter(self.lineage.is_some().then(format::entry));
+                $(if let Some(section) = &self.$name {
+                    let value = postcard::to_stdvec(section).expect("a section always encodes");
+                    entries.push((stringify!($name).to_owned(), value));
+                })*
+                entries
+            }
+        }
+    };
+}
+
+sections! {
+    lineage: TermHistory,
+    roster: Roster,
+    run: Option<Run>,
+    amendments: Amendments,
+    plans: Plans,
+    placements: Placements,
+    sources: Vec<SourceEntry>,
+    tables: Vec<TableEntry>,
+    subscriptions: Vec<Subscription>,
+    marks: Watermarks,
+    // One for each right, so that a flood of one kind of request cannot evict the others.
+    control_ledger: RequestLog,
+    feed_ledger: RequestLog,
+    read_ledger: RequestLog,
+    // Only the next leader needs it, and reads it from the store.
+    #[serde(skip)]
+    following: Following,
+}
+
+/// The clients that save the history of the tables.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Following {
+    pub clients: Vec<u64>,
+    /// Whether there are more than the leader keeps track of.
+    pub has_others: bool,
+}
+
+impl View {
+    /// The nodes that the newest plan counts on for more memory than they may have.
+    pub(crate) fn shrunk_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let has_shrunk =
+            |&node: &NodeId| self.plans.log.last().is_some_and(|it| self.roster.has_shrunk(node, it));
+        self.plans.basis.iter().copied().filter(has_shrunk)
+    }
+
+    /// Whether a node is to be spared the tasks of a plan, for which it may have too little memory. That is so if it has
+    /// shrunk, or is smaller than all that the newest plan counts on. But if none of those is left, the stream comes first.
+    pub(crate) fn is_spared(&self, node: NodeId, epoch: u64) -> bool {
+        let (roster, Plans { log, basis, .. }) = (&self.roster, &*self.plans);
+        let Some(plan) = log.iter().find(|entry| entry.epoch == epoch) else { return false };
+        let memory = |node| roster.get(node).map(|member| member.profile.memory_bytes);
+        let is_small_outsider = || {
+            log.last().is_some_and(|newest| newest.epoch == epoch)
+                && basis.binary_search(&node).is_err()
+                && basis.iter().all(|&other| memory(other) > memory(node))
+        };
+        (roster.has_shrunk(node, plan) || is_small_outsider())
+            && basis.iter().any(|&other| roster.serves(other) && !roster.has_shrunk(other, plan))
+    }
+
+    pub fn head(&self) -> Head {
+        self.lineage.head(self.version())
+    }
+
+    /// The last version that changed whom to ask for what. Others only moved marks.
+    pub fn routing(&self) -> u64 {
+        let changes = [
+            &self.roster.changed,
+            &self.run.changed,
+            &self.amendments.changed,
+            &self.plans.changed,
+            &self.placements.changed,
+        ];
+        changes
+            .into_iter()
+            .fold(self.sources.changed.max(self.tables.changed), |last, changed| last.max(*changed))
+    }
+
+    pub fn run_id(&self) -> Option<RunId> {
+        self.run.as_ref().map(|run| run.id)
+    }
+
+    pub(crate) fn snapshot_key(&self, position: Position, chunk: usize) -> Key {
+        Key::Snapshot { position, revision: self.amendments.revision_at(position), chunk }
+    }
+
+    /// An input ends where the shortest of its sources does. `u64::MAX` while none has.
+    pub fn input_end(&self, input: usize) -> u64 {
+        let sources = self.sources.iter().filter(|source| source.input == input);
+        sources.filter_map(|source| source.end).min().unwrap_or(u64::MAX)
+    }
+
+    /// All that can be made of the acknowledged input.
+    ///
+    /// Once that is the whole input, this reaches beyond the mark, which stays at the end. What a guest that starts
+    /// there makes of its initial tokens lies just after it.
+    pub fn ingested_front(&self, graph: &Graph) -> Front {
+        let (ingested, inputs) = (self.marks.ingested, 0..graph.inputs.len());
+        let ends = Vec::from_iter(inputs.clone().map(|input| self.input_end(input)));
+        let is_whole = inputs.into_iter().all(|input| graph.input_before(input, ingested) >= ends[input]);
+        graph.front(if is_whole { Position(MAX_TOKEN) } else { ingested }, &ends)
+    }
+
+    /// The subscriptions for which input is held until they confirm its output.
+    pub(crate) fn holding_subscriptions(&self) -> impl Iterator<Item = &Subscription> {
+        self.subscriptions.iter().filter(|subscription| !subscription.is_best_effort)
+    }
+
+    /// What to send to someone who has `have`.
+    pub(crate) fn update_for(&self, have: Head) -> Update {
+        let mut update = self.update_since(have.version);
+        // Only controllers need the request logs, and they read them from the store.
+        (update.control_ledger, update.feed_ledger, update.read_ledger) = (None, None, None);
+        if have.term != update.head.term {
+            update.lineage = Some(self.lineage.clone());
+        }
+        update.abridge();
+        update
+    }
+}

@@ -1,0 +1,209 @@
+//! The nodes of a cluster, and how far each is believed.
+
+use std::ops::{Index, IndexMut};
+
+use retune_compiler::NodeId;
+use retune_graph::Position;
+use serde::{Deserialize, Serialize};
+
+use super::PlanEntry;
+use crate::Footprint;
+use crate::model::block::Holder;
+
+/// What a node says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    pub address: String,
+    /// Nodes on one host fail together, so they are not made partners if it can be helped.
+    pub host: String,
+    pub pid: u32,
+    pub dir: String,
+    pub cores: usize,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    pub footprint: Footprint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    Up,
+    Draining,
+    Drained,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub profile: Profile,
+    pub boot: u64,
+    pub state: State,
+    /// The version in which it last came up.
+    pub since: u64,
+    pub doubt: Option<Doubt>,
+    pub standing: Standing,
+    /// Whether it was drained when it went down. Unless it has been restarted, it then comes back drained.
+    pub was_drained: bool,
+    /// Plans that were proposed in this version or earlier may count on more memory than it has now.
+    pub shrunk: u64,
+    /// The version in which any of the above last changed.
+    pub changed: u64,
+}
+
+/// How far a node that is down has been given up. Each step includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    Member,
+    /// The operator does not expect it back, so `status` leaves it out. No guarantee relies on that.
+    Forgotten,
+    /// The operator accepts the loss of whatever only it holds, so a recovery scan may go on without it.
+    /// Until one has, the node may still return with its blocks.
+    WrittenOff,
+    /// A source has gone on without it, and may have written other bytes for positions that it holds.
+    /// Nothing that it has or has computed can be trusted, so it stays down until the run ends.
+    Expelled,
+}
+
+/// A node went down or restarted, so it may have had blocks that it will never show again.
+/// Until every one of those is known to have two other copies, its "I have nothing there" proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    pub version: u64,
+    /// It can have had nothing beyond this.
+    pub limit: Position,
+    /// Whether another process has taken its place. If not, it still has all that it had, should it come back.
+    pub has_restarted: bool,
+}
+
+impl Member {
+    /// One that has come up in version `since`, and is in no doubt.
+    pub fn new(profile: Profile, boot: u64, since: u64) -> Member {
+        Member {
+            profile,
+            boot,
+            state: State::Up,
+            since,
+            doubt: None,
+            standing: Standing::Member,
+            was_drained: false,
+            shrunk: 0,
+            changed: since,
+        }
+    }
+
+    /// Whether anybody may be counting on a copy that it has.
+    pub(crate) fn is_relied_on(&self) -> bool {
+        self.doubt.is_some() || matches!(self.state, State::Up | State::Draining)
+    }
+
+    /// Whether its number may go to another node. To all others, that looks like a restart with an empty disk.
+    pub(crate) fn is_dispensable(&self) -> bool {
+        self.standing == Standing::Forgotten && self.doubt.is_none()
+    }
+
+    /// Whether it is down, and may yet come back with blocks that nobody else has.
+    pub fn is_awaited(&self) -> bool {
+        self.state == State::Down && self.doubt.is_some() && self.standing < Standing::Expelled
+    }
+}
+
+/// Indexed by [`NodeId`]. A name keeps its number until it has been forgotten and the roster is full. A free number has no name.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster(pub Vec<Member>);
+
+impl Index<NodeId> for Roster {
+    type Output = Member;
+
+    fn index(&self, node: NodeId) -> &Member {
+        &self.0[node.0 as usize]
+    }
+}
+
+impl IndexMut<NodeId> for Roster {
+    fn index_mut(&mut self, node: NodeId) -> &mut Member {
+        &mut self.0[node.0 as usize]
+    }
+}
+
+impl Roster {
+    pub fn get(&self, node: NodeId) -> Option<&Member> {
+        self.0.get(node.0 as usize)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Member)> + Clone {
+        self.0.iter().enumerate().map(|(index, member)| (NodeId(index as u32), member))
+    }
+
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.iter().find(|(_, member)| member.profile.name == name).map(|(node, _)| node)
+    }
+
+    /// The number that a node gets when it joins: that of its name, or a free one, or a new one.
+    pub(crate) fn number_for(&self, name: &str) -> NodeId {
+        self.find(name).or_else(|| self.find("")).unwrap_or(NodeId(self.0.len() as u32))
+    }
+
+    /// Whether it is to be given new work and new blocks.
+    pub fn serves(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|member| member.state == State::Up)
+    }
+
+    pub fn serving(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.iter().filter(|(_, member)| member.state == State::Up).map(|(node, _)| node)
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|member| member.state != State::Down)
+    }
+
+    pub fn alive(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.iter().filter(|(_, member)| member.state != State::Down).map(|(node, _)| node)
+    }
+
+    /// Whether it may be asked for a block. One that is down for its disk still runs, and may have the last copy.
+    pub fn is_readable(&self, node: NodeId) -> bool {
+        let is_last_resort = |member: &Member| member.is_awaited() && member.standing < Standing::WrittenOff;
+        self.is_alive(node) || self.get(node).is_some_and(is_last_resort)
+    }
+
+    /// The nodes that may be asked for a block: the live ones, and then the last resorts.
+    pub fn readable(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.alive().chain(self.in_doubt().filter(|&node| !self.is_alive(node) && self.is_readable(node)))
+    }
+
+    pub fn in_doubt(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.iter().filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node)
+    }
+
+    /// Whether a recovery scan may have passed over some node's blocks.
+    pub fn has_write_offs(&self) -> bool {
+        self.0.iter().any(|member| member.standing >= Standing::WrittenOff)
+    }
+
+    /// Whether this holder's word still stands.
+    pub fn vouches_for(&self, holder: Holder) -> bool {
+        self.is_alive(holder.node) && self.get(holder.node).is_some_and(|member| member.since == holder.since)
+    }
+
+    /// Whether it has come back with less memory since that plan was made, and the plan is not known to fit in that.
+    pub fn has_shrunk(&self, node: NodeId, plan: &PlanEntry) -> bool {
+        self.get(node).is_some_and(|member| member.shrunk >= plan.since)
+    }
+
+    pub fn share_a_host(&self, a: NodeId, b: NodeId) -> bool {
+        self.get(a).zip(self.get(b)).is_some_and(|(a, b)| a.profile.host == b.profile.host)
+    }
+
+    /// Dates the members that differ from those of `old`.
+    pub(crate) fn date_changes(&mut self, old: &Roster, version: u64) {
+        for (index, member) in self.0.iter_mut().enumerate() {
+            if old.0.get(index) != Some(member) {
+                member.changed = version;
+            }
+        }
+    }
+
+    pub fn name(&self, node: NodeId) -> &str {
+        self.get(node).map_or("?", |member| &member.profile.name)
+    }
+}

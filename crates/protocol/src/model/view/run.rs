@@ -1,0 +1,248 @@
+//! The parts of the view that belong to one run.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use retune_compiler::{NodeId, Plan};
+use retune_graph::{Fault, Position, Program, Slice};
+use serde::{Deserialize, Serialize};
+
+use super::{Adoptions, Fills, Jury, PackedProgram};
+use crate::model::block::{Hash, TABLE_CHUNK};
+use crate::wire::request::Target;
+use crate::{Secret, SecretHash};
+
+/// Drawn at random for each submission, so that nothing of an earlier run is ever believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+impl std::fmt::Display for RunId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a run's id is 16 hexadecimal digits, as `retune status --json` shows it")]
+pub struct ParseRunIdError;
+
+impl std::str::FromStr for RunId {
+    type Err = ParseRunIdError;
+
+    fn from_str(text: &str) -> Result<RunId, ParseRunIdError> {
+        u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16).map(RunId).ok_or(ParseRunIdError)
+    }
+}
+
+/// A submission has the plain [`Program`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run<P = PackedProgram> {
+    pub id: RunId,
+    pub program: P,
+    /// How far the horizon runs ahead of the input. `None` if the tables never change.
+    pub lead: Option<Duration>,
+    /// Whether a second node may repeat or take over late work. Off only to measure what that is worth.
+    pub hedging: bool,
+    /// Input is kept for this long after it is needed, as far as the disks allow.
+    pub keep: Duration,
+    pub dealing: Dealing,
+    /// By input: how long a source may stay away before it counts as absent. `None`, or no entry, for never.
+    pub fill_after: Vec<Option<Duration>>,
+}
+
+/// How input finds its holders. All but the default are there only to measure what that is worth.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Dealing {
+    /// Each frame goes to the nodes that would finish it first, and they grant its blocks.
+    #[default]
+    Queue,
+    /// The same, but sources send without waiting for a grant.
+    // Neither this nor `Ring` gains anything, so both are off. On 16 machines at 3.24 GB/s, p99 delay was
+    // 0.64 to 0.75 s by queue; 4.2 and 7.0 s with `Push`, which had input refused; and 2.4 s with `Ring`, and
+    // growing. Turn one on only to repeat that comparison. See journal/dealing.md.
+    Push,
+    /// Frames go round the nodes in a fixed order.
+    Ring,
+}
+
+impl std::str::FromStr for Dealing {
+    type Err = serde::de::value::Error;
+
+    fn from_str(word: &str) -> Result<Dealing, Self::Err> {
+        Dealing::deserialize(serde::de::value::StrDeserializer::new(word))
+    }
+}
+
+impl Run<Program> {
+    pub(crate) fn packed(self) -> Run {
+        let Run { id, program, lead, hedging, keep, dealing, fill_after } = self;
+        Run { id, program: PackedProgram::new(program), lead, hedging, keep, dealing, fill_after }
+    }
+}
+
+impl Run {
+    /// Outlasts a change of leader.
+    pub const USUAL_LEAD: Duration = Duration::from_secs(10);
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Plans {
+    /// By rising epoch and cut. The first also covers all before its cut.
+    pub log: Vec<PlanEntry>,
+    /// What nodes are to prepare.
+    pub proposed: Option<PlanEntry>,
+    pub last_epoch: u64,
+    pub tune: bool,
+    /// Nodes that the operator wants left out.
+    pub without: Vec<NodeId>,
+    /// What the operator last asked for.
+    pub target: Target,
+    /// The newest epoch that was committed because the operator asked for it.
+    pub last_ordered: u64,
+    /// The nodes that the newest plan and placement were made for, in order.
+    pub basis: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlanEntry {
+    pub epoch: u64,
+    /// The version in which it was proposed. Every view from then until it retires has it.
+    pub since: u64,
+    pub cut: Position,
+    pub plan: Arc<Plan>,
+    /// Of the graph whose stages it has. See [`super::Amendments`].
+    pub revision: usize,
+    /// Its work waits until the older plans have retired.
+    pub held: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SourceEntry {
+    pub input: usize,
+    /// Along the input's first axis; `0..1` if it has none.
+    pub range: Range<usize>,
+    pub incarnation: u32,
+    /// Of the client that opened it.
+    pub opener: SecretHash,
+    pub adoptions: Adoptions,
+    /// Of the newest incarnation that may write, unless that is a member.
+    pub jury: Option<Jury>,
+    pub note: String,
+    /// The number of this incarnation's last request for a mark.
+    pub last_mark: u64,
+    /// As of its last mark.
+    pub acknowledged: u64,
+    pub end: Option<u64>,
+    /// Whether a filler is to write zeros for it. It stays absent until a real source opens it again.
+    pub is_absent: bool,
+    pub fills: Fills,
+}
+
+impl SourceEntry {
+    /// One that no incarnation has opened yet.
+    pub(crate) fn new(input: usize, range: Range<usize>) -> SourceEntry {
+        SourceEntry { input, range, ..SourceEntry::default() }
+    }
+
+    /// Whether its newest incarnation is this one, and was opened with this secret.
+    pub(crate) fn is_opened_by(&self, incarnation: u32, secret: Secret) -> bool {
+        self.incarnation == incarnation && self.opener == secret.hash()
+    }
+
+    /// Whether its newest incarnation has finished its recovery scan.
+    pub(crate) fn is_decided(&self) -> bool {
+        self.adoptions.latest() == Some(self.incarnation)
+    }
+
+    /// Whether a later incarnation set out to write `frame` again, though it may have died before it did.
+    pub(crate) fn is_taken_over(&self, incarnation: u32, frame: u64) -> bool {
+        self.adoptions.taken_over_from(incarnation).is_some_and(|from| frame >= from)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableEntry {
+    /// Drawn at random by whoever asks, since the same contents may be asked for more than once.
+    pub update: u64,
+    pub table: usize,
+    pub hash: Hash,
+    /// By these a node checks each chunk against `hash`. There are none if it has one chunk, or has expired.
+    pub chunk_hashes: Vec<Hash>,
+    pub bytes: usize,
+    /// Where the contents came from, for people.
+    pub origin: String,
+    /// `None` while it is only staged.
+    pub from: Option<Position>,
+    /// Nothing above the floor uses it, so only this record of it is kept.
+    pub expired: bool,
+}
+
+impl TableEntry {
+    /// Whether it has a position, and the nodes still keep its contents.
+    pub(crate) fn is_kept(&self) -> bool {
+        self.from.is_some() && !self.expired
+    }
+}
+
+impl TableEntry {
+    pub fn chunks(&self) -> usize {
+        self.bytes.div_ceil(TABLE_CHUNK)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscription {
+    pub name: String,
+    pub output: usize,
+    /// What its last consumer asked for.
+    pub slice: Slice,
+    /// The version in which that one took it up. It may have gone back, so confirmations from before do not count.
+    pub since: u64,
+    /// Every token before this is safe with its consumer.
+    pub confirmed: u64,
+    /// Input is not held for it, so its consumer may miss outputs.
+    pub is_best_effort: bool,
+}
+
+/// The positions that move all the time. All but `window` only rise.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Watermarks {
+    /// All output before it is confirmed. In a sequential run it is zero or has a snapshot.
+    pub floor: Position,
+    /// Nodes drop the blocks of earlier frames.
+    pub first_frame: u64,
+    /// All input before it is acknowledged.
+    pub ingested: Position,
+    /// The foremost reader has all output before it.
+    pub delivered: Position,
+    /// The same, among the readers whose outputs come from state.
+    pub delivered_from_state: Position,
+    /// One of those two. Work that is half a window further back is replay.
+    pub live: Position,
+    /// How far the last reader of state has got, of those that are within a few windows of the foremost.
+    pub trailing_from_state: Position,
+    /// Every reader that holds the floor has confirmed all output before it. State that nobody reads follows it.
+    pub passed: Position,
+    /// Where the next snapshot is expected, so that nodes keep the carry there.
+    pub next_snapshot: Position,
+    /// Sources send only frames that start before it.
+    pub limit: Position,
+    /// Tables are final before it.
+    pub horizon: Position,
+    /// Absent sources are filled with zeros before this frame, which all the others have reached.
+    pub live_frame: u64,
+    /// How many positions a consumer asks ahead.
+    pub window: u64,
+    /// Who has the snapshot at the floor.
+    pub snapshot: Vec<NodeId>,
+    /// Who is to store which snapshot next.
+    pub saving: Option<(Position, Vec<NodeId>)>,
+    pub fault: Option<Fault>,
+    /// The version in which nodes were last expelled, or zero. Values that were computed or asked for under an
+    /// older view may come from input that has been replaced since, so everybody discards them.
+    pub last_expulsion: u64,
+    /// The latest position of any table version whose record has been dropped for want of room.
+    pub last_forgotten: Option<Position>,
+}

@@ -1,0 +1,190 @@
+//! Takes chains of state forward in bounded stretches.
+//!
+//! A task with state asks for the carry of the unit before it, which brings on that unit's task, and so on back to a
+//! carry that is at hand. After a crash that may be a million tasks away. So a task that lies more than a *stretch*
+//! beyond the nearest carry is *deferred*: it does not ask yet. The task at the end of the stretch becomes a *goal*,
+//! which is wanted although nobody has asked for it. Each task that finishes moves the stretch on by one unit.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use retune_compiler::TaskId;
+
+use super::admission::units_in_window;
+use super::{Class, Entry, Tag, Work};
+use crate::Job;
+use crate::agent::Agent;
+use crate::node::compute::results::Results;
+use crate::settings::REQUESTS_IN_FLIGHT;
+
+/// About how many requests for carry the stretches of one program may make between them. Each takes about 1 KiB.
+const MAX_CARRY_REQUESTS: usize = 4096;
+/// With two units, one can gather its needs while the other runs.
+const MIN_STRETCH: usize = 2;
+
+/// The tasks of one shard of a sequential piece, each of which passes its carry to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::node) struct Chain {
+    pub epoch: u64,
+    piece: usize,
+    shard: usize,
+}
+
+impl Chain {
+    pub fn of(job: Job) -> Chain {
+        Chain { epoch: job.epoch, piece: job.task.piece, shard: job.task.shard }
+    }
+
+    fn job(self, unit: u64) -> Job {
+        Job { epoch: self.epoch, task: TaskId { piece: self.piece, unit, shard: self.shard } }
+    }
+}
+
+/// Tasks, by chain and unit.
+#[derive(Default)]
+struct Units(BTreeSet<(Chain, u64)>);
+
+impl Units {
+    fn contains(&self, job: Job) -> bool {
+        self.0.contains(&(Chain::of(job), job.task.unit))
+    }
+
+    /// Returns whether that was a change.
+    fn set(&mut self, job: Job, is_member: bool) -> bool {
+        let key = (Chain::of(job), job.task.unit);
+        if is_member { self.0.insert(key) } else { self.0.remove(&key) }
+    }
+
+    fn within(&self, chain: Chain, units: Range<u64>) -> impl DoubleEndedIterator<Item = u64> + '_ {
+        self.0.range((chain, units.start)..(chain, units.end)).map(|&(_, unit)| unit)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Chains {
+    deferred: Units,
+    goals: Units,
+    /// The tasks that have all their carry, which the cache may have let go of since.
+    supplied: Units,
+    /// The chains whose stretches may have moved.
+    dirty: BTreeSet<Chain>,
+}
+
+impl Chains {
+    pub fn is_deferred(&self, job: Job) -> bool {
+        self.deferred.contains(job)
+    }
+
+    pub fn is_goal(&self, job: Job) -> bool {
+        self.goals.contains(job)
+    }
+
+    pub fn note_carry(&mut self, job: Job, is_complete: bool) {
+        if self.supplied.set(job, is_complete) {
+            self.dirty.insert(Chain::of(job));
+        }
+    }
+
+    pub fn forget(&mut self, job: Job) {
+        if self.deferred.set(job, false) | self.goals.set(job, false) | self.supplied.set(job, false) {
+            self.dirty.insert(Chain::of(job));
+        }
+    }
+
+    /// Call with each new view, in which a chain may start from a later snapshot.
+    pub fn review_all(&mut self) {
+        self.dirty.extend(self.deferred.0.iter().map(|&(chain, _)| chain));
+    }
+}
+
+impl Work {
+    /// Has a new task ask for its carry, whatever the memory, or defers it.
+    pub(super) fn join_chain(&mut self, agent: &mut Agent, results: &Results, job: Job) {
+        let Entry { plan, task, .. } = &self.entries[&job];
+        if task.carry_in.is_empty() {
+            self.chains.note_carry(job, plan.is_sequential(job.task.piece));
+        } else if job.task.unit <= self.reach(agent, results, job)
+            || task.carry_in.iter().all(|it| results.has(it))
+        {
+            self.ask_for_carry(agent, job);
+        } else {
+            self.chains.deferred.set(job, true);
+            self.chains.dirty.insert(Chain::of(job));
+        }
+    }
+
+    fn ask_for_carry(&mut self, agent: &mut Agent, job: Job) {
+        let entry = &self.entries[&job];
+        let origin = entry.carry_origin(job);
+        entry.task.carry_in.iter().for_each(|name| self.puller.request(agent, Tag::Carry(job), origin, name));
+    }
+
+    /// The last unit of the stretch that leads towards this task.
+    fn reach(&self, agent: &Agent, results: &Results, job: Job) -> u64 {
+        let (Entry { plan, task, .. }, chain, TaskId { piece, unit, .. }) =
+            (&self.entries[&job], Chain::of(job), job.task);
+        let base = agent.resolved.base(job.epoch).0.div_ceil(plan.plan.pieces[piece].span);
+        let cached = results.carriers(chain, 0..unit).next_back().map_or(0, |carrier| carrier + 1);
+        let supplied = self.chains.supplied.within(chain, 0..unit).next_back().unwrap_or(0);
+        // It is no shorter than admission would look ahead, unless the program has very many states.
+        let wanted = self.cores + (2 * REQUESTS_IN_FLIGHT).max(units_in_window(agent, plan, piece));
+        let names = task.carry_in.len().max(plan.sequential_pieces());
+        base.max(cached).max(supplied) + (MAX_CARRY_REQUESTS / names).clamp(MIN_STRETCH, wanted) as u64
+    }
+
+    /// Moves the stretches on. Returns whether this node has requests of its own to hear before it goes further.
+    pub fn advance_chains(&mut self, agent: &mut Agent, results: &Results) -> bool {
+        if self.chains.dirty.is_empty() {
+            return false;
+        }
+        // A goal is given up only once the tasks after it have been heard asking for it.
+        if agent.loopback.is_empty() {
+            for chain in std::mem::take(&mut self.chains.dirty) {
+                self.drop_spare_goals(agent, chain);
+                self.advance(agent, results, chain);
+            }
+        }
+        !agent.loopback.is_empty() || !self.chains.dirty.is_empty()
+    }
+
+    fn drop_spare_goals(&mut self, agent: &mut Agent, chain: Chain) {
+        let last_deferred = self.chains.deferred.within(chain, 0..u64::MAX).next_back().unwrap_or(0);
+        for unit in self.chains.goals.within(chain, last_deferred..u64::MAX).collect::<Vec<_>>() {
+            let job = chain.job(unit);
+            self.chains.goals.set(job, false);
+            if self.entries[&job].askers.is_empty() {
+                self.remove(agent, job);
+            }
+        }
+    }
+
+    /// Releases the deferred tasks that are within reach, and sets a goal on the way to the others.
+    fn advance(&mut self, agent: &mut Agent, results: &Results, chain: Chain) {
+        let mut from = 0;
+        while let Some(unit) = { self.chains.deferred.within(chain, from..u64::MAX).next() } {
+            // All up to the next carry wait for the same stretch.
+            let cached = results.carriers(chain, unit..u64::MAX).next().map(|carrier| carrier + 1);
+            let supplied = self.chains.supplied.within(chain, unit..u64::MAX).next();
+            let end = cached.into_iter().chain(supplied).min().unwrap_or(u64::MAX);
+            let class = {
+                let classes = self
+                    .chains
+                    .deferred
+                    .within(chain, unit..end)
+                    .map(|it| self.entries[&chain.job(it)].priority.class);
+                let mut others = classes.filter(|&class| class != Class::Watch);
+                others.next().into_iter().chain(others.next_back()).min().unwrap_or(Class::Watch)
+            };
+
+            let (job, goal) = (chain.job(unit), chain.job(self.reach(agent, results, chain.job(unit))));
+            if goal < job && self.ensure(agent, results, goal, Some(class.urgency())) {
+                self.chains.goals.set(goal, true);
+                from = end;
+            } else {
+                self.chains.deferred.set(job, false);
+                self.chains.dirty.insert(chain);
+                self.ask_for_carry(agent, job);
+            }
+        }
+    }
+}

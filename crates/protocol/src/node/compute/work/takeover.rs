@@ -1,0 +1,420 @@
+//! How the candidates of a frame agree on which of them computes it, without ever waiting for each other.
+//!
+//! A request stands at all three. The first holder runs the task, and meanwhile *bids*: it tells the others when it
+//! expects to be done. Another takes the task over if it would be done sooner, and if the task would otherwise be later
+//! than its own. For the spare that includes the time to fetch the frame. The new owner bids in turn, and whoever hears
+//! a better bid than its own stands by.
+
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use super::{Phase, Priority, Work};
+use crate::agent::Agent;
+use crate::estimate::{SILENCE_FACTOR, SLACK};
+use crate::machine::ms;
+use crate::model::frames::frame_tokens;
+use crate::node::compute::serve::Demand;
+use crate::node::service::Throughput;
+use crate::node::storage::block_index::BlockIndex;
+use crate::{Bid, Job, Link, Message, Time, timeline};
+
+/// A bid is repeated after an eighth of the time that it names, but within these bounds.
+const BID_INTERVALS: (Duration, Duration) = (ms(40), ms(500));
+/// A task is taken over only if that saves so much time.
+const MIN_GAIN: Duration = ms(75);
+/// A holder that has the result gets this long to answer, and whoever relies on us first to cancel their requests here.
+const ANSWER_TIMEOUT: Duration = ms(800);
+/// However deep the backlog, only so many of the most urgent tasks are bid for or taken over.
+const MAX_SPECULATIVE: usize = 64;
+
+/// This node's part in a task that goes to the holders of a frame.
+pub(super) struct Speculation {
+    pub frame: u64,
+    /// Since when the frame has been stored, which is about the same moment for all its candidates.
+    runnable: Option<Time>,
+    /// When we expect to be done, if the task is ours and can run.
+    finish: Option<Time>,
+    /// When we expect to have its input, if we took it over.
+    fetched: Time,
+    /// Since when it has been worth taking over, without a break.
+    late_since: Option<Time>,
+    next_bid: Time,
+    has_bid: bool,
+    /// Whether we have once given the task up while we were gathering its input.
+    has_yielded: bool,
+    rival: Option<Rival>,
+}
+
+#[derive(Clone, Copy)]
+struct Rival {
+    node: NodeId,
+    heard: Time,
+    /// `None` if it has the result.
+    left: Option<Duration>,
+}
+
+fn bid_interval(left: Duration) -> Duration {
+    (left / 8).clamp(BID_INTERVALS.0, BID_INTERVALS.1)
+}
+
+impl Rival {
+    /// How much longer its answer will take. Once it has missed a bid, it is taken to have stopped just after the last.
+    fn left(&self, now: Time) -> Duration {
+        let age = now - self.heard;
+        match self.left {
+            Some(left) if age > 2 * bid_interval(left) => left + age * SILENCE_FACTOR,
+            Some(left) => left.saturating_sub(age),
+            None if age < ANSWER_TIMEOUT => Duration::ZERO,
+            None => Duration::MAX,
+        }
+    }
+}
+
+/// What it would mean to take a task over.
+struct Prospect {
+    /// Until we would have its input, and until we would be done with it.
+    fetch: Duration,
+    ours: Duration,
+    /// The greatest age that any of our own tasks which it went ahead of would then reach.
+    displaced: Duration,
+}
+
+impl Speculation {
+    pub fn new(frame: u64) -> Speculation {
+        Speculation {
+            frame,
+            runnable: None,
+            finish: None,
+            fetched: Time::ZERO,
+            late_since: None,
+            next_bid: Time::ZERO,
+            has_bid: false,
+            has_yielded: false,
+            rival: None,
+        }
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.runnable.is_some()
+    }
+
+    fn bid(&mut self, agent: &mut Agent, job: Job, left: Duration) {
+        (self.finish, self.next_bid, self.has_bid) =
+            (Some(agent.now + left), agent.now + bid_interval(left), true);
+        timeline::bid(self.frame, left);
+        tell_others(agent, self.frame, job, Some(left));
+    }
+
+    /// Returns whether to leave the task to the bidder.
+    fn hear(&mut self, now: Time, node: NodeId, left: Option<Duration>) -> bool {
+        // Nobody bids before the frame is stored, so it can be fetched from now on.
+        self.runnable.get_or_insert(now);
+        let new = Rival { node, heard: now, left };
+        if self.rival.is_none_or(|old| old.node == node || new.left(now) < old.left(now)) {
+            self.rival = Some(new);
+        }
+        // By a margin, or two bids that crossed could each make the other's sender stand by.
+        let is_better = |left: Duration| self.finish.is_none_or(|finish| now + left + MIN_GAIN / 2 < finish);
+        left.is_none_or(is_better)
+    }
+
+    /// Whether `theirs` is so much longer that we should run the task. It is late against its neighbours only if it
+    /// would get older than the tasks that would make way for it. Under overload all are old, and none is moved.
+    fn is_worth_taking(&self, now: Time, theirs: Duration, prospect: &Prospect) -> bool {
+        let age = self.runnable.map_or(Duration::ZERO, |since| now - since);
+        theirs > prospect.ours + MIN_GAIN && age.saturating_add(theirs) > prospect.displaced + MIN_GAIN
+    }
+
+    /// Whether to take the task over now. One that would have to fetch the frame waits for about the time between two
+    /// bids, so that a holder can speak first. Otherwise both would start at once, and the traffic be wasted.
+    fn should_take(&mut self, now: Time, theirs: Duration, prospect: &Prospect) -> bool {
+        let is_late = self.is_runnable() && self.is_worth_taking(now, theirs, prospect);
+        self.late_since = self.late_since.or(Some(now)).filter(|_| is_late);
+        self.late_since.is_some_and(|since| prospect.fetch.is_zero() || now >= since + BID_INTERVALS.0)
+    }
+}
+
+impl Work {
+    pub fn heard(&mut self, agent: &mut Agent, demand: &Demand, Bid { job, by, left, .. }: Bid) {
+        // A bid is only a forecast, and an idle node's is a hopeful one. Most of a task is too much to stake on it.
+        if left.is_some() && self.is_mostly_done(job) {
+            return;
+        }
+        let is_first = self.is_first(demand, job);
+        let Some(entry) =
+            self.entries.get_mut(&job).filter(|entry| entry.phase != Phase::Failed && !entry.is_watched())
+        else {
+            return;
+        };
+        let Some(speculation) = &mut entry.speculation else { return };
+        // Whoever has turned to us has given up on the holders before us, and would never get their answer.
+        let candidates = agent.resolved.candidates(speculation.frame);
+        let rank = |node| candidates.iter().position(|&candidate| Some(candidate) == node);
+        let is_asked = rank(Some(by)).is_some_and(|theirs| !is_first || Some(theirs) > rank(agent.me));
+        // Bids can be wrong, so a core that has nothing else to do goes on until somebody has the result.
+        // Giving way drops what has been gathered. Were that done again and again, then with input that is slow to come
+        // the candidates would take the task from each other for ever.
+        let goes_on = match entry.phase {
+            Phase::Running { .. } => self.ready.is_empty(),
+            Phase::Gathering => speculation.has_yielded,
+            _ => false,
+        };
+        if is_asked && speculation.hear(agent.now, by, left) && !(goes_on && left.is_some()) {
+            speculation.has_yielded |= entry.phase == Phase::Gathering;
+            speculation.finish = None;
+            self.enter(agent, job, Phase::StandingBy);
+        }
+    }
+
+    /// Whether anybody relies on this node first of all for the task.
+    fn is_first(&self, demand: &Demand, job: Job) -> bool {
+        self.entries.get(&job).is_some_and(|entry| {
+            let mut requests = entry.askers.iter().map(|asker| &demand.requests[asker]);
+            requests.any(|request| request.ahead.is_empty() && entry.heeds(request.urgency))
+        })
+    }
+
+    /// Whether another holder has long had the result, and we only keep the task in case its askers turn to us.
+    /// A reader that is paused leaves a whole window of these, and they are the oldest.
+    fn is_settled(&self, now: Time, demand: &Demand, job: Job) -> bool {
+        let entry = &self.entries[&job];
+        let rival = entry.speculation.as_ref().and_then(|speculation| speculation.rival);
+        entry.phase == Phase::StandingBy
+            && rival.is_some_and(|rival| rival.left.is_none() && now >= rival.heard + ANSWER_TIMEOUT)
+            && !self.is_first(demand, job)
+    }
+
+    /// Somebody relies on us first of all. Only a holder that has taken the task over from us may keep it.
+    pub(super) fn assume(&mut self, agent: &mut Agent, job: Job) {
+        let entry = self.entries.get_mut(&job).expect("only tasks that exist are assumed");
+        let Some(speculation) = &mut entry.speculation else { return };
+        // A bidder may no longer be a candidate at all, as when the floor has passed the frame and its deal is forgotten.
+        let mut behind = agent
+            .resolved
+            .candidates(speculation.frame)
+            .into_iter()
+            .skip_while(|&node| Some(node) != agent.me);
+        speculation.rival.take_if(|rival| !behind.any(|node| node == rival.node));
+        if entry.phase == Phase::StandingBy && speculation.rival.is_none() {
+            self.enter(agent, job, Phase::Waiting);
+        }
+    }
+
+    /// Bids for the tasks that are ours, and takes over one that is late. Call with every tick.
+    pub(super) fn speculate(&mut self, agent: &mut Agent, demand: &Demand, input: &Input) {
+        let (now, hedging) = (agent.now, agent.resolved.run.as_ref().is_some_and(|run| run.hedging));
+        let open = self.speculative.iter().filter(|&&(_, job)| !self.is_settled(now, demand, job));
+        let mut queue: Vec<(Priority, Job)> = open.copied().take(MAX_SPECULATIVE).collect();
+        queue.retain(|(_, job)| self.entries[job].phase != Phase::Failed);
+        let finishes = self.finishes(queue.iter().map(|&(_, job)| job), input.incoming_bytes);
+
+        for (&(_, job), &left) in queue.iter().zip(&finishes) {
+            let entry = self.entries.get_mut(&job).expect("contested tasks exist");
+            let speculation = entry.speculation.as_mut().expect("they have a contest");
+            let is_ready = matches!(entry.phase, Phase::Ready | Phase::Running { .. });
+            if is_ready
+                || (speculation.runnable.is_none() && input.missing_bytes(agent, speculation.frame) == 0)
+            {
+                speculation.runnable.get_or_insert(now);
+            }
+            // One that waits for input makes no bid, since the other holder would wait as long. One that waits for
+            // memory has a queue before it, and that is what the other wants to know.
+            let is_queued = is_ready || (entry.phase == Phase::Waiting && speculation.is_runnable());
+            let is_taken = entry.phase == Phase::Gathering
+                && speculation.has_bid
+                && now < entry.since.max(speculation.fetched) + SLACK;
+            let left = if is_ready { left } else { left + speculation.fetched.saturating_sub(now) };
+            speculation.finish = (is_queued || is_taken).then_some(now + left);
+            if hedging && speculation.finish.is_some() && now >= speculation.next_bid {
+                speculation.bid(agent, job, left);
+            }
+        }
+
+        let has_backlog = self.queue() > 0;
+        for (index, &(priority, job)) in queue.iter().enumerate() {
+            let entry = &self.entries[&job];
+            let speculation = entry.speculation.as_ref().expect("they have a contest");
+            let theirs = match speculation.rival {
+                _ if entry.phase != Phase::StandingBy => continue,
+                // Its answer may be on a slow link, where ours would only queue behind it. If it has failed instead,
+                // whoever asked will turn to us.
+                Some(Rival { left: None, .. }) if !self.is_first(demand, job) => continue,
+                Some(rival) => rival.left(now),
+                None if hedging
+                    && speculation.is_runnable()
+                    && input.was_passed_over(agent, speculation.frame) =>
+                {
+                    Duration::MAX
+                }
+                None => continue,
+            };
+            // One that has never timed such a task has no reason to think itself quicker than the bidder.
+            let cost = Some(self.processor.time_for(self.cost(job))).filter(|cost| !cost.is_zero());
+            let cost = cost.or(speculation.rival.and_then(|rival| rival.left)).unwrap_or_default();
+            let younger =
+                queue.iter().zip(&finishes).skip(index + 1).filter(|((it, _), _)| it.class == priority.class);
+            let displaced = younger.filter_map(|((_, other), &left)| {
+                let theirs = self.entries[other].speculation.as_ref()?;
+                theirs
+                    .finish
+                    .map(|_| theirs.runnable.map_or(Duration::ZERO, |since| now - since) + left + cost)
+            });
+            let (fetch, displaced) =
+                (input.fetch_time(agent, speculation.frame), displaced.max().unwrap_or_default());
+            let prospect = Prospect { fetch, ours: finishes[index].max(fetch) + cost, displaced };
+            // A first holder that stood by must in the end run the task whatever it has, as nobody else may be asked.
+            let is_abandoned = theirs > prospect.ours + ANSWER_TIMEOUT
+                && self.is_first(demand, job)
+                && speculation.rival.is_some_and(|rival| now > rival.heard + ANSWER_TIMEOUT);
+            // With queues everywhere, fetching frames would only move them about, and load the links.
+            let theirs = if has_backlog && !fetch.is_zero() { Duration::ZERO } else { theirs };
+            let speculation = self.entries.get_mut(&job).and_then(|entry| entry.speculation.as_mut());
+            if is_abandoned
+                || speculation.is_some_and(|speculation| speculation.should_take(now, theirs, &prospect))
+            {
+                return self.take_over(agent, job, &prospect);
+            }
+        }
+    }
+
+    /// Were we to stop before the next tick, the other holder would not know that there is anything to wait for.
+    pub(super) fn bid_at_start(&mut self, agent: &mut Agent, job: Job) {
+        let left = self.finishes([job].into_iter(), 0)[0];
+        let is_worth_a_message =
+            left >= BID_INTERVALS.0 && agent.resolved.run.as_ref().is_some_and(|run| run.hedging);
+        let entry = self.entries.get_mut(&job).filter(|entry| !entry.is_watched());
+        let speculation = entry.and_then(|entry| entry.speculation.as_mut());
+        if let Some(speculation) =
+            speculation.filter(|speculation| is_worth_a_message && !speculation.has_bid)
+        {
+            speculation.bid(agent, job, left);
+        }
+    }
+
+    fn take_over(&mut self, agent: &mut Agent, job: Job, prospect: &Prospect) {
+        let entry = self.entries.get_mut(&job).expect("contested tasks exist");
+        let (speculation, left) = (entry.speculation.as_mut().expect("they have a contest"), prospect.ours);
+        tracing::debug!(frame = speculation.frame, ?left, theirs = ?speculation.rival.map(|it| it.left(agent.now)), "took over");
+        (speculation.rival, speculation.late_since, speculation.fetched) =
+            (None, None, agent.now + prospect.fetch);
+        speculation.bid(agent, job, left);
+        self.enter(agent, job, Phase::Waiting);
+    }
+
+    /// We have the result. The other holder need not hear of that if it has never had reason to think of the task.
+    pub(super) fn announce(&self, agent: &mut Agent, job: Job) {
+        if let Some(speculation) = &self.entries[&job].speculation
+            && !self.entries[&job].is_watched()
+            && (speculation.has_bid
+                || agent.resolved.candidates(speculation.frame).first().copied() != agent.me)
+        {
+            tell_others(agent, speculation.frame, job, None);
+        }
+    }
+}
+
+fn tell_others(agent: &mut Agent, frame: u64, job: Job, left: Option<Duration>) {
+    let Some((run, by)) = agent.view().run_id().zip(agent.me) else { return };
+    for node in agent.resolved.candidates(frame).into_iter().filter(|&node| node != by) {
+        agent.send(Link::Node(node), Message::Bid(Bid { run, job, by, left }));
+    }
+}
+
+/// The input that this node has, and how quickly it could get more.
+pub(in crate::node) struct Input<'a> {
+    pub block_index: &'a BlockIndex,
+    pub link: &'a Throughput,
+    /// What sources are sending already.
+    pub incoming_bytes: usize,
+}
+
+impl Input<'_> {
+    /// How much of the frame is not here, or not known to be on two nodes.
+    fn missing_bytes(&self, agent: &Agent, frame: u64) -> usize {
+        let Some(run) = &agent.resolved.run else { return usize::MAX };
+        let bytes = run.graph.inputs.iter().enumerate().map(|(input, endpoint)| {
+            let tokens = frame_tokens(&run.graph, input, frame);
+            tokens.end.min(run.bounds.ends[input]).saturating_sub(tokens.start) as usize
+                * run.graph[endpoint.stream].shape.bytes()
+        });
+        bytes
+            .sum::<usize>()
+            .saturating_sub(self.block_index.frame(frame).map(|held| held.item.replicated).sum())
+    }
+
+    /// The time to fetch what is missing of the frame. A link that has never been timed is taken to be slow.
+    fn fetch_time(&self, agent: &Agent, frame: u64) -> Duration {
+        match self.missing_bytes(agent, frame) {
+            0 => Duration::ZERO,
+            bytes => self.link.time_for(bytes.saturating_add(self.incoming_bytes)).unwrap_or(SLACK),
+        }
+    }
+
+    /// Whether a source has sent some of the frame to a spare in place of the first holder, which is then not worth
+    /// waiting for: it was late, and would be later still for having to fetch that part.
+    fn was_passed_over(&self, agent: &Agent, frame: u64) -> bool {
+        let first = agent.resolved.candidates(frame).first().copied();
+        self.block_index
+            .frame(frame)
+            .any(|held| held.partner.is_some_and(|partner| Some(partner.node) != first))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: NodeId = NodeId(1);
+
+    /// A second holder whose frame came at time zero, and which needs 200 ms for the task.
+    fn takes(bid: (u64, u64), now: u64, displaced: u64) -> bool {
+        let mut speculation = Speculation { runnable: Some(ms(0)), ..Speculation::new(0) };
+        speculation.hear(ms(bid.0), FIRST, Some(ms(bid.1)));
+        let theirs = speculation.rival.unwrap().left(ms(now));
+        speculation.should_take(
+            ms(now),
+            theirs,
+            &Prospect { fetch: ms(0), ours: ms(200), displaced: ms(displaced) },
+        )
+    }
+
+    #[test]
+    fn a_slow_holder_is_relieved_and_one_that_is_nearly_as_quick_is_not() {
+        assert!(takes((0, 700), 10, 0));
+        assert!(!takes((0, 250), 10, 0));
+    }
+
+    #[test]
+    fn a_silent_holder_is_relieved_once_it_has_missed_a_bid() {
+        assert!(!takes((0, 100), 75, 0));
+        assert!(takes((0, 100), 85, 0));
+    }
+
+    #[test]
+    fn a_spare_fetches_the_frame_only_if_the_second_holder_has_made_no_better_bid() {
+        let prospect = Prospect { fetch: ms(50), ours: ms(250), displaced: ms(0) };
+        let takes = |seconds_bid: u64| {
+            let mut speculation = Speculation::new(0);
+            speculation.hear(ms(0), FIRST, Some(ms(900)));
+            assert!(!speculation.should_take(ms(10), speculation.rival.unwrap().left(ms(10)), &prospect));
+            speculation.hear(ms(20), NodeId(2), Some(ms(seconds_bid)));
+            speculation.should_take(ms(50), speculation.rival.unwrap().left(ms(50)), &prospect)
+        };
+        assert!(takes(600) && !takes(300));
+    }
+
+    #[test]
+    fn nothing_moves_when_the_second_holders_own_tasks_are_as_late() {
+        assert!(takes((2000, 700), 2010, 2000));
+        assert!(!takes((2000, 700), 2010, 2700));
+    }
+
+    #[test]
+    fn of_two_bids_that_cross_only_the_worse_gives_way() {
+        let running = |finish| Speculation { finish: Some(ms(finish)), ..Speculation::new(0) };
+        assert!(running(400).hear(ms(0), FIRST, Some(ms(200))));
+        assert!(!running(200).hear(ms(0), FIRST, Some(ms(400))));
+        assert!(!running(210).hear(ms(0), FIRST, Some(ms(200))));
+    }
+}

@@ -1,0 +1,411 @@
+//! A node as a holder: it takes blocks, vouches for them, and lets them go below the floor.
+
+use bytes::Bytes;
+use retune_graph::Position;
+
+use super::block_index::{BlockIndex, keys};
+use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
+use crate::model::frames::{frame_tokens, source_token_bytes};
+use crate::model::view::{RunId, SourceEntry, Standing, TableEntry};
+use crate::node::{Node, WriteError};
+use crate::settings::MAX_UNSEEN_FRAMES;
+use crate::wire::inventory::{Condition, Page};
+use crate::{Link, Message, timeline};
+
+/// How many restarts a source may be ahead of all that a node has heard of.
+const UNSEEN_INCARNATIONS: u32 = 16;
+
+/// Blocks that wait for a slow disk are better left at their sources, from where they can go elsewhere.
+const MAX_WRITE_QUEUE: usize = 128 << 20;
+
+impl Node {
+    /// `None` until the controller has let this process in, and while it is expelled.
+    pub(in crate::node) fn receipt(&self) -> Option<Receipt> {
+        let (node, roster) = (self.agent.me?, &self.agent.view().roster);
+        let member = roster
+            .get(node)
+            .filter(|member| member.boot == self.boot && member.standing != Standing::Expelled)?;
+        Some(Receipt { holder: Holder { node, since: member.since }, roster: roster.changed })
+    }
+
+    pub(in crate::node) fn is_current(&self, run: RunId) -> bool {
+        self.receipt().is_some() && self.agent.view().run_id() == Some(run)
+    }
+
+    /// Whether the view has a use for blocks under this key.
+    pub(in crate::node) fn is_wanted(&self, label: Label) -> bool {
+        let view = self.agent.view();
+        view.run_id() == Some(label.run)
+            && match label.key {
+                Key::Input { frame, .. } => frame >= view.marks.first_frame,
+                Key::Snapshot { position, revision, .. } => {
+                    position >= view.marks.floor && revision >= view.amendments.revision_at(position)
+                }
+                Key::Table { hash, .. } => {
+                    view.tables.iter().any(|entry| entry.hash == hash && !entry.expired)
+                }
+                Key::Spill { .. } => false,
+            }
+    }
+
+    /// Whether the run can have such a block yet. Any other would take room on the disk that nothing ever frees.
+    pub(in crate::node) fn is_within_run(&self, label: Label) -> bool {
+        let (view, Some(run)) = (self.agent.view(), &self.agent.resolved.run) else { return false };
+        match label.key {
+            Key::Input { frame, source } => {
+                // The sender's view may be newer than ours: by a whole window of input, and a few restarts.
+                let limit = view.marks.limit.0.div_ceil(run.graph.frame);
+                let last_frame = limit + limit.saturating_sub(view.marks.first_frame).max(MAX_UNSEEN_FRAMES);
+                let incarnation = view.sources.get(source).map_or(0, |entry| entry.incarnation);
+                frame <= last_frame && label.incarnation <= incarnation.saturating_add(UNSEEN_INCARNATIONS)
+            }
+            Key::Table { hash, chunk } => {
+                let has_chunk = |entry: &TableEntry| entry.hash == hash && chunk < entry.chunks();
+                label.incarnation == 0 && view.tables.iter().any(has_chunk)
+            }
+            Key::Snapshot { .. } => true,
+            Key::Spill { .. } => false,
+        }
+    }
+
+    /// A table's chunk must be part of the contents that its hash names.
+    fn is_authentic(&self, label: Label, body: &[u8]) -> bool {
+        let Key::Table { hash, chunk } = label.key else { return true };
+        self.agent
+            .view()
+            .tables
+            .iter()
+            .any(|entry| entry.hash == hash && !entry.expired && entry.has_chunk(chunk, body))
+    }
+
+    pub(in crate::node) fn admit(&self, item: Item, body_len: usize, is_intact: bool) -> Result<(), Refusal> {
+        let Item { label, replicated } = item;
+        let is_roomy = self.block_index.writing_bytes == 0
+            || body_len == 0
+            || self.block_index.writing_bytes.saturating_add(self.profile.footprint.in_memory(body_len))
+                <= self.room() / 2;
+        if !self.is_current(label.run) || !self.is_wanted(label) || !is_roomy || label.len == 0 || !is_intact
+        {
+            return Err(Refusal::NotNow);
+        }
+        if !self.is_within_run(label) {
+            return Err(Refusal::NotNow);
+        }
+        if let Key::Table { hash, .. } = label.key
+            && self.agent.view().tables.iter().all(|entry| entry.hash != hash || entry.from.is_none())
+            && !self.disk_reserve.admits_staged(&self.block_index, label)
+        {
+            return Err(Refusal::NotNow);
+        }
+        let (Key::Input { frame, source }, Some(run)) = (label.key, &self.agent.resolved.run) else {
+            return Ok(());
+        };
+        if replicated < label.len && self.respondent.is_sealed(self.agent.view().version()) {
+            return Err(Refusal::NotNow);
+        }
+        let entry = self.agent.view().sources.get(source).ok_or(Refusal::NotNow)?;
+        let (tokens, token_bytes) =
+            (frame_tokens(&run.graph, entry.input, frame), source_token_bytes(&run.graph, entry));
+        if !label.len.is_multiple_of(token_bytes)
+            || (label.len / token_bytes) as u64 > tokens.end - tokens.start
+        {
+            return Err(Refusal::NotNow);
+        }
+        if !self.disk_reserve.admits(self.agent.view(), run, &self.block_index, label) {
+            return Err(Refusal::NoRoom);
+        }
+        // Until we know what a new incarnation found, we cannot tell how much of an older block it must repeat.
+        let is_unheard_of = entry.adoptions.latest() < Some(label.incarnation);
+        if is_unheard_of
+            && self.block_index.all_under(label.key).any(|old| old.label.incarnation < label.incarnation)
+        {
+            return Err(Refusal::NotNow);
+        }
+        // An old incarnation's block must not gain a second copy behind the back of the new one's scan.
+        let fence = entry.incarnation.max(self.fences.get(&source).copied().unwrap_or(0));
+        // A recovery scan finds every replicated block, unless it passes over nodes that are written off. Even then no
+        // source may begin before `ingested`.
+        let is_ingested = || {
+            tokens.end <= run.graph.input_before(entry.input, self.agent.view().marks.ingested)
+                && !entry.is_taken_over(label.incarnation, frame)
+        };
+        let is_found =
+            || replicated == label.len && (!self.agent.view().roster.has_write_offs() || is_ingested());
+        // Nor can a recovery scan overrule what is known to be acknowledged, or what it has found itself.
+        let is_final = || self.agent.resolved.acknowledged_bytes(item) == label.len;
+        let is_adopted = || entry.is_decided() && self.agent.resolved.standing_bytes(item) > 0;
+        let stands = || fence == entry.incarnation && (is_adopted() || is_final());
+        if label.incarnation < fence && !is_found() && !stands() { Err(Refusal::Fenced) } else { Ok(()) }
+    }
+
+    pub(in crate::node) fn grant(&mut self) {
+        let room = (self.room() / 2).min(MAX_WRITE_QUEUE).saturating_sub(self.block_index.writing_bytes);
+        loop {
+            let is_empty = self.block_index.writing_bytes == 0 && !self.grant_queue.is_receiving();
+            let Some((link, label)) =
+                self.grant_queue.grant(self.agent.now, Some(room).filter(|_| !is_empty))
+            else {
+                break;
+            };
+            timeline::block(label, "granted");
+            self.load.begin(self.agent.now, label);
+            self.agent.send(link, Message::Grant { label });
+        }
+        self.load.set_busy(
+            self.agent.now,
+            self.grant_queue.is_receiving(),
+            self.block_index.writing_bytes > 0,
+        );
+    }
+
+    pub(in crate::node) fn received(&mut self, from: Link, label: Label) {
+        timeline::block(label, "received");
+        if let Some(granted) = self.grant_queue.close(from, label) {
+            self.load.received(granted..self.agent.now, label.len, self.frame_bytes());
+        } else if self.is_current(label.run) {
+            self.load.begin(self.agent.now, label);
+        }
+    }
+
+    pub(in crate::node) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, body: Bytes) {
+        let is_sound = is_intact && item.label.fits(&body) && self.is_authentic(item.label, &body);
+        let outcome = self.admit(item, body.len(), is_sound).and_then(|()| {
+            self.block_index.put_over(item, body, from, |old| self.agent.resolved.standing_bytes(old))
+        });
+        match (from, outcome, self.receipt()) {
+            (Some(link), Ok(Some(label)), Some(receipt)) => {
+                let receipt = self.receipt_key.sign(label, receipt);
+                self.agent.send(link, Message::Stored { label, receipt })
+            }
+            (Some(link), Err(why), _) => self.agent.send(link, Message::Refused { label: item.label, why }),
+            _ => {}
+        }
+    }
+
+    pub(in crate::node) fn written(&mut self, label: Label, outcome: Result<(), WriteError>) {
+        timeline::block(label, "synced");
+        let is_synced = outcome.is_ok();
+        match outcome {
+            Ok(()) => self.disk.wrote(),
+            // Without a table the node can do no work, so for that there must be room.
+            Err(error @ WriteError::OverAllowance) if !matches!(label.key, Key::Table { .. }) => {
+                self.disk.found_no_room(error.to_string())
+            }
+            Err(error) => self.disk.write_failed(error.to_string(), label.len),
+        }
+        self.load.written(self.agent.now, label.len, self.frame_bytes());
+        let owed = self.block_index.written(label, is_synced, self.agent.view().roster.changed);
+        // Only now, after the sync: the source forgets a block once two nodes have said this.
+        let receipt = self.receipt().filter(|_| is_synced && self.is_current(label.run));
+        let receipt = receipt.map(|receipt| self.receipt_key.sign(label, receipt));
+        for link in owed {
+            let refused = Message::Refused { label, why: Refusal::NotNow };
+            self.agent.send(link, receipt.map_or(refused, |receipt| Message::Stored { label, receipt }));
+        }
+        let Some(held) =
+            self.block_index.held.get(&label.key).copied().filter(|held| held.item.label == label)
+        else {
+            return;
+        };
+        self.disk.written_bytes += label.len as u64;
+        if !self.is_wanted(label) || self.agent.resolved.standing_bytes(held.item) == 0 {
+            self.block_index.free(label);
+            return;
+        }
+        self.repair.expect(self.agent.now, label.key);
+        self.excess_replicas.suspect(&self.agent, label.key);
+        if let Some(partner) = held.partner {
+            self.repair.partner(&self.agent, &mut self.block_index, label, partner, false);
+        }
+        self.dirty.insert(label.key);
+    }
+
+    pub(in crate::node) fn replicated(&mut self, label: Label, holders: [Holder; 2]) {
+        timeline::block(label, "settled");
+        let is_other = |holder: &Holder| Some(holder.node) != self.agent.me;
+        let Some(held) = self.block_index.record(label) else { return };
+        // This may be old news, so it displaces no partner.
+        let partner = held.partner.or(holders.into_iter().find(is_other));
+        if holders[0] != holders[1] && holders.iter().all(is_other) {
+            self.excess_replicas.check(self.agent.now, label.key);
+        }
+        if let Some(partner) = partner {
+            self.repair.partner(&self.agent, &mut self.block_index, label, partner, true);
+            self.dirty.insert(label.key);
+        }
+    }
+
+    /// How many bytes of a block of input may be computed from.
+    pub(in crate::node) fn final_bytes(&self, item: Item) -> usize {
+        match item.replicated == item.label.len {
+            true => item.replicated,
+            // A restart loses the word that a block is replicated, and there may be no room for another copy.
+            false => item.replicated.max(self.agent.resolved.acknowledged_bytes(item)),
+        }
+    }
+
+    pub(in crate::node) fn scan(
+        &mut self,
+        from: Link,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        from_frame: u64,
+    ) {
+        // An incarnation that the controller never gave out would fence every real one. A real one asks again.
+        let is_known =
+            self.agent.view().sources.get(source).is_some_and(|entry| incarnation <= entry.incarnation);
+        let Some(receipt) = self.receipt().filter(|_| self.is_current(run) && is_known) else {
+            return;
+        };
+        let fence = self.fences.entry(source).or_default();
+        if incarnation > *fence {
+            *fence = incarnation;
+            self.repair.stop_awaiting(self.agent.now, source);
+        }
+        if !self.clients.may_scan(self.agent.now, from) {
+            return;
+        }
+        let is_theirs = |item: &Item| {
+            item.label.run == run && matches!(item.label.key, Key::Input { source: s, .. } if s == source)
+        };
+        let mut lookups = 0;
+        let synced =
+            search(&self.block_index, source, from_frame).inspect(|_| lookups += 1).filter(is_theirs);
+        let quarantine = self.block_index.quarantine();
+        let pending =
+            self.block_index.writing().chain(quarantine.undecided()).map(|it| (it, Condition::Pending));
+        let others = pending.chain(quarantine.damaged().map(|it| (it, Condition::Damaged)));
+        let page = Page::new(from_frame, synced, others.filter(|(item, _)| is_theirs(item)));
+        self.clients.note_scanned(self.agent.now, from, lookups);
+        let first_frame = self.agent.view().marks.first_frame;
+        self.agent.send(from, Message::Scanned { incarnation, page, first_frame, receipt });
+    }
+
+    /// Frees the blocks that are overruled by adoptions which `old`, an earlier list of the sources, lacks.
+    pub(in crate::node) fn free_overruled(&mut self, old: &[SourceEntry]) {
+        let known =
+            |source: SourceId| old.get(source).and_then(|entry| entry.adoptions.latest()).unwrap_or(1);
+        let sources = self.agent.view().sources.iter().enumerate();
+        let changed = sources.filter_map(|(source, entry)| entry.adoptions.taken_over_from(known(source)));
+        let Some(from) = changed.min() else { return };
+        let held = self.block_index.held.range(keys(from..u64::MAX)).map(|(_, held)| held.item);
+        let items = held.chain(self.block_index.quarantine().items());
+        for item in items.filter(|&item| self.agent.resolved.standing_bytes(item) == 0).collect::<Vec<_>>() {
+            self.block_index.free(item.label);
+        }
+    }
+
+    /// Frees what the view has no more use for. Only when `all` is every block looked at.
+    pub(in crate::node) fn trim(&mut self, all: bool) {
+        let marks = &self.agent.view().marks;
+        let old_input = ..Key::Input { frame: marks.first_frame, source: 0 };
+        let other = Key::Snapshot { position: Position(0), revision: 0, chunk: 0 }..;
+        let held = &self.block_index.held;
+        let suspects: Vec<Label> = match all {
+            true => held.values().map(|held| held.item.label).collect(),
+            false => {
+                held.range(old_input).chain(held.range(other)).map(|(_, held)| held.item.label).collect()
+            }
+        };
+        let unreadable = self.block_index.quarantine().items().map(|item| item.label);
+        for label in
+            suspects.into_iter().chain(unreadable).filter(|&label| !self.is_wanted(label)).collect::<Vec<_>>()
+        {
+            self.block_index.free(label);
+            self.repair.forget(label.key);
+        }
+    }
+}
+
+/// The blocks of a source from a frame on, in order, among at most two others of each frame.
+fn search(block_index: &BlockIndex, source: SourceId, from_frame: u64) -> impl Iterator<Item = Item> {
+    let first_from = move |frame| block_index.held.range(Key::Input { frame, source }..).next();
+    let found = std::iter::successors(first_from(from_frame), move |&(&key, _)| match key {
+        Key::Input { frame, source: other } => first_from(frame + u64::from(other >= source)),
+        _ => None,
+    });
+    found.map(|(_, held)| held.item)
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_compiler::NodeId;
+
+    use super::*;
+    use crate::fixture::{build, view};
+    use crate::model::frames::block_name;
+    use crate::model::resolved_view::ResolvedView;
+    use crate::model::view::{Adopted, Member, Profile};
+    use crate::node::DiskReserve;
+    use crate::{Net, ValueRequest, Via};
+
+    const KEY: Key = Key::Input { frame: 0, source: 0 };
+    const PEER: Link = Link::Node(NodeId(1));
+
+    /// The second incarnation found three tokens, and has had `acknowledged` by now.
+    fn node(acknowledged: u64) -> Node {
+        let profile = Profile { memory_bytes: 1 << 30, disk_bytes: 1 << 30, ..Profile::default() };
+        let mut node = Node::new(profile.clone(), None, Vec::new(), build, 1);
+        let mut source = SourceEntry { incarnation: 2, acknowledged, ..SourceEntry::new(0, 0..1) };
+        source.adoptions.push(2, Adopted { from: 0, extent: 3, strays: Vec::new() });
+        let mut view = view();
+        view.sources.edit(1).push(source);
+        view.roster.edit(1).0 = vec![Member::new(profile.clone(), node.boot, 1); 3];
+        view.marks.edit(1).limit = Position(80);
+        (node.agent.resolved, node.agent.me) = (ResolvedView::new(view, build), Some(NodeId(0)));
+        node.disk_reserve =
+            DiskReserve::new(&profile, node.agent.view(), node.agent.resolved.run.as_ref().unwrap());
+        node
+    }
+
+    fn label(incarnation: u32, bytes: &[u8]) -> Label {
+        Label::new(RunId(1), KEY, incarnation, bytes)
+    }
+
+    /// Returns the node's reply, if it has one at once.
+    fn tell(node: &mut Node, message: Message, body: &'static [u8]) -> Option<Message> {
+        node.dispatch(PEER, message, body.into(), None);
+        node.agent
+            .out
+            .drain(..)
+            .find_map(|it| if let Net::Send { message, .. } = it { Some(message) } else { None })
+    }
+
+    fn put(node: &mut Node, incarnation: u32, bytes: &'static [u8]) -> Result<(), Refusal> {
+        let label = label(incarnation, bytes);
+        if let Some(Message::Refused { why, .. }) =
+            tell(node, Message::Put(Item { label, replicated: 0 }), bytes)
+        {
+            return Err(why);
+        }
+        node.written(label, Ok(()));
+        node.agent.out.clear();
+        Ok(())
+    }
+
+    fn serves(node: &mut Node, tokens: usize) -> bool {
+        let graph = &node.agent.resolved.run.as_ref().unwrap().graph;
+        let (name, via) = (block_name(graph, &node.agent.view().sources[0], 0, tokens), Via::Block(KEY));
+        let request = ValueRequest {
+            id: 0,
+            run: RunId(1),
+            routing: 1,
+            name,
+            via,
+            ahead: Default::default(),
+            urgency: None,
+        };
+        matches!(tell(node, Message::ValueRequest(request), b""), Some(Message::Answer { .. }))
+    }
+
+    #[test]
+    fn of_a_block_that_is_not_replicated_only_the_acknowledged_part_that_stands_is_served() {
+        for (acknowledged, served) in [(0, 0), (2, 2), (8, 3)] {
+            let mut holder = node(acknowledged);
+            assert_eq!(put(&mut holder, 1, b"samples!"), Ok(()));
+            assert!(served == 0 || serves(&mut holder, served));
+            assert!(!serves(&mut holder, served + 1));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! A node's part in an [inventory poll](crate::wire::inventory_poll).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use super::block_index::keys;
+use crate::machine::ms;
+use crate::model::block::{Item, Key, Label, SourceId};
+use crate::model::frames::{block_name, frame_of};
+use crate::node::Node;
+use crate::wire::inventory_poll::{Answer, Question};
+use crate::wire::report::SourceReport;
+use crate::{Link, Message, Time};
+
+/// An answer lists so many stretches exactly, and at most one more for each source.
+const MAX_STRETCHES: usize = 4096;
+/// A source that waits says so several times in this time.
+const WAITING_TIMEOUT: Duration = ms(1000);
+
+/// What a node remembers for inventory polls, and from them.
+#[derive(Default)]
+pub(in crate::node) struct Respondent {
+    /// When each source last said that it waits for the cluster.
+    waiting: BTreeMap<SourceId, Time>,
+    sealed_until: u64,
+}
+
+impl Respondent {
+    /// Whether new input must be refused under this version of the view.
+    pub fn is_sealed(&self, version: u64) -> bool {
+        version < self.sealed_until
+    }
+}
+
+impl Node {
+    pub(in crate::node) fn hear_source(&mut self, report: &SourceReport) {
+        let entry = self.agent.view().sources.get(report.source);
+        let is_latest = entry.is_some_and(|entry| entry.is_opened_by(report.incarnation, report.secret));
+        if report.is_busy && is_latest && self.is_current(report.run) {
+            self.respondent.waiting.insert(report.source, self.agent.now);
+        }
+    }
+
+    /// The leader asks again if it gets no answer.
+    pub(in crate::node) fn answer_inventory_poll(&mut self, question: Question) {
+        let (view, Some(run)) = (self.agent.view(), &self.agent.resolved.run) else { return };
+        if !self.is_current(question.run) || view.version() < question.version {
+            return;
+        }
+        let known = view.sources.iter().zip(&question.known);
+        let first_frame = known.map(|(entry, &known)| frame_of(&run.graph, entry.input, known)).min();
+        let synced = self.block_index.held.range(keys(first_frame.unwrap_or(u64::MAX)..u64::MAX));
+        let synced = synced.map(|(_, held)| held.item);
+        let all =
+            || synced.clone().chain(self.block_index.writing()).chain(self.block_index.quarantine().items());
+        let unknown_tokens = |label: Label, len| {
+            let Key::Input { frame, source } = label.key else { return None };
+            let tokens = block_name(&run.graph, view.sources.get(source)?, frame, len).tokens;
+            let is_news = !tokens.is_empty() && tokens.end > *question.known.get(source)?;
+            (is_news && label.run == run.id).then_some((source, tokens))
+        };
+        let standing = |item| self.agent.resolved.standing_bytes(item);
+        let held = stretches(all().filter_map(|item| unknown_tokens(item.label, standing(item))));
+        let replicated =
+            synced.clone().filter_map(|item| unknown_tokens(item.label, item.replicated.min(standing(item))));
+        let replicated = stretches(replicated.take(MAX_STRETCHES));
+        let damaged = BTreeSet::from_iter(self.block_index.quarantine().damaged().map(|item| item.label));
+        let probe = |&(source, token): &(SourceId, u64)| {
+            let entry = view.sources.get(source)?;
+            let frame = frame_of(&run.graph, entry.input, token);
+            let key = Key::Input { frame, source };
+            let items =
+                self.block_index.all_under(key).chain(self.block_index.held.get(&key).map(|it| it.item));
+            let has_token = |&item: &Item| {
+                item.label.run == run.id
+                    && block_name(&run.graph, entry, frame, standing(item)).tokens.contains(&token)
+            };
+            Some(((source, token), items.filter(has_token).map(|it| damaged.contains(&it.label)).min()?))
+        };
+        let probed = question.probed.iter().filter_map(probe).collect();
+        let claims = BTreeMap::from_iter(question.claims);
+        let mut omitted = BTreeMap::new();
+        for item in all().filter(|_| !claims.is_empty()) {
+            if let Some((source, tokens)) = unknown_tokens(item.label, standing(item))
+                && claims.get(&source).is_some_and(|claim| claim.omits(tokens))
+            {
+                *omitted.entry(source).or_insert(true) &= damaged.contains(&item.label);
+            }
+        }
+        let omitted = omitted.into_iter().collect();
+
+        let (now, respondent) = (self.agent.now, &mut self.respondent);
+        respondent.sealed_until = respondent.sealed_until.max(question.sealed_until);
+        respondent.waiting.retain(|_, heard| now < *heard + WAITING_TIMEOUT);
+        let waiting = respondent.waiting.keys().copied().collect();
+        self.agent.send(
+            Link::Controller,
+            Message::Counted(Answer { began: question.began, held, replicated, probed, omitted, waiting }),
+        );
+    }
+}
+
+/// Joins the blocks of each source that follow one another. The result may cover more tokens, but never fewer.
+fn stretches(blocks: impl Iterator<Item = (SourceId, Range<u64>)>) -> Vec<(SourceId, Range<u64>)> {
+    let mut stretches: Vec<(SourceId, Range<u64>)> = Vec::new();
+    let mut last_of: BTreeMap<SourceId, usize> = BTreeMap::new();
+    for (source, tokens) in blocks {
+        let is_full = stretches.len() >= MAX_STRETCHES;
+        match last_of.get(&source).map(|&index| &mut stretches[index].1) {
+            Some(last) if is_full || last.end == tokens.start => {
+                *last = last.start.min(tokens.start)..last.end.max(tokens.end);
+            }
+            _ => {
+                last_of.insert(source, stretches.len());
+                stretches.push((source, tokens));
+            }
+        }
+    }
+    stretches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbours_are_joined_and_gaps_are_kept() {
+        let blocks = [(0, 0..4), (1, 0..4), (0, 4..8), (1, 8..12), (0, 12..14)];
+        assert_eq!(stretches(blocks.into_iter()), [(0, 0..8), (1, 0..4), (1, 8..12), (0, 12..14)]);
+    }
+
+    #[test]
+    fn a_long_backlog_makes_a_short_list_that_leaves_nothing_out() {
+        let blocks = (0..100_000).map(|frame| (0, 2 * frame..2 * frame + 1)).chain([(1, 5..6)]);
+        let listed = stretches(blocks);
+        assert_eq!(listed[MAX_STRETCHES - 1..], [(0, 2 * MAX_STRETCHES as u64 - 2..199_999), (1, 5..6)]);
+    }
+}

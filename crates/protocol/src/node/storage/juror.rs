@@ -1,0 +1,136 @@
+//! A node as one of a source's [`Jury`](crate::model::view::Jury): it votes for one content of each frame.
+//!
+//! It sees only the label, which has a digest. But a frame that is flushed has several blocks, each longer than the
+//! last. Those are shown to it whole, so that it can check that each begins with the one before.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::limits::max_standing_requests;
+use crate::model::block::{Key, Label, Refusal, SourceId};
+use crate::node::Node;
+use crate::settings::MAX_OPEN_BALLOTS;
+use crate::{Link, Message, Secret};
+
+/// What this process has voted for.
+#[derive(Default)]
+pub(in crate::node) struct Juror {
+    records: BTreeMap<SourceId, Record>,
+    /// Of all records together.
+    blocks: usize,
+}
+
+/// Of one incarnation.
+#[derive(Default)]
+struct Record {
+    incarnation: u32,
+    /// Earlier frames have been forgotten, and get no more votes.
+    first_frame: u64,
+    /// The last block of each frame, with the hash of its plain bytes if it was shown.
+    blocks: BTreeMap<u64, (Label, Option<blake3::Hash>)>,
+}
+
+impl Juror {
+    /// Whether to vote for a block of the newest incarnation. If so, it is remembered.
+    fn agrees(&mut self, label: Label, plain: Option<&[u8]>) -> bool {
+        let Key::Input { frame, source } = label.key else { return false };
+        let record = self.records.entry(source).or_default();
+        if label.incarnation > record.incarnation {
+            self.blocks -= record.blocks.len();
+            *record = Record { incarnation: label.incarnation, ..Record::default() };
+        }
+        let is_consistent = match record.blocks.get(&frame) {
+            Some(&(old, _)) if old == label => return true,
+            Some(&(old, hash)) => {
+                let beginning = plain.and_then(|bytes| bytes.get(..old.len));
+                beginning.is_some_and(|bytes| hash == Some(blake3::hash(bytes)))
+            }
+            None => frame >= record.first_frame,
+        };
+        self.blocks -= record.blocks.len();
+        if is_consistent {
+            record.blocks.insert(frame, (label, plain.map(blake3::hash)));
+        }
+        if record.blocks.len() > MAX_OPEN_BALLOTS as usize {
+            record.first_frame = record.blocks.pop_first().map_or(0, |(oldest, _)| oldest + 1);
+        }
+        self.blocks += record.blocks.len();
+        is_consistent
+    }
+
+    /// No node votes for a frame that is freed.
+    pub fn forget_before(&mut self, frame: u64) {
+        for record in self.records.values_mut() {
+            self.blocks -= record.blocks.extract_if(..frame, |_, _| true).count();
+        }
+    }
+}
+
+impl Node {
+    /// It says nothing if it will never vote for this block.
+    pub(in crate::node) fn vote(&mut self, from: Link, label: Label, secret: Secret, body: Option<Bytes>) {
+        let Key::Input { frame, source } = label.key else { return };
+        let is_ahead = self.is_ahead_of_view(label);
+        if is_ahead {
+            self.agent.need_view(from, self.agent.view().version() + 1);
+        }
+        let is_possible = self.is_current(label.run)
+            && self.is_wanted(label)
+            && self.is_within_run(label)
+            && self.has_room_to_vote(frame)
+            && label.len <= self.largest_block_bytes;
+        let is_true = |body: &Bytes| label == label.with_digest(body) && label.fits(body);
+        if is_ahead || !is_possible || label.digest.is_none() || !body.as_ref().is_none_or(is_true) {
+            return self.agent.send(from, Message::Voted { label, vote: None });
+        }
+        let entry = &self.agent.view().sources[source];
+        if label.incarnation < entry.incarnation {
+            return self.agent.send(from, Message::Refused { label, why: Refusal::Fenced });
+        }
+        let (Some(me), Some(jury)) = (self.agent.me, &entry.jury) else { return };
+        if jury.has_seat(me) && entry.is_opened_by(label.incarnation, secret) {
+            let plain = body.map(|body| label.unpack(&body, 0..label.len));
+            if self.juror.agrees(label, plain.as_deref()) {
+                self.agent.send(from, Message::Voted { label, vote: Some(self.receipt_key.vote(label, me)) });
+            }
+        }
+    }
+
+    /// The limit of ingress leaves memory for every block before it. A source may know of a later limit than we do, and
+    /// all sources together get a share of the memory for that.
+    fn has_room_to_vote(&self, frame: u64) -> bool {
+        let limit = self.agent.view().marks.limit.0;
+        self.juror.blocks < max_standing_requests(self.profile.memory_bytes)
+            || self.agent.resolved.run.as_ref().is_some_and(|run| frame < limit.div_ceil(run.graph.frame))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::view::RunId;
+
+    fn label(frame: u64, bytes: &[u8]) -> Label {
+        Label::new(RunId(1), Key::Input { frame, source: 0 }, 1, bytes).with_digest(bytes)
+    }
+
+    #[test]
+    fn a_later_block_of_a_frame_must_be_seen_to_begin_with_the_last() {
+        let mut juror = Juror::default();
+        let mut shown = |bytes: &[u8]| juror.agrees(label(0, bytes), Some(bytes));
+        assert!(shown(b"sam") && shown(b"sam") && shown(b"sample"));
+        assert!(!shown(b"samovar") && !shown(b"sim") && !shown(b"simple"));
+        assert!(!juror.agrees(label(0, b"samples"), None));
+
+        assert!(juror.agrees(label(1, b"sam"), None) && juror.agrees(label(1, b"sam"), None));
+        assert!(!juror.agrees(label(1, b"sim"), None) && !juror.agrees(label(1, b"simple"), Some(b"simple")));
+    }
+
+    #[test]
+    fn a_frame_that_has_been_forgotten_gets_no_vote() {
+        let mut juror = Juror::default();
+        assert!((0..=MAX_OPEN_BALLOTS).all(|frame| juror.agrees(label(frame, b"sample"), None)));
+        assert!(!juror.agrees(label(0, b"simple"), None) && juror.agrees(label(1, b"sample"), None));
+    }
+}

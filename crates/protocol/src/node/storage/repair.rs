@@ -1,0 +1,559 @@
+//! Keeps every input block on two of its frame's candidates, on different hosts if they allow.
+//!
+//! This one loop restores copies after a loss, finds out what is replicated after a restart or a source's death,
+//! hands over blocks that were placed by an old view, and empties a draining node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use retune_buffer::PAGE;
+use retune_compiler::NodeId;
+
+use super::block_index::{BlockIndex, Held, keys};
+use crate::agent::Agent;
+use crate::machine::ms;
+use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
+use crate::model::view::State;
+use crate::node::send_budget::SendBudget;
+use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
+use crate::{Link, Message, Nodes, Time};
+
+/// How long a new block's source has to say that it is replicated.
+const SETTLE_TIMEOUT: Duration = ms(1500);
+/// And how long while its frame is not yet acknowledged. The second copy is then probably in a queue already.
+const BUSY_SETTLE_TIMEOUT: Duration = ms(8000);
+/// Most blocks that lose a partner are consumed within this time, and copying them would only add load.
+const REPAIR_DELAY: Duration = ms(700);
+const COMPARE_DELAY: Duration = ms(60);
+const COPY_TIMEOUT: Duration = ms(4000);
+/// A node that has refused a copy is probably full, so others are tried for this long.
+const REFUSAL_TIMEOUT: Duration = ms(3000);
+const COPY_BYTES: usize = 24 << 20;
+/// How many blocks are looked at for one whose link is not full.
+const COPY_LOOKAHEAD: usize = 64;
+/// For blocks that can be computed from as they are.
+const BYTES_PER_SECOND: f64 = 150e6;
+
+#[derive(Default)]
+pub(in crate::node) struct Repair {
+    repair_tasks: BTreeMap<Key, RepairTask>,
+    due: BTreeSet<(Time, Key)>,
+    /// Blocks to copy and where to, those that hold up output first.
+    to_copy: BTreeMap<(bool, Key), NodeId>,
+    copying: BTreeMap<Label, (NodeId, Time)>,
+    backoff_until: BTreeMap<NodeId, Time>,
+    next_copy: Time,
+    repaired: u64,
+}
+
+struct RepairTask {
+    due: Time,
+    /// Until then it is left to its source, unless its frame has been acknowledged.
+    awaited_until: Time,
+    /// The candidates that said they lack it, since it was last compared.
+    lacking: Nodes,
+}
+
+fn frame(key: Key) -> Option<u64> {
+    if let Key::Input { frame, .. } = key { Some(frame) } else { None }
+}
+
+/// What a partner's copy is worth, from least to most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    Nothing,
+    /// The partner is being drained.
+    Passing,
+    /// Readers would not look for it there, or it shares our host although it need not.
+    Misplaced,
+    Safe,
+}
+
+fn worth(agent: &Agent, partner: Option<Holder>, candidates: &[NodeId]) -> Worth {
+    match partner.filter(|&partner| agent.view().roster.vouches_for(partner)) {
+        None => Worth::Nothing,
+        Some(Holder { node, .. }) if !agent.view().roster.serves(node) => Worth::Passing,
+        Some(Holder { node, .. }) if candidates.contains(&node) && !is_too_near(agent, node, candidates) => {
+            Worth::Safe
+        }
+        Some(_) => Worth::Misplaced,
+    }
+}
+
+/// Whether `node` would fail together with us, although some candidate would not.
+fn is_needlessly_near(agent: &Agent, node: NodeId, candidates: &[NodeId]) -> bool {
+    let is_near = |node| agent.me.is_some_and(|me| agent.view().roster.share_a_host(me, node));
+    is_near(node) && !candidates.iter().all(|&it| is_near(it))
+}
+
+/// The same, if we are a candidate. Any other holder only hands its copy over, and any candidate will do for that.
+fn is_too_near(agent: &Agent, node: NodeId, candidates: &[NodeId]) -> bool {
+    agent.me.is_some_and(|me| candidates.contains(&me)) && is_needlessly_near(agent, node, candidates)
+}
+
+fn is_safe(agent: &Agent, held: &Held, candidates: &[NodeId]) -> bool {
+    worth(agent, held.partner, candidates) == Worth::Safe
+}
+
+/// Whether a copy on `partner` settles ours. A recovery scan relies on a second copy of every replicated block, so it must be
+/// on a node in service, or else on one whose drain has to wait for this block.
+fn can_settle(agent: &Agent, held: &Held, partner: NodeId) -> bool {
+    let roster = &agent.view().roster;
+    let is_awaited = roster[partner].state == State::Draining && held.arrived < roster[partner].changed;
+    agent.me.is_some_and(|me| roster.serves(me)) && (roster.serves(partner) || is_awaited)
+}
+
+/// Whether nobody can compute from the block until it is repaired.
+fn is_urgent(agent: &Agent, held: &Held, candidates: &[NodeId]) -> bool {
+    held.item.replicated < held.item.label.len || !agent.me.is_some_and(|me| candidates.contains(&me))
+}
+
+impl Repair {
+    pub fn is_idle(&self) -> bool {
+        self.repair_tasks.is_empty()
+    }
+
+    pub fn schedule(&mut self, key: Key, due: Time) {
+        if frame(key).is_some() {
+            self.forget(key);
+            self.due.insert((due, key));
+            self.repair_tasks
+                .insert(key, RepairTask { due, awaited_until: Time::ZERO, lacking: Nodes::new() });
+        }
+    }
+
+    /// A new block is its source's to settle, for a while.
+    pub fn expect(&mut self, now: Time, key: Key) {
+        self.await_source(key, now + SETTLE_TIMEOUT, now + BUSY_SETTLE_TIMEOUT);
+    }
+
+    /// The source has been replaced, so it will never say which of its blocks are replicated. Its successor may need to
+    /// read them before any more input can be acknowledged.
+    pub fn stop_awaiting(&mut self, now: Time, source: SourceId) {
+        let is_theirs = |key: &Key| matches!(*key, Key::Input { source: theirs, .. } if theirs == source);
+        let awaited = self
+            .repair_tasks
+            .iter()
+            .filter(|(key, repair_task)| is_theirs(key) && repair_task.awaited_until > now);
+        for key in awaited.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.schedule(key, now);
+        }
+    }
+
+    fn await_source(&mut self, key: Key, due: Time, until: Time) {
+        self.schedule(key, due);
+        self.repair_tasks.entry(key).and_modify(|repair_task| repair_task.awaited_until = until);
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        if let Some(repair_task) = self.repair_tasks.remove(&key) {
+            self.due.remove(&(repair_task.due, key));
+        }
+    }
+
+    /// Looks at the blocks of these frames again, because their candidates may have changed.
+    pub fn review(&mut self, agent: &Agent, block_index: &BlockIndex, frames: Range<u64>) {
+        let mut candidates = (u64::MAX, Nodes::new());
+        for (&key, held) in block_index.held.range(keys(frames)) {
+            let Some(frame) = frame(key) else { break };
+            if frame != candidates.0 {
+                candidates = (frame, agent.resolved.candidates(frame));
+            }
+            if is_safe(agent, held, &candidates.1) {
+                self.forget(key);
+            } else if !self.repair_tasks.contains_key(&key) {
+                let wait = if is_urgent(agent, held, &candidates.1) { Duration::ZERO } else { REPAIR_DELAY };
+                self.schedule(key, agent.now + wait);
+            }
+        }
+    }
+
+    /// Notes that `partner` has our block `label`: the very same, which may settle it, or a later one.
+    pub fn partner(
+        &mut self,
+        agent: &Agent,
+        block_index: &mut BlockIndex,
+        label: Label,
+        partner: Holder,
+        settles: bool,
+    ) {
+        let (Some(frame), Some(held)) = (frame(label.key), block_index.record(label)) else { return };
+        let candidates = agent.resolved.candidates(frame);
+        if settles && agent.resolved.standing_bytes(held.item) == label.len {
+            held.item.replicated = label.len;
+        }
+        // The newest word wins. Whoever comes to rely on us is then our partner too, in place of one that may have
+        // freed its copy without telling us.
+        if worth(agent, Some(partner), &candidates) >= worth(agent, held.partner, &candidates) {
+            held.partner = Some(partner);
+        }
+        if block_index.held.get(&label.key).is_some_and(|held| is_safe(agent, held, &candidates)) {
+            self.forget(label.key);
+        } else if self
+            .repair_tasks
+            .get(&label.key)
+            .is_some_and(|repair_task| repair_task.due > agent.now + RETRY_INTERVAL)
+        {
+            self.schedule(label.key, agent.now + COMPARE_DELAY);
+        }
+    }
+
+    /// Takes in that `partner` says that it has `label`. Returns whether this settles our block.
+    pub fn learn(
+        &mut self,
+        agent: &Agent,
+        block_index: &mut BlockIndex,
+        label: Label,
+        partner: Holder,
+    ) -> bool {
+        let Some(held) = block_index.covered_by(label) else { return false };
+        let (ours, is_whole) =
+            (held.item.label, agent.resolved.standing_bytes(held.item) == held.item.label.len);
+        let settles = ours == label && is_whole && can_settle(agent, held, partner.node);
+        self.partner(agent, block_index, ours, partner, settles);
+        settles
+    }
+
+    /// These blocks now wait only for the word of the other candidates, one of which may have them.
+    pub fn lacks(&mut self, now: Time, block_index: &mut BlockIndex, node: NodeId, keys: &[Key]) {
+        for &key in keys {
+            if block_index
+                .held
+                .get_mut(&key)
+                .and_then(|held| held.partner.take_if(|it| it.node == node))
+                .is_some()
+            {
+                self.schedule(key, now + COMPARE_DELAY);
+            }
+            if let Some(repair_task) =
+                self.repair_tasks.get_mut(&key).filter(|repair_task| !repair_task.lacking.contains(&node))
+            {
+                repair_task.lacking.push(node);
+                self.due.remove(&(repair_task.due, key));
+                repair_task.due = repair_task.due.min(now + COMPARE_DELAY);
+                self.due.insert((repair_task.due, key));
+            }
+        }
+    }
+
+    /// The copy of `key` has been answered, one way or the other.
+    pub fn copied(&mut self, key: Key) {
+        self.copying.retain(|label, _| label.key != key);
+    }
+
+    pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
+        self.copied(key);
+        self.backoff_until.insert(node, now + REFUSAL_TIMEOUT);
+    }
+
+    fn is_backed_off(&self, now: Time, node: NodeId) -> bool {
+        self.backoff_until.get(&node).is_some_and(|&until| now < until)
+    }
+
+    /// Where to copy a block, given the candidates that lack it. `None` if it can wait for one that has refused.
+    fn destination(&self, agent: &Agent, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
+        let is_willing = |node: &NodeId| !self.is_backed_off(agent.now, *node);
+        let mut willing = lacking.iter().copied().filter(is_willing);
+        let candidates = agent.resolved.candidates(frame);
+        let apart = willing.clone().find(|&node| !is_too_near(agent, node, &candidates));
+        let is_candidate = |node: Option<NodeId>| node.is_some_and(|node| candidates.contains(&node));
+        let chosen = match held.live_partner(agent) {
+            // Only the host is wrong, which another copy on this one would not mend.
+            partner if is_candidate(partner) => apart,
+            // Two holders that both hand over choose different candidates.
+            Some(partner) if !is_candidate(agent.me) => {
+                willing.take(1 + usize::from(Some(partner) < agent.me)).last()
+            }
+            _ => apart.or(willing.next()),
+        };
+        // A second copy in the wrong place is far better than none, or than one that holds up a drain.
+        chosen.or_else(|| {
+            let mut anywhere = agent.view().placements.order(&agent.view().roster, frame);
+            let is_fit =
+                |node: &NodeId| Some(*node) != agent.me && is_willing(node) && !agent.peers.is_silent(*node);
+            (worth(agent, held.partner, &candidates) <= Worth::Passing).then(|| anywhere.find(is_fit))?
+        })
+    }
+
+    pub fn lost(&mut self, node: NodeId) {
+        self.copying.retain(|_, &mut (to, _)| to != node);
+    }
+
+    pub fn tick(
+        &mut self,
+        agent: &mut Agent,
+        block_index: &mut BlockIndex,
+        unsent: &mut SendBudget,
+        receipt: Receipt,
+    ) {
+        let mut compare: BTreeMap<NodeId, Vec<Item>> = BTreeMap::new();
+        let due: Vec<Key> = self
+            .due
+            .iter()
+            .take_while(|(due, _)| *due <= agent.now)
+            .take(MAX_ITEMS_PER_TICK)
+            .map(|&(_, key)| key)
+            .collect();
+        for key in due {
+            let frame = frame(key).expect("only input is worried about");
+            let until = self.repair_tasks[&key].awaited_until;
+            // Without the deal log, as after a restart, every block would seem to be in the wrong place.
+            let is_unplaced = !agent.resolved.is_routable(frame) || agent.resolved.deals.cursor().term == 0;
+            if is_unplaced || (agent.now < until && agent.is_arriving(frame)) {
+                self.await_source(key, agent.now + RETRY_INTERVAL, until);
+                continue;
+            }
+            let candidates = agent.resolved.candidates(frame);
+            let others: Nodes = candidates.iter().copied().filter(|&node| Some(node) != agent.me).collect();
+            let mut lacking =
+                std::mem::take(&mut self.repair_tasks.get_mut(&key).expect("it is due").lacking);
+            lacking.sort_by_key(|node| others.iter().position(|other| other == node));
+            lacking.retain(|node| others.contains(node));
+            match block_index.held.get(&key) {
+                Some(held) if is_safe(agent, held, &candidates) => self.forget(key),
+                Some(held) if !lacking.is_empty() => {
+                    if let Some(to) = self.destination(agent, held, frame, &lacking) {
+                        self.to_copy.insert((!is_urgent(agent, held, &candidates), key), to);
+                    }
+                    self.schedule(key, agent.now + RETRY_INTERVAL);
+                }
+                Some(held) => {
+                    let is_queued = [false, true].iter().any(|&calm| self.to_copy.contains_key(&(calm, key)));
+                    if !is_queued && !self.copying.contains_key(&held.item.label) {
+                        others.iter().for_each(|&node| compare.entry(node).or_default().push(held.item));
+                    }
+                    self.schedule(key, agent.now + RETRY_INTERVAL);
+                }
+                None => self.forget(key),
+            }
+        }
+        for (node, items) in compare {
+            agent.send(Link::Node(node), Message::Compare { items, receipt });
+            agent.watch(node);
+        }
+        self.copying.retain(|_, &mut (_, since)| agent.now < since + COPY_TIMEOUT);
+        self.copy(agent, block_index, unsent, receipt.holder);
+    }
+
+    /// Whether the copies for a node wait until it has read those before. Once they are overdue, the next are given up
+    /// instead, so that they hold up no others. Their blocks are still worried about.
+    fn waits_for(&self, node: NodeId, unsent: &SendBudget) -> bool {
+        !unsent.has_room(Link::Node(node)) && self.copying.values().any(|&(to, _)| to == node)
+    }
+
+    /// `unsent` counts the copies that are still in memory, which on a slow link outlast their timeout.
+    pub fn copy(
+        &mut self,
+        agent: &mut Agent,
+        block_index: &mut BlockIndex,
+        unsent: &mut SendBudget,
+        me: Holder,
+    ) {
+        while let Some((&(is_calm, key), &to)) =
+            self.to_copy.iter().take(COPY_LOOKAHEAD).find(|&(_, &to)| !self.waits_for(to, unsent))
+            && self.copying.keys().map(|label| label.len.max(PAGE)).sum::<usize>() < COPY_BYTES
+            && !(is_calm && agent.now < self.next_copy)
+        {
+            if let Some(item) = block_index
+                .held
+                .get(&key)
+                .map(|held| held.item)
+                .filter(|_| self.repair_tasks.contains_key(&key))
+                && unsent.has_room(Link::Node(to))
+            {
+                let Some(bytes) = block_index.body(key) else { return };
+                let pause = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
+                self.next_copy = self.next_copy.max(agent.now.saturating_sub(ms(100))).min(agent.now) + pause;
+                self.copying.insert(item.label, (to, agent.now));
+                agent.send_with(Link::Node(to), Message::Put(item), unsent.charge(Link::Node(to), bytes));
+                // The receiver would otherwise count its copy as the only one, until it hears from us again.
+                if item.replicated == item.label.len {
+                    agent.send(Link::Node(to), Message::Replicated { label: item.label, holders: [me, me] });
+                }
+                agent.watch(to);
+            }
+            self.to_copy.remove(&(is_calm, key));
+        }
+    }
+
+    /// Returns the newest roster under which all older blocks are safe, and how many have no partner or only one
+    /// that is needlessly near.
+    pub fn report(&mut self, agent: &Agent, block_index: &BlockIndex) -> (u64, u64) {
+        let roster = agent.view().roster.changed;
+        let under_repair = || self.repair_tasks.keys().filter_map(|key| block_index.held.get(key));
+        // A copy that waits for room on a candidate is in the wrong place, but it is a second copy.
+        let serves = |node: Option<NodeId>| node.is_some_and(|node| agent.view().roster.serves(node));
+        let is_double = |held: &Held| serves(agent.me) && serves(held.live_partner(agent));
+        // The controller counts the copies of tables and snapshots itself.
+        let unreadable =
+            block_index.quarantine().items().filter(|item| frame(item.label.key).is_some()).count();
+        if unreadable == 0 && under_repair().all(|held| held.arrived >= roster || is_double(held)) {
+            self.repaired = roster;
+        }
+        let is_overdue = |held: &&Held| held.item.replicated > 0 || held.arrived < roster;
+        let is_single = |held: &&Held| {
+            let candidates =
+                agent.resolved.candidates(frame(held.item.label.key).expect("only input is worried about"));
+            held.live_partner(agent).is_none_or(|partner| is_needlessly_near(agent, partner, &candidates))
+        };
+        let singles = under_repair().filter(is_overdue).filter(is_single).count();
+        (self.repaired, (singles + unreadable) as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::Net;
+    use crate::model::view::{Member, Profile, RunId};
+
+    const KEY: Key = Key::Input { frame: 0, source: 0 };
+
+    /// Node 0 of a cluster with a node on each of `hosts`, in which the first three are every frame's candidates.
+    struct Holder0 {
+        agent: Agent,
+        block_index: BlockIndex,
+        repair: Repair,
+    }
+
+    impl Holder0 {
+        fn new(hosts: &[&str]) -> Holder0 {
+            let mut agent = Agent::new(|_| Err(String::new()), 0);
+            let member =
+                |host: &&str| Member::new(Profile { host: host.to_string(), ..Profile::default() }, 0, 1);
+            agent.resolved.view.roster.edit(1).0 = hosts.iter().map(member).collect();
+            agent.me = Some(NodeId(0));
+            Holder0 { agent, block_index: BlockIndex::default(), repair: Repair::default() }
+        }
+
+        fn store(&mut self, bytes: &'static [u8]) -> Label {
+            let label = Label::new(RunId(1), KEY, 1, bytes);
+            self.block_index.put(Item { label, replicated: 0 }, Bytes::from_static(bytes), None).unwrap();
+            self.block_index.written(label, true, self.agent.view().roster.changed);
+            self.repair.expect(Time::ZERO, KEY);
+            label
+        }
+
+        /// Returns whether this replicated the block.
+        fn hear_of_copy(&mut self, node: u32, label: Label) -> bool {
+            self.repair.learn(
+                &self.agent,
+                &mut self.block_index,
+                label,
+                Holder { node: NodeId(node), since: 1 },
+            )
+        }
+
+        fn set_state(&mut self, node: u32, state: State) {
+            let version = self.agent.view().roster.changed + 1;
+            let member = &mut self.agent.resolved.view.roster.edit(version)[NodeId(node)];
+            (member.state, member.changed) = (state, version);
+            self.repair.review(&self.agent, &self.block_index, 0..1);
+        }
+
+        fn report(&mut self) -> (u64, u64) {
+            self.repair.report(&self.agent, &self.block_index)
+        }
+    }
+
+    #[test]
+    fn flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has() {
+        for state in [State::Down, State::Draining] {
+            let mut node = Holder0::new(&["a", "b", "c"]);
+            let flushed = node.store(b"sam");
+            assert!(node.hear_of_copy(1, flushed));
+            node.set_state(1, state);
+            let longer = node.store(b"samples");
+            assert_eq!(node.report().0, 0, "{state:?}");
+            node.hear_of_copy(2, longer);
+            assert_eq!(node.report(), (2, 0));
+        }
+    }
+
+    #[test]
+    fn copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others() {
+        let (mut node, mut unsent) = (Holder0::new(&["a", "b", "c"]), SendBudget::new(128 << 20));
+        let (bytes, me) = (Bytes::from(vec![7; 1 << 20]), Holder { node: NodeId(0), since: 1 });
+        let keys = Vec::from_iter((0..100).map(|frame| Key::Input { frame, source: 0 }));
+        for &key in &keys {
+            let label = Label::new(RunId(1), key, 1, &bytes);
+            node.block_index.put(Item { label, replicated: 0 }, bytes.clone(), None).unwrap();
+            node.block_index.written(label, true, 1);
+            node.repair.expect(Time::ZERO, key);
+        }
+        let mut copy = |node: &mut Holder0, keys: &[Key], to| {
+            node.repair.to_copy.extend(keys.iter().map(|&key| ((false, key), NodeId(to))));
+            node.repair.copy(&mut node.agent, &mut node.block_index, &mut unsent, me);
+            let sent = node.agent.out.iter().filter_map(|net| match net {
+                Net::Send { link, body, .. } if *link == Link::Node(NodeId(to)) => Some(body.len()),
+                _ => None,
+            });
+            sent.sum::<usize>() >> 20
+        };
+        assert_eq!(copy(&mut node, &keys[..40], 1), 5);
+        assert_eq!(copy(&mut node, &keys[98..99], 2), 1);
+        // They have timed out.
+        node.repair.copying.clear();
+        assert_eq!(copy(&mut node, &keys[..98], 1), 5);
+        assert_eq!(copy(&mut node, &keys[99..], 2), 2);
+    }
+
+    #[test]
+    fn a_block_on_one_host_is_single_and_is_copied_to_another_if_there_is_one() {
+        let mut node = Holder0::new(&["a", "a", "a", "b"]);
+        let label = node.store(b"samples");
+        node.hear_of_copy(1, label);
+        assert_eq!(node.report(), (1, 1));
+        let (held, lacking) = (&node.block_index.held[&KEY], [2, 3].map(NodeId));
+        assert_eq!(node.repair.destination(&node.agent, held, 0, &lacking), Some(NodeId(3)));
+
+        node.set_state(3, State::Down);
+        assert_eq!(node.report(), (2, 0));
+    }
+
+    #[test]
+    fn a_block_on_one_host_is_single_although_neither_holder_is_a_candidate() {
+        let mut node = Holder0::new(&["b", "c", "d", "a", "a"]);
+        node.agent.me = Some(NodeId(4));
+        let label = node.store(b"samples");
+        node.hear_of_copy(3, label);
+        assert_eq!(node.report(), (1, 1));
+    }
+
+    #[test]
+    fn a_draining_node_settles_only_the_blocks_that_its_drain_waits_for() {
+        let mut node = Holder0::new(&["a", "b", "c"]);
+        let label = node.store(b"samples");
+        node.set_state(1, State::Draining);
+        assert!(node.hear_of_copy(1, label));
+
+        let mut node = Holder0::new(&["a", "b", "c"]);
+        node.set_state(1, State::Draining);
+        let label = node.store(b"samples");
+        assert!(!node.hear_of_copy(1, label));
+    }
+
+    #[test]
+    fn a_draining_partner_is_replaced_from_beyond_the_candidates_if_they_are_full() {
+        let mut node = Holder0::new(&["a", "b", "c", "d", "e"]);
+        let (label, full) = (node.store(b"samples"), [2, 3].map(NodeId));
+        node.hear_of_copy(1, label);
+        node.set_state(1, State::Draining);
+        full.iter().for_each(|&it| node.repair.refused(Time::ZERO, it, KEY));
+        assert_eq!(
+            node.repair.destination(&node.agent, &node.block_index.held[&KEY], 0, &full),
+            Some(NodeId(4))
+        );
+    }
+
+    #[test]
+    fn a_node_that_is_marked_down_settles_nothing() {
+        let mut node = Holder0::new(&["a", "b", "c"]);
+        let label = node.store(b"samples");
+        node.set_state(0, State::Down);
+        assert!(!node.hear_of_copy(1, label));
+    }
+}

@@ -1,0 +1,288 @@
+//! Everything that is said on the wire. Bulk bytes travel beside a message, as its body.
+
+use std::time::Duration;
+
+use retune_compiler::{NodeId, TaskId};
+use retune_graph::Name;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
+use crate::model::deals::{DealBatch, DealCursor};
+use crate::model::view::{Head, Profile, RunId, Update};
+use crate::wire::inventory::Page;
+use crate::wire::inventory_poll;
+use crate::wire::report::{ClientReport, Load, NodeReport};
+use crate::wire::request::{Origin, Reply, Request};
+use crate::{Right, Secret, SignedReceipt, Time, Vote};
+
+pub type Nodes = SmallVec<[NodeId; 3]>;
+
+/// A task of one plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Job {
+    pub epoch: u64,
+    pub task: TaskId,
+}
+
+/// How a node is expected to come by a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Via {
+    Block(Key),
+    Job(Job),
+}
+
+/// A request for a value. It stands until it is answered or cancelled, and is the only credit there is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValueRequest {
+    /// Unique on its link. Sending it again changes `ahead`.
+    pub id: u64,
+    pub run: RunId,
+    /// The node must know a view at least this new to understand the rest.
+    pub routing: u64,
+    pub name: Name,
+    pub via: Via,
+    /// The nodes that were asked first. Leave the work to one of them if it can be seen to be in hand.
+    pub ahead: Nodes,
+    /// A subscriber does not say, since the position that it asks for shows whether it trails.
+    pub urgency: Option<Urgency>,
+}
+
+/// Who waits for a value. All that is needed to make it inherits this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// A snapshot, or a subscriber that trails.
+    Replay,
+    /// Live output, however far back the value lies.
+    Live,
+    /// Nobody but callers that only look.
+    Watch,
+}
+
+/// What a holder of a frame tells the others of the frame's task, while it means to run it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bid {
+    pub run: RunId,
+    pub job: Job,
+    pub by: NodeId,
+    /// Until it expects to be done. `None` if it has the result.
+    pub left: Option<Duration>,
+}
+
+/// A holder's request to free its copy of a block, which it sends to two others that have it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Release {
+    /// Unique in the sender's process.
+    pub id: u64,
+    pub label: Label,
+    /// The other of the two.
+    pub partner: NodeId,
+    pub receipt: Receipt,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    // Liveness, and the spread of views.
+    Ping {
+        version: u64,
+    },
+    Pong {
+        version: u64,
+    },
+    Tell {
+        have: Head,
+    },
+    Update(Box<Update>),
+
+    // Pulling by name.
+    ValueRequest(ValueRequest),
+    Cancel {
+        id: u64,
+    },
+    /// The body is the value.
+    Answer {
+        id: u64,
+        crc: u32,
+        epoch: Option<u64>,
+    },
+    Bid(Bid),
+
+    // Dealing.
+    /// Asks the controller or a node for the deals that the sender lacks. The controller then sends all new ones.
+    Follow {
+        run: RunId,
+        have: DealCursor,
+        /// By the sender's own clock.
+        sent: Time,
+    },
+    Dealt {
+        batch: DealBatch,
+        /// The `sent` of the question that this answers, if a dealer is known to be at work.
+        echo: Option<Time>,
+    },
+    Load(Load),
+
+    // Ingress and repair.
+    /// A source has this block for the node, and sends it once it is granted.
+    Offer {
+        label: Label,
+        /// Where its recovery scan found an earlier block of the frame.
+        found_on: Nodes,
+        /// Of its view. A node that has yet to hear of it may be about to free older input.
+        version: u64,
+    },
+    Grant {
+        label: Label,
+    },
+    /// The body is the block. A source sends `Write` instead.
+    Put(Item),
+    /// Synced. `label` is what the node now has under that key, which may supersede what was put.
+    Stored {
+        label: Label,
+        receipt: SignedReceipt,
+    },
+    Refused {
+        label: Label,
+        why: Refusal,
+    },
+    /// From another holder. One that sends a copy of a replicated block follows it with this, naming itself twice.
+    Replicated {
+        label: Label,
+        holders: [Holder; 2],
+    },
+    /// "I have these; which do you have?"
+    Compare {
+        items: Vec<Item>,
+        receipt: Receipt,
+    },
+    Compared {
+        have: Vec<Item>,
+        lack: Vec<Key>,
+        receipt: Receipt,
+    },
+    Fetch {
+        run: RunId,
+        key: Key,
+    },
+    /// The body is the block.
+    Fetched(Item),
+    Missing {
+        key: Key,
+    },
+    /// Fences all earlier incarnations of a source, and asks for one page of what they left.
+    RecoveryScan {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        from_frame: u64,
+    },
+    Scanned {
+        incarnation: u32,
+        page: Page,
+        first_frame: u64,
+        receipt: Receipt,
+    },
+
+    // With the controller, which answers the first three with an update.
+    /// `boot` is drawn afresh by each process.
+    Join {
+        profile: Profile,
+        boot: u64,
+        have: Head,
+        remembered: Head,
+    },
+    Heartbeat {
+        have: Head,
+        /// By the leader's clock, the report was made no earlier than this. `None` at first on each connection.
+        as_of: Option<Time>,
+        report: Box<NodeReport>,
+    },
+    /// A source that is held up also tells a few nodes, in case the controller does not hear it.
+    Watch {
+        have: Head,
+        /// The leader's clock in the last update on this connection. It renews the lease of the sender's requests.
+        heard: Option<Time>,
+        /// Whether it is checking a program, such as a guest that is proposed.
+        is_checking: bool,
+        report: ClientReport,
+    },
+    Request {
+        id: u64,
+        origin: Origin,
+        request: Box<Request>,
+    },
+    Reply {
+        id: u64,
+        reply: Box<Result<Reply, String>>,
+    },
+    /// In place of a client's first update, until the controller has shown that it still leads.
+    NoViewYet,
+
+    // An inventory poll of the nodes, by the leader.
+    Count(inventory_poll::Question),
+    Counted(inventory_poll::Answer),
+
+    // Freeing copies beyond the second.
+    Release(Release),
+    /// The sender keeps its copy, and agrees to the release `id`.
+    Kept {
+        id: u64,
+        key: Key,
+        receipt: Receipt,
+    },
+
+    // A source's `Put` and `Replicated`, which come with proof.
+    Write {
+        label: Label,
+        secret: Secret,
+        /// Of its jury, if it has one and the block has new tokens.
+        votes: Vec<Vote>,
+    },
+    Acknowledged {
+        label: Label,
+        receipts: [SignedReceipt; 2],
+    },
+
+    /// A long message from the other end has got further, so the link is slow and not dead.
+    Receiving,
+
+    /// A source asks a juror to vote for a block. With `is_shown`, the body is the block.
+    Ballot {
+        label: Label,
+        secret: Secret,
+        is_shown: bool,
+    },
+    /// With no vote, it cannot say yet.
+    Voted {
+        label: Label,
+        vote: Option<Vote>,
+    },
+}
+
+impl Message {
+    /// Raise it with any change to how a message, or the body of a gateway's notice, is encoded.
+    /// Peers that differ refuse each other.
+    pub const VERSION: u32 = 26;
+
+    /// The right that a caller needs in order to send this.
+    pub fn right(&self) -> Right {
+        use Message::*;
+        match self {
+            Ping { .. }
+            | Tell { .. }
+            | Follow { .. }
+            | ValueRequest(_)
+            | Cancel { .. }
+            | Fetch { .. }
+            | Receiving => Right::Watch,
+            Watch { report: ClientReport::Nothing, .. } => Right::Watch,
+            Watch { report: ClientReport::Source(_), .. } => Right::Feed,
+            Watch { report: ClientReport::Consumer(_), .. } => Right::Read,
+            Request { request, .. } => request.right(),
+            Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,
+            Offer { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
+            RecoveryScan { .. } | Ballot { .. } | Write { .. } | Acknowledged { .. } => Right::Feed,
+            _ => Right::Member,
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! What processes send to each other: messages, requests and reports, and the bounds on their fields.
+
+pub(crate) mod bounds;
+pub mod inventory;
+pub mod inventory_poll;
+pub(crate) mod message;
+pub mod report;
+pub mod request;
+pub(crate) mod secret;
+pub mod status;

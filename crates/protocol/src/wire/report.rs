@@ -1,0 +1,184 @@
+//! What nodes and clients tell the controller, a few times a second. Counters only ever rise.
+
+use std::time::Duration;
+
+use retune_compiler::{Circuit, NodeId};
+use retune_graph::{Fault, Position};
+pub use retune_tuner::{Meters, PieceUsage, Service, Usage, WorkerTime};
+use serde::{Deserialize, Serialize};
+
+use crate::Secret;
+use crate::machine::ms;
+use crate::model::block::{Hash, SourceId};
+use crate::model::deals::DealCursor;
+use crate::model::view::RunId;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub run: Option<RunId>,
+    /// The version of the view that it speaks under.
+    pub version: u64,
+    /// The newest epoch, proposed or committed, whose kernels are built.
+    pub prepared: u64,
+    /// The newest epoch whose kernels it could not build, and why.
+    pub unbuildable: Option<(u64, Fault)>,
+    /// Table versions that are whole on its disk.
+    pub tables: Vec<Hash>,
+    /// Those of them that its kernels are built for.
+    pub tables_prepared: Vec<Hash>,
+    /// Snapshots that are whole on its disk.
+    pub snapshots: Vec<Position>,
+    /// Every block that it had before it learned of this roster version has a second copy under that roster.
+    pub repaired: u64,
+    pub blocks: u64,
+    /// The last frame of which it holds any input.
+    pub newest_frame: u64,
+    /// The end of the foremost unit with state that it has done.
+    pub state_reached: Position,
+    pub single_copies: u64,
+    /// Blocks of any kind that are on its disk, and whose last read failed.
+    pub unreadable_copies: u64,
+    pub stored_bytes: u64,
+    /// How much more that would be if no block were packed.
+    pub saved_bytes: u64,
+    /// The frame before which it has freed all input, which therefore counts in neither.
+    pub first_frame: u64,
+    /// The part of the memory budget in use.
+    pub memory_bytes: u64,
+    /// Peers that have not answered for seconds.
+    pub silent: Vec<NodeId>,
+    pub waiting: Option<Waiting>,
+    /// Of the tasks that are on a core now.
+    pub longest_task: Option<RunningTask>,
+    pub fault: Option<Fault>,
+    /// Why its last write failed, if that was lately; or that its disk hangs, or why it has failed.
+    pub disk_trouble: Option<String>,
+    pub disk: DiskCondition,
+    pub usage: Usage,
+}
+
+/// A node's verdict on its own disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskCondition {
+    #[default]
+    Sound,
+    /// It has lately failed, or keeps a request waiting. That may pass.
+    Suspect,
+    /// It has kept failing, hanging or being full.
+    Failed { is_readable: bool, lasted: Duration },
+    /// It had failed, and its last probe was good. More must follow before it is sound.
+    OnProbation,
+}
+
+/// A task that has started and not yet ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RunningTask {
+    pub epoch: u64,
+    pub piece: usize,
+    pub position: Position,
+    pub elapsed: Duration,
+}
+
+/// How long a node would take for more input. It tells the dealer with every heartbeat, and in answer to every round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Load {
+    pub run: RunId,
+    /// How much of the deal log it has.
+    pub dealt: DealCursor,
+    /// The first frame beyond that whose holders it needs to know, unless it hears of every round anyway.
+    pub awaited: Option<u64>,
+    /// The frame after the last that it has begun to receive. The queues cover only frames before this.
+    pub next_frame: u64,
+    pub link: Station,
+    pub disk: Station,
+    pub processor: Station,
+    /// Whether its processor is slow. It then measures that by itself, and needs no frame to show a recovery.
+    pub is_probing: bool,
+}
+
+/// One resource of a node, as a queue.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Station {
+    /// How long it will take for the work that waits.
+    pub queued: Duration,
+    /// How long it takes for one frame, once that has been measured.
+    pub per_frame: Option<Duration>,
+}
+
+/// The time between the dealer's rounds. It grows with the cluster, so that the dealer's load stays level.
+pub(crate) fn deal_interval(nodes: usize) -> Duration {
+    Duration::from_micros(400 * nodes as u64).clamp(ms(20), ms(200))
+}
+
+/// Whether every node is told of every round. In a large cluster that would be most of the leader's traffic.
+pub(crate) fn hears_every_round(nodes: usize) -> bool {
+    Circuit::of(nodes).is_none()
+}
+
+/// The oldest value that someone has asked for and not got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub position: Position,
+    pub what: String,
+    pub on: Vec<NodeId>,
+    pub waited: Duration,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum ClientReport {
+    #[default]
+    Nothing,
+    Source(SourceReport),
+    Consumer(ConsumerReport),
+}
+
+impl ClientReport {
+    /// `None` unless it is a consumer's.
+    pub(crate) fn answered(&self) -> Option<Position> {
+        if let ClientReport::Consumer(consumer) = self { Some(consumer.answered) } else { None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SourceReport {
+    pub run: RunId,
+    pub source: SourceId,
+    pub incarnation: u32,
+    pub secret: Secret,
+    pub acknowledged: u64,
+    /// Whether it is waiting for the cluster, and so is not to blame if it falls behind.
+    pub is_busy: bool,
+    /// The first frame that it has not begun to send.
+    pub next_frame: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConsumerReport {
+    pub run: RunId,
+    pub subscription: String,
+    pub output: usize,
+    pub confirmed: u64,
+    /// Tokens that have arrived in order.
+    pub delivered: u64,
+    /// The end of the newest answer, in or out of order.
+    pub answered: Position,
+    /// Of the newest plan that has shown that it answers on time, or zero.
+    pub epoch: u64,
+    pub trial: Option<TrialReport>,
+    pub waiting: Option<Waiting>,
+}
+
+impl ConsumerReport {
+    /// Whether the plan of `epoch` has made some of what a newer one, which has yet to pass, was late with.
+    pub fn has_needed_help(&self) -> bool {
+        self.trial.is_some_and(|trial| trial.helps > 0)
+    }
+}
+
+/// A newer plan that is in charge of a consumer's next tokens, and has yet to show that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TrialReport {
+    pub epoch: u64,
+    /// How often the old plan has made what this one was late with.
+    pub helps: u32,
+}

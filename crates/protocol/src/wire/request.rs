@@ -1,0 +1,368 @@
+//! What clients ask of the controller.
+//!
+//! A reply can be lost, so a request may arrive twice, and a copy may arrive very late. It still acts at most once,
+//! only on the run that it was meant for, and not after its client has given up.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::Plan;
+use retune_graph::{Position, Program, Slice};
+use serde::{Deserialize, Serialize};
+
+use crate::model::block::SourceId;
+use crate::model::view::{Adopted, Run, RunId, TableEntry};
+use crate::wire::status::{Decision, Status};
+use crate::{Right, Secret};
+
+/// Who made a request, and what they knew. Every copy of the request carries the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Drawn at random by each client. With the request's number, it identifies the request.
+    pub client: u64,
+    /// Of the client's view, when it first sent the request.
+    pub version: u64,
+    /// The run that the caller meant, or `None` if it knew of none. The request never acts on another.
+    pub run: Option<RunId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Submit(Submission),
+    /// Refused if that would discard finished output which nobody has confirmed, unless `discard_unread`.
+    Stop {
+        discard_unread: bool,
+    },
+    /// Replies once the new plan has taken over.
+    Switch(Switch),
+    /// Pauses or releases the tuner. Dead nodes are routed round either way.
+    Tune {
+        on: bool,
+    },
+    /// Announces a table version, so that nodes fetch and prepare it.
+    StageTable {
+        run: RunId,
+        entry: TableEntry,
+    },
+    /// Replies once a staged version is safe on the nodes and has a position: `at`, or the earliest possible.
+    SetTable {
+        run: RunId,
+        update: u64,
+        at: Option<Position>,
+    },
+    /// Replies once the node has no work and no copy that matters. With `undo`, puts it back in service.
+    Drain {
+        node: String,
+        undo: bool,
+    },
+    /// Drops a node that is down from the status. With `accept_loss`, restarted sources also stop waiting for it.
+    Forget {
+        node: String,
+        accept_loss: bool,
+    },
+    /// Has zeros recorded for the sources of `range`, until each is opened again.
+    DeclareAbsent {
+        input: usize,
+        range: Range<usize>,
+    },
+    Status,
+    Why,
+    /// How the sources of exactly this range are getting on, in every input. It is cheap enough to ask often.
+    /// With a `notice`, which replaces the caller's last, the reply has the others of this range and its inputs.
+    Probe {
+        range: Range<usize>,
+        notice: Option<Notice>,
+    },
+
+    /// Starts a new incarnation of the source of `range`, which is along the input's first axis.
+    /// A filler is let in only while the source is absent. All that the incarnation says later must carry `secret`.
+    Open {
+        run: RunId,
+        input: usize,
+        range: Range<usize>,
+        is_filler: bool,
+        secret: Secret,
+    },
+    /// The incarnation has scanned the nodes, and asks for leave to write.
+    Adopt {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        adoption: Adoption,
+        secret: Secret,
+    },
+    /// A filler has adopted all that it found, and these are the gaps. The last is open-ended.
+    Fill {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        gaps: Vec<Range<u64>>,
+        secret: Secret,
+    },
+    /// A real source has adopted all that a filler left, so the open fill ends at token `at`.
+    Rejoin {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        at: u64,
+        secret: Secret,
+    },
+    /// Leaves a note for the next incarnation, and perhaps ends the stream at `acknowledged`.
+    Mark {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        acknowledged: u64,
+        note: String,
+        end: bool,
+        secret: Secret,
+    },
+
+    /// Creates a subscription or takes one up, from `from` or else from its confirmed position.
+    /// The subscription becomes best-effort, or stops being so, as the request says.
+    Subscribe {
+        run: RunId,
+        name: String,
+        output: usize,
+        slice: Slice,
+        from: Option<u64>,
+        is_best_effort: bool,
+    },
+    Confirm {
+        run: RunId,
+        name: String,
+        output: usize,
+        confirmed: u64,
+    },
+    Unsubscribe {
+        name: String,
+    },
+
+    /// Replies once the guest is part of the program.
+    Add(Addition),
+    /// Ends an output, or all those of a guest, at `at` or else as soon as their readers can hear of it.
+    /// With `discard_unread` that may be as early as the floor.
+    Remove {
+        name: String,
+        at: Option<Position>,
+        discard_unread: bool,
+    },
+
+    /// The same as `Status`, but answered even while the control store hangs. It is then not [`Status::confirmed`].
+    LatestStatus,
+    /// How many tokens of this part of an input's first axis are stored, as the nodes say after the request has come.
+    Stored {
+        input: usize,
+        range: Range<usize>,
+    },
+    /// Like `Open`, by a source that needs a new jury, and only while this incarnation of it is the newest.
+    /// Unless it `is_stuck`, nothing is done if its recovery scan might have to wait.
+    Renew {
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        is_stuck: bool,
+        secret: Secret,
+    },
+    /// The caller saves the tables' history, and has all that was in this version of the view. For a while, the
+    /// nodes keep the contents of later updates until it says that it has those too.
+    FollowTables {
+        saved: u64,
+    },
+    /// The caller is submitting this run, and says so again and again until it runs. If it stops before the tables
+    /// are on the nodes, the run lapses.
+    Submitting {
+        run: RunId,
+    },
+}
+
+/// What a new incarnation of a source concludes from its recovery scan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Adoption {
+    pub found: Adopted,
+    /// The version of the roster under which the nodes answered.
+    pub roster: u64,
+    /// The roster's version, if the recovery scan could finish only because nodes are written off in it.
+    pub write_offs: Option<u64>,
+    /// Without one, only a member can write anything new.
+    pub needs_jury: bool,
+}
+
+/// What a standby needs in order to tell whether the active source has failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub sources: Vec<SourceProgress>,
+    /// Whether a sound source could store more now: there is room, and no node has gone quiet or is in doubt.
+    pub can_store: bool,
+    /// The slowest reader that holds input asks for nothing beyond this position. So more input there frees no room yet.
+    /// It counts as asking for the next token of a rare output, if it may be waiting for that.
+    pub wanted: u64,
+    pub notices: Vec<PostedNotice>,
+}
+
+/// What a gateway tells the others of its slice. The leader keeps it only in memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Notice {
+    /// Those of its samples and its flags. Other inputs may have the same range, and are no business of its.
+    pub inputs: [usize; 2],
+    /// Whether it has samples that are not acknowledged. The slice does not count as absent meanwhile.
+    pub holds_samples: bool,
+    /// Only gateways read this.
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PostedNotice {
+    /// The [`Origin::client`] that posted it.
+    pub author: u64,
+    pub age: Duration,
+    /// How long ago its author's connection closed, if it has.
+    pub hung_up_for: Option<Duration>,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SourceProgress {
+    pub input: usize,
+    pub acknowledged: u64,
+    /// How long ago its present incarnation last reported. `None` if that is not connected.
+    pub silence: Option<Duration>,
+    pub is_absent: bool,
+    pub has_ended: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub run: Run<Program>,
+    /// The first version of each table, in the graph's order.
+    pub tables: Vec<TableEntry>,
+    /// Names and outputs. Output is held for these from the start.
+    pub subscriptions: Vec<(String, usize)>,
+    pub first_plan: Switch,
+    pub tune: bool,
+}
+
+/// A program that is to join the running one. See [`retune_graph::Guest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Addition {
+    /// Drawn at random.
+    pub id: u64,
+    pub name: String,
+    pub program: Program,
+    pub taps: Vec<String>,
+    /// Where it starts. If not given, as soon as it can.
+    pub at: Option<Position>,
+    /// The updates under which its tables have been staged, in order. They are numbered on from the running program's.
+    pub tables: Vec<u64>,
+    /// Names, and outputs by the guest's own numbers.
+    pub subscriptions: Vec<(String, usize)>,
+    pub is_best_effort: bool,
+    /// Adds it even if the nodes are not expected to carry the load then.
+    pub force: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Switch {
+    pub to: Target,
+    /// Names of nodes that get no work and no new input, until the next request for a switch.
+    pub without: Vec<String>,
+    /// Finishes the old plan before the new one starts. Only a yardstick for the live switch.
+    pub stop_the_world: bool,
+    /// Switches even to a plan that is not expected to carry the load.
+    pub force: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Target {
+    /// The best that the controller can find which moves work away from where the present plan has it.
+    #[default]
+    Best,
+    Layout(String),
+    Plan(Plan),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Switched {
+        epoch: u64,
+        cut: Position,
+    },
+    TableSet {
+        from: Position,
+    },
+    Opened {
+        source: SourceId,
+        incarnation: u32,
+    },
+    /// The roster has changed under a recovery scan, or the nodes hold more than it found.
+    ScanAgain,
+    Subscribed {
+        from: u64,
+    },
+    Status(Box<Status>),
+    Why(Vec<Decision>),
+    Probed(Probe),
+    /// The request is so old that the controller no longer knows whether it was carried out. It never will be again.
+    OutcomeUnknown,
+    /// Where a guest starts, or outputs end.
+    Amended {
+        at: Position,
+    },
+    Stored {
+        tokens: u64,
+    },
+}
+
+impl Request {
+    /// Whether it changes nothing, or only what the leader knows of its caller.
+    pub fn is_query(&self) -> bool {
+        matches!(
+            self,
+            Request::Status
+                | Request::LatestStatus
+                | Request::Why
+                | Request::Probe { .. }
+                | Request::Stored { .. }
+                | Request::FollowTables { .. }
+        )
+    }
+
+    /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a request log.
+    pub fn is_idempotent(&self) -> bool {
+        self.is_query()
+            || matches!(self, Request::Mark { .. } | Request::Confirm { .. } | Request::Submitting { .. })
+    }
+
+    /// About how much of the controller's memory it takes while it waits. Submissions have a limit of their own.
+    pub(crate) fn waiting_bytes(&self) -> usize {
+        const FIXED_BYTES: usize = 2 << 10;
+        FIXED_BYTES
+            + match self {
+                Request::Probe { notice: Some(notice), .. } => notice.body.len(),
+                Request::Adopt { adoption, .. } => size_of_val(adoption.found.strays.as_slice()),
+                Request::Fill { gaps, .. } => size_of_val(gaps.as_slice()),
+                Request::Mark { note, .. } => note.len(),
+                _ => 0,
+            }
+    }
+
+    pub fn right(&self) -> Right {
+        use Request::*;
+        match self {
+            Status
+            | LatestStatus
+            | Why
+            | Probe { notice: None, .. }
+            | Stored { .. }
+            | FollowTables { .. } => Right::Watch,
+            Probe { notice: Some(_), .. } => Right::Feed,
+            Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
+                Right::Feed
+            }
+            Subscribe { .. } | Confirm { .. } => Right::Read,
+            _ => Right::Control,
+        }
+    }
+}
