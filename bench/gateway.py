@@ -19,7 +19,7 @@ from pathlib import Path
 import numpy as np
 import spead2.send
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests/observatory"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests/kit"))
 from array_site import Site  # noqa: E402
 from digitisers import Gateway  # noqa: E402
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests/observatory"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests/kit"))
 from array_site import Site  # noqa: E402
 from digitisers import Array, Gateway  # noqa: E402
 from gateway import note_arrivals  # noqa: E402

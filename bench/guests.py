@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 ROOT = Path(__file__).parents[1]
-sys.path.insert(0, str(ROOT / "tests/observatory"))
+sys.path.insert(0, str(ROOT / "tests/kit"))
 from array_site import Site, wait_for  # noqa: E402
 
 FRAME_BYTES, OUTPUT_BYTES, SECONDS = 64 << 20, 1 << 20, 6

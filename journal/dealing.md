@@ -100,7 +100,7 @@ Only sharing one task between both holders would shorten it.
 
 Because the dealer keeps each node to its share of a backlog, ingress no longer needs a third of the disks as slack. The window is now what fits twice
 into 93% of the disks less two: 38.7% of their total on twelve nodes, less tables, where it was 31%. What packing has saved on
-blocks that are stored counts as room as well. `tests/python/test_backlog.py` fills twelve disks with one source withheld, kills a node and sees its copies restored.
+blocks that are stored counts as room as well. `tests/storage/test_backlog.py` fills twelve disks with one source withheld, kills a node and sees its copies restored.
 
 Two larger windows lost. At 95%, which is where nodes stop taking copies, five blocks stayed single. With only one disk left out the window was 42.6%, but
 [the outside check](promise-check.md) saw repair stall in 4 of 33 full stores, because the room that was left lay on the node whose blocks were single.

@@ -6,7 +6,7 @@ batches them. And their tokens are often single numbers, for which one call for 
 **One definition that takes a batch.** Each stage is written once, for any number of firings in a row. The plain
 definition is that with a count of one. The chain's way, a plain definition and a separate kernel, would have doubled the
 code and given every stage a way to disagree with itself. The price is that the reference and the plans share this
-arithmetic, so NumPy and SciPy check it separately (`tests/test_general_stages.py`).
+arithmetic, so NumPy and SciPy check it separately (`tests/programs/test_general_stages.py`).
 
 Nanoseconds for each input number; the least and greatest of three alternating rounds, on a busy machine, so trust only
 the ratios (`cargo run --release -p retune-stages --example general_rates`):

@@ -10,7 +10,7 @@ The limit of ingress is set for the nodes that there are, with slack for the los
 of six nodes were drained or killed behind a full backlog, repair filled the last two disks to the last page. Then two
 things could not be written, and the floor needs each: a snapshot, and the oldest block of a source that lagged. With state,
 losing two of four was enough. The reader had confirmed all that there was, and ingress stayed held until a node was added.
-`tests/python/test_full_disks.py` stages both.
+`tests/storage/test_full_disks.py` stages both.
 
 ## The options
 

@@ -18,7 +18,7 @@ from collections import defaultdict
 from pathlib import Path
 
 RETUNE = os.environ.get("RETUNE", "retune")
-SHIM = Path(__file__).absolute().parents[2] / "tests/regressions/shims/faulty_disk.c"
+SHIM = Path(__file__).absolute().parents[2] / "tests/kit/shims/faulty_disk.c"
 CLOCK = Path(__file__).absolute().with_name("stepped_clock.c")
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[2] / "tests"
-sys.path += [str(TESTS / it) for it in ["", "regressions", "regressions/access"]]
+sys.path += [str(TESTS / it) for it in ["", "kit"]]
 
 import numpy as np  # noqa: E402
 from shapes import ANTENNAS, FRAME, heap  # noqa: E402

@@ -27,7 +27,7 @@ A move keeps its axis's name, and looks it up in the shape that it is given (`st
 - `exec/tests/main/axes.rs` takes every general kind of stage, and written ones, along each of three axes, with each axis short or long. Up to six random stages follow.
   Each of its 888 programs runs in one process, under every layout, and under random plans. With this fix undone it fails at once.
   A new kind of stage makes it fail until it is given arguments there.
-- `tests/regressions/computation/test_computation.py`: the moves against NumPy, with `retune run` and on a cluster.
+- `tests/programs/test_computation.py`: the moves against NumPy, with `retune run` and on a cluster.
 
 ## Cost
 

@@ -12,7 +12,7 @@ closed its input. A failed `read --best-effort` made the new run's subscription 
 `dump`, `set` and `tables` get a client that is bound to the run of their first look (`ClusterArgs::with_run`). So do recordings, saved histories,
 the dashboard's viewer and Python's `set_table` and `labels`.
 
-**Tests.** The first and third of `tests/regressions/control/test_own_run.py`. The simulator's clients no longer need their own guard against another run.
+**Tests.** The first and third of `tests/control/test_own_run.py`. The simulator's clients no longer need their own guard against another run.
 
 **Cost.** One more query as those commands start. `tables --save --follow` ends with "the program was stopped" if another run begins.
 

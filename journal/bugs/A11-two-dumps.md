@@ -11,7 +11,7 @@ its file. A dump that waited for samples replaced a file that had appeared meanw
 **Fix.** Each dump has a draft of its own. It checks the name again, under the file's lock, as it renames. If the name is taken,
 it fails, keeps the whole draft and says where that is, since the cluster may have released the samples.
 
-**Tests.** `test_two_dumps_*` and the two `test_a_dump_*` in `tests/regressions/clients/test_recordings.py`.
+**Tests.** `test_two_dumps_*` and the two `test_a_dump_*` in `tests/formats/test_recordings.py`.
 
 **Cost.** The draft of a dump that was killed stays until somebody deletes it. The next dump of that name used to overwrite it.
 

@@ -15,7 +15,7 @@ axis after the first a channel.
 `channel`. The samples under a token are worked out stage by stage, from each read's pop, peek and delay. A dump counts all axes
 in `NPOL`, except a last one called `channel`, and refuses to write a slice of that as DADA.
 
-**Tests.** `tests/regressions/clients/test_labels.py`: the three original cases, eight shapes of program, three of channels, and
+**Tests.** `tests/formats/test_labels.py`: the three original cases, eight shapes of program, three of channels, and
 two guests.
 A resampled pulse must be labelled to within half an input sample.
 

@@ -26,7 +26,7 @@ a stage still took the natural logarithm. And a function that was wrapped with `
 
 ## Tests
 
-`tests/python/test_faithful_programs.py`, of whose twelve cases eleven failed before; the other is a control. `tests/regressions/clients/test_python_edges.py` has the order of inputs.
+`tests/python/test_faithful_programs.py`, of whose twelve cases eleven failed before; the other is a control. `tests/clients/test_python_edges.py` has the order of inputs.
 
 ## Cost
 

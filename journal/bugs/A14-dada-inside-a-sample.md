@@ -11,7 +11,7 @@ If the first file's `OBS_OFFSET` was no multiple of a sample's size, antenna 0 g
 to a stream is refused: the sample that the two files share would be lost, and every later one would be early. Naming both files
 with `--at` feeds it.
 
-**Tests.** The two `test_a_dada_file_*` in `tests/regressions/clients/test_feeding.py`.
+**Tests.** The two `test_a_dada_file_*` in `tests/ingest/test_feeding.py`.
 
 **Cost.** None.
 

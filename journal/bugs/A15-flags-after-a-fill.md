@@ -21,7 +21,7 @@ A gateway notes on its samples which input has their flags. Before that input is
 
 ## Tests
 
-`test_flags_agree_with_the_samples_after_a_fill` in `tests/regressions/clients/test_gateways.py`.
+`test_flags_agree_with_the_samples_after_a_fill` in `tests/gateway/test_gateways.py`.
 
 ## Cost
 

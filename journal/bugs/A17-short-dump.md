@@ -11,7 +11,7 @@ back from the same stale point.
 **Fix.** `dump` asks the leader (`Request::Stored`), which has the nodes say what they hold in a census that begins after the request. The answer is the stretch
 without a gap, for the sources of the slice that is dumped. If too few nodes answer for 10 s, the dump is refused. One that names both its ends asks nothing.
 
-**Tests.** `tests/regressions/clients/test_newest_sample.py` and `suite/test_short_dump.py`.
+**Tests.** `tests/clients/test_newest_sample.py` and `suite/test_short_dump.py`.
 
 **Cost.** Such a dump begins about 0.1 s later, and needs all nodes but one. It may reach a block that is stored but not yet acknowledged; if its only holder
 and its source both die just then, the dump waits for those samples. With several inputs, "newest" is now that of the input that is dumped, not of the slowest.

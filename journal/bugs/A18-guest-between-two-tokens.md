@@ -22,7 +22,7 @@ Versions, the position of a fault, and the first token of a later guest all coun
 ## Tests
 
 `a_guest_takes_a_version_at_the_same_token_as_its_host_wherever_it_starts` in `crates/stages/tests/main/amendments.rs` failed without the fix. It has chains of four guests, and fractional rates.
-On real processes: `tests/regressions/carry/test_guest_tables.py`.
+On real processes: `tests/guests/test_guest_tables.py`.
 
 ## Cost
 

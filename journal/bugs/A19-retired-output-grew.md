@@ -21,7 +21,7 @@ A retired stage keeps them as `former_reads`, which only `front` looks at. So re
 ## Tests
 
 `retirement_changes_no_count` in `crates/stages/tests/main/amendments.rs` failed without the fix. The simulator checks the same at every retirement.
-On real processes: `tests/regressions/carry/test_retired_length.py`.
+On real processes: `tests/guests/test_retired_length.py`.
 
 ## Cost
 

@@ -12,7 +12,7 @@ confirmed. An interrupted `all()` lost all that it had gathered.
 between taking an array and recording that, and CPython raises a signal's exception only around calls and loops. `all()` gathers
 in the consumer, so a later call or loop gets what had arrived.
 
-**Tests.** `test_ctrl_c_makes_no_gap_in_a_consumers_output` in `tests/regressions/clients/test_python_edges.py`, and
+**Tests.** `test_ctrl_c_makes_no_gap_in_a_consumers_output` in `tests/clients/test_python_edges.py`, and
 `test_interruptions.py` beside it.
 
 **Cost.** None. An array that has been handed over is the caller's: if the body of the loop is interrupted, the next request

@@ -21,7 +21,7 @@ A notice names the two inputs of its gateway. It goes only to gateways of those,
 
 ## Tests
 
-Both of `tests/regressions/clients/test_gateway_inputs.py` failed before.
+Both of `tests/gateway/test_gateway_inputs.py` failed before.
 
 ## Cost
 

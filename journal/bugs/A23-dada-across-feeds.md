@@ -13,7 +13,7 @@ so a part of them, or a set that overlapped them, looked new.
 refused, and the error names the `--at` that fits. `--at` and `--again` overrule it, and place the observation anew.
 
 **Tests.** `test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation` and
-`test_an_observation_goes_on_from_where_it_was_last_placed` in `tests/regressions/clients/test_feeding.py`.
+`test_an_observation_goes_on_from_where_it_was_last_placed` in `tests/ingest/test_feeding.py`.
 
 **Cost.** The note is some 20 bytes longer for each observation. Files with the same headers that do not continue each other, such as
 two dumps of one run, now need `--at` or `--again`.

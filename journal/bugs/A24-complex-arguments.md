@@ -13,7 +13,7 @@ expects. `save` put a file in the place of the list that gave the filter its len
 **Fix.** An element may be written `{ re = 1, im = 2 }`, which has one meaning, and Python writes that. It is refused for a real table
 or stream. `save` writes a table that was listed as a list again.
 
-**Tests.** `tests/regressions/clients/test_python_arguments.py`.
+**Tests.** `tests/clients/test_python_arguments.py`.
 
 **Cost.** In Python, two numbers given to `delayed` are always two tokens, as its documentation said. One complex value is written `3+5j`.
 

@@ -14,7 +14,7 @@ The memo goes to the disk ahead of any later block. Other marks are still saved 
 
 A node does not wait for the memo before it computes. So it can still forget a view that it got within one sync of a power cut, if it has acknowledged nothing since, or if its disk refuses the memo.
 
-**Tests.** `tests/regressions/storage/test_rolled_back.py`, and the one in `node/memo.rs`.
+**Tests.** `tests/storage/test_rolled_back.py`, and the one in `node/memo.rs`.
 
 **Cost.** Two more syncs on each node for each such change, which the next block waits for. With live tables there are two more for each lead's worth of input, and at most two for each commit.
 With a live table, a lead of 0.1 s and syncs of 30 ms, the median acknowledgement went from about 115 to 165 ms, in two runs each. With instant syncs it took no longer.

@@ -9,7 +9,7 @@ After 5,000 tokens were fed, a new source had `position` 5000 but `acknowledged`
 
 **Fix.** A Python source, which never seeks, begins as soon as it is opened.
 
-**Tests.** `test_a_reopened_source_knows_what_is_acknowledged` in `tests/regressions/clients/test_python_edges.py`.
+**Tests.** `test_a_reopened_source_knows_what_is_acknowledged` in `tests/clients/test_python_edges.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ Files with `ENDIAN BIG` were read as little-endian. A lower sideband was fed wit
 
 **Fix.** Values of more than 8 bits are refused unless they are little-endian. `feed` refuses a negative `BW` if the program has a `frequency`.
 
-**Tests.** `values_in_another_byte_order_are_refused` in `crates/formats/tests/main/dada.rs`, and `test_a_lower_sideband_is_not_taken_for_an_upper_one` in `tests/regressions/clients/test_feeding.py`.
+**Tests.** `values_in_another_byte_order_are_refused` in `crates/formats/tests/main/dada.rs`, and `test_a_lower_sideband_is_not_taken_for_an_upper_one` in `tests/ingest/test_feeding.py`.
 
 **Cost.** Such files must be rewritten.
 

@@ -13,7 +13,7 @@ source's note now keeps that end, so files that lie wholly among the zeros still
 zeros, a new file is refused, since its place is unknown. `--at` skips zeros if the file begins among them, or if all before them
 is the file that was fed last. `feed` says how many samples it left out.
 
-**Tests.** `tests/regressions/clients/test_feeding.py`: the two original cases, and one for each rule above.
+**Tests.** `tests/ingest/test_feeding.py`: the two original cases, and one for each rule above.
 
 **Cost.** The note of a finished feed ends with `to END`. One without it still parses.
 

@@ -27,7 +27,7 @@ So only a later timestamp could show it, and every heap would have to wait for t
 
 ## Tests
 
-`test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two` (`tests/regressions/clients/test_gateway_packets.py`). Both cases failed without the fix.
+`test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two` (`tests/gateway/test_gateway_packets.py`). Both cases failed without the fix.
 `a_restart_within_the_wait_makes_no_heap_of_two` (`crates/formats/tests/main/spead/ends.rs`) has the overlap, which failed without its fix, and what is left, marked as this bug.
 
 ## Cost

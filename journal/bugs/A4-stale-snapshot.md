@@ -23,7 +23,7 @@ Both marks are cleared while the graph has no state, and a `saving` below the fl
 
 In every scenario, the simulator now checks that the floor never falls, that no snapshot is planned below it, and that a run without state keeps none.
 `the_floor_leaves_its_snapshot_behind_when_the_last_state_has_gone` in `crates/sim/tests/main/names.rs` failed on 7 of 16 seeds without the fix.
-On real processes: `tests/regressions/control/test_guest_leaves.py` and `tests/regressions/outside/test_removed_state.py`.
+On real processes: `tests/guests/test_guest_leaves.py` and `tests/guests/test_removed_state.py`.
 
 ## Cost
 

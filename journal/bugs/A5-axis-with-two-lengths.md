@@ -31,7 +31,7 @@ The third does not prove again that each index lies within its array's dimension
 - `lang/tests/main/errors.rs`, `an_axis_has_one_length_whether_it_is_named_or_among_the_others`, which failed before the fix.
 - `lang/src/jit/bounds.rs`: twelve ways in which a port may be too small.
 - `exec/tests/main/axes.rs` draws written stages whose two reads have different shapes, with random names and `...`.
-- `tests/regressions/access/test_hostile_stages.py`: the reading stage and the writing guest.
+- `tests/security/test_hostile_stages.py`: the reading stage and the writing guest.
 
 ## Cost
 

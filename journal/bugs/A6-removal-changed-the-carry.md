@@ -24,7 +24,7 @@ The count goes by the ends of inputs alone. A removal counts through `Life::is_o
 `no_amendment_changes_the_carry_up_to_its_position` in `crates/stages/tests/main/amendments.rs` failed without the fix.
 The simulator now checks the same at every amendment, and in amended runs that every value which any task makes or is given equals all others of its name.
 `no_amendment_changes_what_lies_before_it_wherever_the_inputs_end` in `crates/sim/tests/main/names.rs` failed on 45 of 64 seeds without this fix and those of A4, A19 and C1.
-On real processes: `tests/regressions/control/test_removal.py`.
+On real processes: `tests/guests/test_removal.py`.
 
 ## Cost
 

@@ -24,7 +24,7 @@ A ready task that fails this check is defined again under the present floor. One
 
 The simulator now compares, for every firing of every task that starts, the version that it is given with the committed history.
 `no_task_runs_without_its_versions_when_the_floor_overtakes_a_best_effort_reader` in `crates/sim/tests/main/names.rs` failed on 7 of 16 seeds without the fix.
-On real processes: `tests/regressions/control/test_expired_tables.py`.
+On real processes: `tests/tables/test_expired_tables.py`.
 
 ## Cost
 

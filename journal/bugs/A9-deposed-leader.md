@@ -16,7 +16,7 @@ A gateway's `Probe` is exempt, as it is advice and must work while the store han
 
 **Tests.** The simulator checks every reply and first view against the newest version that had been shown when it was asked for, and no longer
 excuses a client that a deposed leader misled. `a_deposed_leader_gives_new_clients_no_view_and_no_answer` stages the case with a new fault,
-`StrandLeader`. On real processes: `tests/regressions/control/test_deposed_leader.py` and `outside/test_former_leader.py`.
+`StrandLeader`. On real processes: `tests/control/test_deposed_leader.py` and `outside/test_former_leader.py`.
 
 **Cost.** Each query and each new client takes a small commit, also on an idle cluster. Callers share them: after a burst of 40 there are at most 40 a second.
 While the store hangs, no new client can start, not even `dump`, and `why` has no answer. That also holds for an embedded store, which has no rival.

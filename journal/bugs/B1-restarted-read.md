@@ -14,7 +14,7 @@ recording goes on no longer depends on any subscription. `Target::resume_point` 
 the cluster has granted it is the unsynced tail cut off, for `.npy` too. A file that is shorter than that point, or that no longer
 begins with the spectrum that was written to it, is refused, even with `--force`.
 
-**Tests.** `tests/regressions/clients/test_recordings.py`: the four original cases; a recording in each format that is killed
+**Tests.** `tests/formats/test_recordings.py`: the four original cases; a recording in each format that is killed
 again and again, with a slow controller, and must equal one that never was; a refused read in each format; a replaced beam; a tail
 after `unsubscribe`; a provenance with no count.
 Also a first beam that is missing, and a provenance that cannot be read, each with `--force`.

@@ -14,7 +14,7 @@ drops a switch or guest that it had asked for and that is still being prepared. 
 A client that withdraws a request hangs up. A confirmed status is made after a later commit (A9), so it shows a request that acted just in time.
 
 **Tests.** `a_request_that_was_held_up_until_its_client_gave_up_does_not_act` (unit), `a_switch_is_not_made_while_whoever_asked_for_it_may_have_given_up`
-(simulator), `tests/regressions/outside/test_late_requests.py`, and the last of `control/test_own_run.py`.
+(simulator), `tests/control/test_late_requests.py`, and the last of `control/test_own_run.py`.
 
 **Cost.** A round trip to the leader must take under about 5 s for a request to act. A switch whose command was interrupted is dropped if the nodes need
 over 10 s to prepare. Protocol: `Watch` has `heard`. It relies on the leader's monotonic clock running at no less than two thirds of the client's rate.

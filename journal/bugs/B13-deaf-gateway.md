@@ -20,7 +20,7 @@ No gateway sends zeros where another holds samples ([B22](B22-gateways-pool-samp
 
 ## Tests
 
-`..._never_heard_its_digitisers` and `..._from_a_deaf_standby` in `tests/regressions/clients/test_gateways.py`, and a unit test in `gateway/standby.rs`.
+`..._never_heard_its_digitisers` and `..._from_a_deaf_standby` in `tests/gateway/test_gateways.py`, and a unit test in `gateway/standby.rs`.
 
 ## Cost
 

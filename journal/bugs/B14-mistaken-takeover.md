@@ -23,7 +23,7 @@ so that it does not fill old gaps with zeros. The controller doubts a node after
 
 ## Tests
 
-`test_a_takeover_by_mistake_...` and `..._keeps_its_place_while_nodes_hang` in `tests/regressions/clients/test_gateways.py`; `..._paused_for_seconds_...` in `test_gateway_pooling.py`; unit tests in `gateway/standby.rs`.
+`test_a_takeover_by_mistake_...` and `..._keeps_its_place_while_nodes_hang` in `tests/gateway/test_gateways.py`; `..._paused_for_seconds_...` in `test_gateway_pooling.py`; unit tests in `gateway/standby.rs`.
 
 ## Cost
 

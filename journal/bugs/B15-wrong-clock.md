@@ -24,7 +24,7 @@ And a few packets that announced huge heaps pushed out all heaps that were half 
 
 ## Tests
 
-`..._wrong_clock_...` in `tests/regressions/clients/test_gateways.py`. Five tests in `crates/formats/tests/main/spead.rs` failed before: two of a wrong clock, and one for each sibling. Another shows that the last digitisers still keep the stream going.
+`..._wrong_clock_...` in `tests/gateway/test_gateways.py`. Five tests in `crates/formats/tests/main/spead.rs` failed before: two of a wrong clock, and one for each sibling. Another shows that the last digitisers still keep the stream going.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A timestamp of 32 bits or more stands for the number with those low bits that is
 
 ## Tests
 
-`test_timestamps_of_40_bits_may_wrap` in `tests/regressions/clients/test_gateways.py`, and `a_timestamp_may_wrap_even_in_an_outage` in `crates/formats/tests/main/spead.rs`.
+`test_timestamps_of_40_bits_may_wrap` in `tests/gateway/test_gateways.py`, and `a_timestamp_may_wrap_even_in_an_outage` in `crates/formats/tests/main/spead.rs`.
 
 ## Cost
 

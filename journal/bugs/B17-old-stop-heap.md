@@ -20,7 +20,7 @@ Any stop was remembered for ever.
 
 ## Tests
 
-`test_an_old_stop_heap_...` in `tests/regressions/clients/test_gateways.py`, `tests/regressions/access/test_stray_packets.py`, and two tests in `crates/formats/tests/main/spead.rs`.
+`test_an_old_stop_heap_...` in `tests/gateway/test_gateways.py`, `tests/gateway/test_stray_packets.py`, and two tests in `crates/formats/tests/main/spead.rs`.
 
 ## Cost
 

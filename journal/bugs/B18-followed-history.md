@@ -11,7 +11,7 @@ lost.
 **Fix.** It follows until the view that it has saved shows all input ingested, and a horizon beyond the last firing that uses a
 table. No update can then change the output.
 
-**Tests.** `tests/regressions/clients/test_history.py`, which also shows that it still ends when inputs end in different places.
+**Tests.** `tests/tables/test_history.py`, which also shows that it still ends when inputs end in different places.
 
 **Cost.** None.
 

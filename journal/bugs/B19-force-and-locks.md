@@ -11,7 +11,7 @@
 take it before they decide that a file may be written, and keep it while they write. `dump` takes it again for its rename. A lock
 on a file that has been replaced meanwhile does not count.
 
-**Tests.** `test_no_flag_overwrites_any_file_that_a_read_is_writing` in `tests/regressions/clients/test_recordings.py`, and a unit
+**Tests.** `test_no_flag_overwrites_any_file_that_a_read_is_writing` in `tests/formats/test_recordings.py`, and a unit
 test in `formats/src/overwrite.rs`.
 
 **Cost.** `dump --force` no longer replaces a file that it may not open for writing. On a file system with no locks, nothing is

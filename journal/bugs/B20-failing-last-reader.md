@@ -25,7 +25,7 @@ The check is for operators only. Three more things follow from an input with no 
 ## Tests
 
 The simulator now has guests that fail. In `a_guest_that_fails_harms_only_itself_even_as_the_last_reader_of_an_input` in `crates/sim/tests/main/names.rs` the run halted without the fix.
-On real processes: `tests/regressions/carry/test_failing_guest.py`.
+On real processes: `tests/guests/test_failing_guest.py`.
 
 ## Cost
 
@@ -39,7 +39,7 @@ Nothing.
 
 - **A plain `stop` discarded the input that was kept,** since no output of it was unread. It now refuses, and says how many tokens there are.
   `test_the_input_is_kept_for_another_guest_if_a_fault_leaves_no_output` failed without that.
-- A guest that hangs was discarded as the last reader of an input, and another took over from the host's end. That held, and is now a test in `tests/python/test_guest_programs.py`.
+- A guest that hangs was discarded as the last reader of an input, and another took over from the host's end. That held, and is now a test in `tests/guests/test_guest_programs.py`.
 - 32 fresh seeds of the scenario, with 18 guests that failed, broke no promise.
 - A plain `stop` still refused after the controller had restarted and a node was lost, after more input and a close, and when the guest's only reader was best-effort.
 

@@ -14,7 +14,7 @@ It elected a leader with the one that had been away, and the update was gone.
 always rejoins as a learner with no data. If not, the guards of all members exchange the ends of their logs, and the oldest waits, by the rule of `up`.
 If a guard does not answer, the member waits for it, or for a person to create `trust-this-disk`.
 
-**Tests.** `tests/regressions/outside/test_old_etcd_disk.py`, and unit tests of the rule. The original started etcd bare, and made its copy while two members
+**Tests.** `tests/control/test_old_etcd_disk.py`, and unit tests of the rule. The original started etcd bare, and made its copy while two members
 were down. It now starts them with `retune etcd`, and copies the disk of a paused member, since a restart with another away now waits.
 With bare etcd put in its place, the majority forms without the update's holder, and a member that is started on an old disk under a leader panics (G11).
 

@@ -29,7 +29,7 @@ Two other ways were weighed on paper. Takeovers alone cannot join a position of 
 
 ## Tests
 
-`tests/regressions/clients/test_gateway_pooling.py` begins with five cases, which all failed before. `gateway/pool/` has unit tests of each rule.
+`tests/gateway/test_gateway_pooling.py` begins with five cases, which all failed before. `gateway/pool/` has unit tests of each rule.
 
 Sixteen random runs of 35 s were also made, with two or three gateways and one or two slices. Gateways lost a tenth of their heaps, half their antennas or everything; they were paused for up to 1.5 s,
 stopped and restarted; nodes and the controller were paused. Every heap that had been sent to any gateway was stored.

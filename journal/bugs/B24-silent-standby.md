@@ -43,7 +43,7 @@ A connected reader also counts as having caught up while the next token of a rar
 
 ## Tests
 
-In `tests/regressions/clients/test_gateway_pooling.py`: `test_a_standby_that_is_cut_off_from_the_controller_...`, and `test_a_standby_that_is_paused_for_long_...`, which failed before.
+In `tests/gateway/test_gateway_pooling.py`: `test_a_standby_that_is_cut_off_from_the_controller_...`, and `test_a_standby_that_is_paused_for_long_...`, which failed before.
 So did `a_gateway_that_was_silent_for_most_of_a_minute_...` and `a_silent_gateway_is_given_up_in_the_end_...` in `gateway/pool/`. Three older tests there, and one in `controller/probes.rs`, had the old limits in them, and have the new ones.
 `test_a_standby_that_is_paused_until_the_buffer_is_crowded_...` is marked as open. A standby that is cut off both ways for seconds was run only as a unit test.
 

@@ -52,7 +52,7 @@ The minute begins anew when a gateway becomes active, and while any other hears 
 
 ## Tests
 
-In `tests/regressions/clients/test_gateways.py`, these failed before: `test_a_slice_that_falls_silent_...`, `test_a_slice_that_starts_late_...`, `test_a_slice_that_has_followed_...`,
+In `tests/gateway/test_gateways.py`, these failed before: `test_a_slice_that_falls_silent_...`, `test_a_slice_that_starts_late_...`, `test_a_slice_that_has_followed_...`,
 `test_a_slice_that_starts_over_a_minute_late_...` and `..._whose_gateway_was_restarted`. So did the case of the last in which the controller is restarted too, and `..._that_a_standby_no_longer_hears`.
 `..._whose_buffer_fills_while_nodes_hang` was the open case, and failed under its mark. It and `..._whose_digitiser_has_stopped` fail with the code from before.
 `..._whose_gateway_is_short_of_room` is marked as open, and now has disks that cannot hold the jump. `test_a_slice_that_has_followed_...` misleads its slice in that way too, since nothing else does, and has the same limits.

@@ -22,7 +22,7 @@ If hanging nodes have filled it, a gateway with a link still waits for its stand
 
 ## Tests
 
-`test_a_gateway_with_a_crowded_buffer_...` and `test_a_buffer_that_hanging_nodes_have_crowded_...` in `tests/regressions/clients/test_gateway_pooling.py`, and `a_crowded_buffer_waits_...` in `gateway/pool/`.
+`test_a_gateway_with_a_crowded_buffer_...` and `test_a_buffer_that_hanging_nodes_have_crowded_...` in `tests/gateway/test_gateway_pooling.py`, and `a_crowded_buffer_waits_...` in `gateway/pool/`.
 
 The first case was run again, on three cores: 5.5% of the samples were zeros without the link, and none in two runs with it, which needed no takeover. Higher rates were not run.
 

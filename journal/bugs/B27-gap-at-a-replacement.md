@@ -21,7 +21,7 @@ If a plain `remove` names the very position at which a guest starts upstream of 
 ## Tests
 
 `an_output_that_is_handed_over_reaches_the_first_token_of_the_guest` in `crates/stages/tests/main/amendments.rs`.
-On real processes: `test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap` in `tests/python/test_guest_programs.py`, which fails without the fix.
+On real processes: `test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap` in `tests/guests/test_guest_programs.py`, which fails without the fix.
 
 ## Cost
 

@@ -26,7 +26,7 @@ Two smaller gaps were found by reading. Two holders on one host were not counted
 
 ## Tests
 
-`test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear` (`tests/regressions/storage/test_hosts.py`). Both cases failed without the fix. It loses the host as soon as `status` allows.
+`test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear` (`tests/storage/test_hosts.py`). Both cases failed without the fix. It loses the host as soon as `status` allows.
 The unit tests are `a_host_that_the_ring_lacks_has_a_candidate_of_every_frame_and_its_nodes_share_them` and `a_block_on_one_host_is_single_although_neither_holder_is_a_candidate`.
 
 ## Cost

@@ -29,7 +29,7 @@ A heap whose timestamp has not come is not kept through a pause, since the first
 
 ## Tests
 
-`test_a_heap_that_comes_whole_and_in_time_is_kept` in `tests/regressions/clients/test_gateway_packets.py` has the three cases, and each failed before.
+`test_a_heap_that_comes_whole_and_in_time_is_kept` in `tests/gateway/test_gateway_packets.py` has the three cases, and each failed before.
 The stall with a timestamp in the first packet only is marked as this bug.
 `a_stall_of_all_digitisers_inside_a_heap_loses_nothing` and the five tests after it are in `crates/formats/tests/main/spead.rs`.
 

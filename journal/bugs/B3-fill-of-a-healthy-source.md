@@ -19,8 +19,8 @@ for after the whole of `fill_after` shows no new token of it. Its time starts ag
 
 Nothing is held against a source in a leader's first three seconds.
 
-**Tests.** In `tests/regressions`: `control/test_sources_find_the_leader.py`, `outside/test_fill_of_a_live_source.py`, and `..._does_not_count_as_absent` in
-`clients/test_gateways.py`. The simulator's `absence` has seven new cases. With the census switched off three of them failed; two did without the
+**Tests.** In `tests/regressions`: `ingest/test_sources_find_the_leader.py`, `ingest/test_fill_of_a_live_source.py`, and `..._does_not_count_as_absent` in
+`gateway/test_gateways.py`. The simulator's `absence` has seven new cases. With the census switched off three of them failed; two did without the
 word to the nodes, and one each without the counting of settled tokens and without the rule on sources that are no further.
 
 **Cost.** A fill begins some tenths of a second later. None begins while two nodes are silent or in doubt, as the filler could not survey them either.

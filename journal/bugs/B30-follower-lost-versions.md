@@ -21,7 +21,7 @@ says who they are, so a new leader keeps the versions too.
 A follower needs only the right to watch, so it must not be able to block anything. It has 60 s for each version. A `stop`, or an
 update that needs the room, waits for it for 5 s. A follower that hangs for longer can still lose contents, and then says so.
 
-**Tests.** `tests/regressions/clients/test_followers.py`, and those in `controller/followers.rs`.
+**Tests.** `tests/tables/test_followers.py`, and those in `controller/followers.rs`.
 `test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions` is marked as open.
 
 **Cost.** Protocol. For a minute after a follower is killed, the nodes keep versions that output has passed, and a `stop` or an update

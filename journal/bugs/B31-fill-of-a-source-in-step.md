@@ -22,7 +22,7 @@ A source trails only if its next token lies before one that another source has h
 
 ## Tests
 
-In `tests/regressions/clients/test_sparse_inputs.py`: the four cases of `test_sources_that_rest_in_step_are_not_filled`, and `test_an_absent_source_is_filled_as_far_as_a_sparse_one_has_got_and_no_further`. All failed without the fix.
+In `tests/ingest/test_sparse_inputs.py`: the four cases of `test_sources_that_rest_in_step_are_not_filled`, and `test_an_absent_source_is_filled_as_far_as_a_sparse_one_has_got_and_no_further`. All failed without the fix.
 
 ## Cost
 

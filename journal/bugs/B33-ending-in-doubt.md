@@ -22,7 +22,7 @@ At first it believed any jump after that minute, which was [B38](B38-strays-at-a
 
 ## Tests
 
-`test_a_gateway_that_ends_while_it_doubts_a_jump_...` in `tests/regressions/clients/test_gateway_packets.py` failed before, for both ends.
+`test_a_gateway_that_ends_while_it_doubts_a_jump_...` in `tests/gateway/test_gateway_packets.py` failed before, for both ends.
 `a_receiver_that_ends_while_it_doubts_a_jump_...` and the test after it are in `crates/formats/tests/main/spead.rs`.
 
 ## Cost

@@ -14,7 +14,7 @@ It also overlooked a death that had not been noticed yet, and a survivor that co
 and the snapshot are on a node that answers. After a second loss, `status` names the absent nodes and counts them as stale, which
 the metrics and the rule for maintenance already heed.
 
-**Tests.** `tests/regressions/storage/test_second_loss.py`, and two in `controller/membership.rs`.
+**Tests.** `tests/storage/test_second_loss.py`, and two in `controller/membership.rs`.
 The test of a full roster there forgot a node in doubt, which is now refused. It sets that standing by hand, and demands the same as before.
 
 **Cost.** Plain `forget` of a node that has just died waits for its repair, and is refused if that takes over 8 s. At first it was refused at once, which broke scripts that had worked, and `test_a_whole_run_can_be_operated_over_http`.

@@ -9,7 +9,7 @@
 
 **Fix.** The controller refuses a start beyond a known end. On a stream that is still open, a start may lie ahead as before, and the documents now say that it confirms.
 
-**Tests.** `test_a_start_beyond_the_end_is_refused_and_confirms_nothing` in `tests/regressions/clients/test_python_edges.py`.
+**Tests.** `test_a_start_beyond_the_end_is_refused_and_confirms_nothing` in `tests/clients/test_python_edges.py`.
 
 **Cost.** None.
 

@@ -31,7 +31,7 @@ A standby that is stopped adds what the cluster has not acknowledged.
 
 ## Tests
 
-`test_two_strays_before_a_restart_cost_the_others_nothing` in `tests/regressions/clients/test_gateway_packets.py` failed before.
+`test_two_strays_before_a_restart_cost_the_others_nothing` in `tests/gateway/test_gateway_packets.py` failed before.
 So did `a_receiver_that_is_stopped_does_not_believe_strays` and the test after it, in `crates/formats/tests/main/spead.rs`.
 
 In `spead/ends.rs`, `a_scan_after_a_break_is_handed_over` and `strays_that_come_in_a_burst_cost_the_others_nothing` failed with the first form.

@@ -16,8 +16,8 @@ A source could still be acknowledged between a node's answer and its news of the
 the nodes: they refuse new input until their view has a stated version, and the stop may be committed only up to that version. If it is refused instead, the next few
 commits lift the seal. A removal needs no seal, since later input is rightly beyond its end.
 
-**Tests.** In `tests/regressions`: `control/test_new_leader.py`, `outside/test_stop_of_unread_input.py`, `outside/test_stop_in_a_stall.py` and
-`carry/test_lagging_input.py`. The simulator checks every plain stop and removal against what the sources had acknowledged (`observer/endings.rs`), and `endings` has
+**Tests.** In `tests/regressions`: `control/test_new_leader.py`, `control/test_stop_of_unread_input.py`, `control/test_stop_in_a_stall.py` and
+`control/test_lagging_input.py`. The simulator checks every plain stop and removal against what the sources had acknowledged (`observer/endings.rs`), and `endings` has
 five cases. Four failed with the census switched off, and the fifth without the seal.
 
 **Cost.** A plain `stop` or `remove` of an open stream takes one or two ticks of 50 ms longer, and needs all nodes but one. A run whose stage hangs now needs

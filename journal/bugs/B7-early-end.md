@@ -15,7 +15,7 @@ That census need not be conclusive, so two more rules protect tokens whose holde
 [its secret](A20-planted-blocks.md). And every `Adopt` but a source's first waits for a conclusive census, which probes the first token that it did not find.
 If that may have been on two nodes, the source must survey again. No stream ends, and no fill begins, before what was adopted.
 
-**Tests.** `tests/regressions/access/test_feed_right.py`. In the simulator a rogue poses as each source and ends it one token early, also while the leader does not
+**Tests.** `tests/security/test_feed_right.py`. In the simulator a rogue poses as each source and ends it one token early, also while the leader does not
 hear the real one, and as a disk is lost. That case failed with only the check against what the leader knows. `a_rogue_cannot_end_a_stream_before_tokens_whose_holders_are_away`
 failed without the secret. `a_rogue_that_opens_a_source_can_neither_deny_nor_replace_what_was_acknowledged` stages a false `Adopt`, and fails without the check.
 

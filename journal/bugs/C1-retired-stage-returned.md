@@ -27,7 +27,7 @@ or any other if that is gone, and `why` gives the reason. So does `switch`, if i
 ## Tests
 
 `a_retired_stage_stays_retired` in `crates/stages/tests/main/amendments.rs` failed without the fix, and the simulator checks the same at every amendment.
-On real processes: `tests/regressions/control/test_retired_stage.py`.
+On real processes: `tests/guests/test_retired_stage.py`.
 
 For panics: `a_guest_whose_kernels_panic_is_refused_and_leaves_no_trace` and `a_plan_that_stops_the_world_and_whose_kernels_panic_is_replaced` in the simulator, and unit tests in `node/src/workers.rs` and `controller/errands.rs`.
 The simulator itself contains no panic, so it still finds them.

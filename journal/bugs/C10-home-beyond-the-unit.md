@@ -26,7 +26,7 @@ Behind a delayed read the offset points far back, and all the units for which it
 ## Tests
 
 - `compiler/tests/main/tasks.rs`: one test for each half. Both failed before.
-- `tests/regressions/computation/test_delays.py`, and seed 131 in `sim/tests/main/switches.rs`.
+- `tests/programs/test_delays.py`, and seed 131 in `sim/tests/main/switches.rs`.
 
 ## Cost
 

@@ -22,7 +22,7 @@ A run that has lost a node already is not asked for room to lose another. `set` 
 
 ## Tests
 
-`room::the_smallest_disks_still_do_when_a_node_is_lost_for_good` in the simulator, and the two reproductions in `tests/regressions/storage/test_room.py`.
+`room::the_smallest_disks_still_do_when_a_node_is_lost_for_good` in the simulator, and the two reproductions in `tests/storage/test_room.py`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ flags without samples. That too now counts as being deposed, if the source says 
 
 ## Tests
 
-`test_gateways_that_contend_...` and `test_a_standby_outlasts_an_outage_...` in `tests/regressions/clients/test_gateways.py`, and `test_gateway_races.py` beside it.
+`test_gateways_that_contend_...` and `test_a_standby_outlasts_an_outage_...` in `tests/gateway/test_gateways.py`, and `test_gateway_races.py` beside it.
 
 ## Cost
 

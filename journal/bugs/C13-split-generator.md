@@ -21,7 +21,7 @@ stage whose independent axis has two lengths ([A5](A5-axis-with-two-lengths.md))
 
 ## Tests
 
-`exec/tests/main/axes.rs`, `a_generator_matches_the_reference_whatever_the_axes_of_its_driver`, which failed before; and the case on a cluster in `tests/regressions/computation/test_computation.py`.
+`exec/tests/main/axes.rs`, `a_generator_matches_the_reference_whatever_the_axes_of_its_driver`, which failed before; and the case on a cluster in `tests/programs/test_computation.py`.
 
 ## Cost
 

@@ -23,7 +23,7 @@ A loop is not unrolled into more than 8,192 steps.
 ## Tests
 
 `lang/tests/main/limits.rs`, `a_loop_does_not_take_in_many_firings_of_a_stage_that_is_large_but_does_little`, which failed before; and the case on a cluster in
-`tests/regressions/computation/test_computation.py`.
+`tests/programs/test_computation.py`.
 
 ## Cost
 

@@ -39,8 +39,8 @@ A need of a quarter of a block kept the whole block alive. And the pool kept 10 
 
 ## Tests
 
-`compiler/tests/main/memory.rs`. On a cluster, two each in `tests/regressions/computation/test_delays.py` and `tests/regressions/flow/test_long_memory_programs.py`, which failed before.
-`tests/regressions/flow/test_named_memory.py` runs six programs to their ends on the size that was named. The three without a long carry peaked at 60% to 68% of it.
+`compiler/tests/main/memory.rs`. On a cluster, two each in `tests/programs/test_delays.py` and `tests/memory/test_long_memory_programs.py`, which failed before.
+`tests/memory/test_named_memory.py` runs six programs to their ends on the size that was named. The three without a long carry peaked at 60% to 68% of it.
 The one on eight nodes reached 143% without the last three changes. The two long carries on three nodes reached 97% and 109% in that run, so they do not show the bug every time.
 For tapes, `a_long_history_takes_its_own_size_on_a_tape_and_no_more` in `exec/src/schedule.rs`, which now counts the tapes and the carry together. No random programs were tried.
 It was seen to fail with the carry copied. So were the new unit tests in `tape.rs`, `serve.rs` and `pool.rs`, each without its fix.
@@ -75,7 +75,7 @@ With the last three changes, the marks were taken off. Repeated on crowded cores
 and the loop at 84% to 104%, which leaves little more room than one copy of its carry takes. That led to the last three fixes. The carry on eight nodes stayed at 88% to 94% in fourteen runs. But in three more, on overloaded cores, its output had not ended after 120 s.
 It seems to have been slow, and not stuck: it needs over 20 s of a core. Two runs at once, beside twelve busy loops on one core, took 175 s with their staging. Both ended, and in the one that was read the output never paused for long. That test now has cores of its own.
 
-`tests/regressions/flow/test_large_snapshots.py` kills every node after a snapshot that is cut between tokens, and compares all output. It held, with no axis and with a short one.
+`tests/storage/test_large_snapshots.py` kills every node after a snapshot that is cut between tokens, and compares all output. It held, with no axis and with a short one.
 By reading, tasks that take turns cannot hang, since one waits only while another runs. In little memory a slow guest with state can hold up the main chain for one of its tasks, as on one core. That was not staged.
 
 The last three fixes were read by someone else. A tape that leaves as carry is never written or lent again, since only a buffer with no other owner goes back to the scratch.

@@ -22,7 +22,7 @@ Every node built the pieces that go to holders, and the planner planned for all 
 
 ## Tests
 
-Two in `tests/regressions/flow/test_small_node.py`. Both failed before.
+Two in `tests/memory/test_small_node.py`. Both failed before.
 
 ## Cost
 

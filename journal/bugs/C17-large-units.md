@@ -21,7 +21,7 @@ A node lets as much wait on one link as it has memory, if that is over 2 GiB, si
 
 ## Tests
 
-`tests/regressions/flow/test_large_unit.py`, and a unit test in `route.rs`. A need, a carry or a single token of over 1 GiB was not run, nor a unit of over 2 GiB.
+`tests/memory/test_large_unit.py`, and a unit test in `route.rs`. A need, a carry or a single token of over 1 GiB was not run, nor a unit of over 2 GiB.
 
 ## Cost
 

@@ -20,7 +20,7 @@ On a stream at rest, an amendment waits ten seconds from the last switch and the
 
 ## Tests
 
-`tests/regressions/control/test_add_at_rest.py`.
+`tests/guests/test_add_at_rest.py`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Once every input has ended, the horizon covers at least one position more.
 
 ## Tests
 
-`tests/regressions/flow/test_guest_at_the_end.py`.
+`tests/guests/test_guest_at_the_end.py`.
 
 ## Cost
 

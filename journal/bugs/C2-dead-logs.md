@@ -15,7 +15,7 @@ ignored, and lines that find the queue full are dropped. Clippy denies `println!
 ends a process, and `up` starts one whose log cannot be opened. One line is deliberately no log: a best-effort `read` that cannot
 say which tokens it missed stops, since its output would otherwise have a silent gap.
 
-**Tests.** `tests/regressions/clients/test_logging.py`, and unit tests in `cli/src/log.rs`.
+**Tests.** `tests/clients/test_logging.py`, and unit tests in `cli/src/log.rs`.
 
 **Cost.** A process that is killed may lose the lines of its last moment. One that ends while its log is stuck waits five seconds
 for it. Lines that were dropped are not counted. The command depends on `console` directly, as its progress bars did already.

@@ -11,7 +11,7 @@ The child waited for ever, and ignored Ctrl-C.
 to use `spawn`. A new runtime would not be enough: the child may inherit locks that are held, and a random generator that repeats
 its parent's.
 
-**Tests.** `test_a_new_connection_in_a_forked_child_works_or_raises` in `tests/regressions/clients/test_python_edges.py`.
+**Tests.** `test_a_new_connection_in_a_forked_child_works_or_raises` in `tests/clients/test_python_edges.py`.
 
 **Cost.** None.
 

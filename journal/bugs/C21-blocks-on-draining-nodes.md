@@ -21,7 +21,7 @@ The search asks draining nodes first.
 
 ## Tests
 
-`tests/regressions/suite/test_drained_holders.py`, whose two cases failed three times of three before.
+`tests/storage/test_drained_holders.py`, whose two cases failed three times of three before.
 
 ## Cost
 

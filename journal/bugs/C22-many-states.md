@@ -26,7 +26,7 @@ Only a bounded stretch of units asks for carry at a time, as [C7](C7-replay-of-s
 
 ## Tests
 
-`tests/regressions/load/test_many_states.py`. Its three tests of this bug failed before, and pass now.
+`tests/switches/test_many_states.py`. Its three tests of this bug failed before, and pass now.
 
 ## Cost
 

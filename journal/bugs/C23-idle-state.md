@@ -21,7 +21,7 @@ A task passes on the buffer of a state that has not fired (`exec/src/schedule.rs
 
 ## Tests
 
-`tests/regressions/load/test_idle_state.py`. Its two tests of this bug failed before, and pass now.
+`tests/memory/test_idle_state.py`. Its two tests of this bug failed before, and pass now.
 
 ## Cost
 

@@ -31,8 +31,8 @@ The cache of blocks gives way to unsent answers, and to what tasks really hold (
 
 ## Tests
 
-`tests/regressions/access/test_deaf_member.py` took a node of 128 MiB to 431 before, and passes now. `members.rs` and `serve.rs` have unit tests.
-`tests/regressions/outside/test_loop_memory.py` is one run of `tight`. No test shows holes 1 and 3 alone.
+`tests/security/test_deaf_member.py` took a node of 128 MiB to 431 before, and passes now. `members.rs` and `serve.rs` have unit tests.
+`tests/memory/test_loop_memory.py` is one run of `tight`. No test shows holes 1 and 3 alone.
 
 `tight` with 128 lanes broke the promise in 1 of 5 runs just before the fix, and in none of 12 with it, where the worst node took 89% of its allowance. `storm` was not run.
 

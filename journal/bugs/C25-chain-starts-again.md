@@ -54,7 +54,7 @@ What is left:
   Over 24 seeds of its scenario, 17,355 ran again before and 1,271 do now. With only the spill switched off 4,552 did, and with only the announcing, 13,260. On the smallest disks, 16 seeds run 1,717 again.
 - `spill.rs` in the simulator runs 24 such seeds, with failing, hanging, full and rotten disks and power cuts, and with input that fills the disks.
   `node/spill.rs` has unit tests of the disk's share and of reads that fail, and `node/results.rs` one of the ninth cause. Each unit test fails without what it tests.
-- `tests/regressions/storage/test_spill.py` has real nodes spill, and checks every bit: undisturbed, after the copies have rotted, after a kill, and in the next run.
+- `tests/storage/test_spill.py` has real nodes spill, and checks every bit: undisturbed, after the copies have rotted, after a kill, and in the next run.
 
 `a_chain_that_starts_again_in_little_memory_is_not_starved_by_the_carry_of_its_own_later_tasks` is unchanged, and passes. `results.rs` has unit tests of the first, fourth, fifth and sixth causes.
 Each of the last three fails without its own fix, and only then. No test shows the second or the third cause alone. No stall was staged on real processes.

@@ -38,7 +38,7 @@ With no controller, a gateway that is silent may be dead, or may have lost only 
 
 ## Tests
 
-In `tests/regressions/clients/test_gateway_pooling.py`: the five `test_with_no_controller_...`, for a missed heap, three standbys, a dead standby, a paused one (marked as open) and a link that is cut for 3 or 13 s; one with credentials and a link that opens only one way;
+In `tests/gateway/test_gateway_pooling.py`: the five `test_with_no_controller_...`, for a missed heap, three standbys, a dead standby, a paused one (marked as open) and a link that is cut for 3 or 13 s; one with credentials and a link that opens only one way;
 and two with no link. `gateway/pool/` has unit tests of each row, and `crates/net/tests/main/credentials.rs` one of the rights.
 
 `test_waiting_for_a_standbys_samples_does_not_overflow_the_buffer` now runs with no link, since with one its buffer would never fill.

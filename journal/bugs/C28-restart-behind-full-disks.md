@@ -23,7 +23,7 @@ acknowledged, but the parts that stand of any two blocks of a frame are [the sam
 
 ## Tests
 
-`tests/regressions/suite/test_drained_holders.py`, `test_output_flows_after_one_holder_is_lost_and_the_other_restarts`.
+`tests/storage/test_drained_holders.py`, `test_output_flows_after_one_holder_is_lost_and_the_other_restarts`.
 `of_a_block_that_is_not_settled_only_the_acknowledged_part_that_stands_is_served` fails without the limit to what stands.
 
 ## Cost

@@ -21,7 +21,7 @@ Nodes fetch the versions that have a position first, and staged ones in turns, t
 ## Tests
 
 `tables_that_are_never_uploaded_do_not_hold_up_later_updates` in `crates/sim/tests/main/names.rs` hung on one seed of eight without the fix.
-On real processes: `tests/regressions/control/test_abandoned_tables.py`.
+On real processes: `tests/tables/test_abandoned_tables.py`.
 
 ## Cost
 

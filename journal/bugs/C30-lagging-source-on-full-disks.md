@@ -22,7 +22,7 @@ The share goes by the nodes that serve, so it grows as the cluster shrinks, befo
 
 ## Tests
 
-`tests/regressions/storage/test_lagging_source.py`.
+`tests/storage/test_lagging_source.py`.
 
 ## Cost
 

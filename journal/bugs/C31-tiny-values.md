@@ -21,7 +21,7 @@ A task counts what it needs and makes in whole pages, as results and blocks alre
 
 ## Tests
 
-`test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory` in `tests/regressions/flow/test_tiny_values.py`, which failed before.
+`test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory` in `tests/memory/test_tiny_values.py`, which failed before.
 
 ## Cost
 

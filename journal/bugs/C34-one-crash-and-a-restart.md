@@ -35,7 +35,7 @@ that it would write no more. Only ending the stream does that now, and after a p
 
 ## Tests
 
-`test_a_source_goes_on_after_one_crash_while_another_node_restarted` in `tests/regressions/storage/test_doubt.py`, which is marked as open.
+`test_a_source_goes_on_after_one_crash_while_another_node_restarted` in `tests/storage/test_doubt.py`, which is marked as open.
 So is `a_source_goes_on_after_a_power_cut_from_which_one_node_returns_only_much_later` in the simulator, for a source that needs a new jury.
 
 ## Cost

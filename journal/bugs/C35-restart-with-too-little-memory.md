@@ -27,7 +27,7 @@ By reading, it is no newcomer either, so no later plan fits until it is drained 
 
 ## Tests
 
-`test_a_node_that_restarts_with_too_little_memory_stays_within_it` in `tests/regressions/flow/test_small_node.py` reached 88 MiB without the fix. It now also demands a decision, and output.
+`test_a_node_that_restarts_with_too_little_memory_stays_within_it` in `tests/memory/test_small_node.py` reached 88 MiB without the fix. It now also demands a decision, and output.
 `crates/sim/tests/main/shrunk.rs` has one and two nodes that are too small, one that still has enough, and all four with less.
 If the roster does not note a shrunk node, the first two fail, and so do those with a switch and with a new leader. The third fails if a node is never put back to work, and the fourth if the last nodes are spared too.
 The test with a cluster of two passed with each of these off, so it is an attack that held, and guards no fix.

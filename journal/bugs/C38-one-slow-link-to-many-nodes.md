@@ -44,7 +44,7 @@ With a queue of 40 s the old code broke a promise. Two unit tests in `uplink/pee
 
 `a_reader_keeps_up_although_the_tasks_of_a_slow_node_...` is marked as open. It takes 197 s for such a stream.
 
-The test with the first one's name in `tests/regressions/flow/test_slow_client_link.py` allows for two copies, and is still marked as open. On starved cores it failed in 4 runs of 23, with 24 to 36 of its 40 frames.
+The test with the first one's name in `tests/clients/test_slow_client_link.py` allows for two copies, and is still marked as open. On starved cores it failed in 4 runs of 23, with 24 to 36 of its 40 frames.
 There the first answers took over 800 ms to make, so copies got in between them. Without the second cause it passed 8 runs of 8 on crowded cores, but took 21 to 37 s for output that crosses in 20 s.
 
 A source whose small blocks share one slow link to several nodes was not run. Neither was a queue of over 30 s on real connections, where a message that stands still for so long ends its connection.

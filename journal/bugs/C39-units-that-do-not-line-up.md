@@ -20,7 +20,7 @@ Both now count the longest such wait, if that is more (`span_to_hold` in `frames
 
 ## Tests
 
-`test_there_is_room_for_a_chain_of_units_that_do_not_line_up` in `tests/regressions/storage/test_room.py`. The plan is refused, and runs on the size that the refusal names.
+`test_there_is_room_for_a_chain_of_units_that_do_not_line_up` in `tests/storage/test_room.py`. The plan is refused, and runs on the size that the refusal names.
 
 ## Cost
 

@@ -28,7 +28,7 @@ Snapshots were sized at frame 16, and input was counted from position zero, wher
 ## Tests
 
 `backlog` in `stages` compares the bound with every position of 800 random programs, some with guests. `room` in the simulator runs random programs with long
-delays, loops and firings on the smallest disks that are accepted, to the byte. `tests/regressions/storage/test_room.py` has the refusals and the advised size.
+delays, loops and firings on the smallest disks that are accepted, to the byte. `tests/storage/test_room.py` has the refusals and the advised size.
 The eight reproductions there, in `computation/test_delays.py` and in `flow/test_long_memory_programs.py` have lost their marks.
 
 The last two points of the fix were found by reading, and have no test of their own.

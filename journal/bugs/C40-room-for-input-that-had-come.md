@@ -22,7 +22,7 @@ Only input that is ahead of a missing frame must leave the room free.
 ## Tests
 
 `a_long_stream_stays_within_the_allowances` in `crates/cli` failed five times of five without the fix. It is unchanged.
-The second test of `tests/regressions/storage/test_lagging_source.py` guards against the failed fix below.
+The second test of `tests/storage/test_lagging_source.py` guards against the failed fix below.
 
 ## Cost
 

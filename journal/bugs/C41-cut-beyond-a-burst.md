@@ -25,7 +25,7 @@ A reader that has had nothing, and starts beyond all that state and other reader
 ## Tests
 
 `a_switch_just_after_a_burst_of_input_is_not_put_off_beyond_the_backlog` (`crates/sim/tests/main/state.rs`). Without the fix, a cut lay 1,272 frames ahead in a stream of 1,000.
-`test_a_reader_that_waits_at_the_end_of_the_backlog_does_not_put_a_switch_off` in `tests/python/test_catching_up.py` is unchanged, failed before, and passes on quiet cores. So does the test of E4.
+`test_a_reader_that_waits_at_the_end_of_the_backlog_does_not_put_a_switch_off` in `tests/clients/test_catching_up.py` is unchanged, failed before, and passes on quiet cores. So does the test of E4.
 With six copies on eight busy cores it still failed 2 times of 30 with only the first fix. The cause is under Attacks.
 `test_nor_does_one_that_was_there_before_any_output_hide_the_backlog` fails in most runs without the second. With it, each passed 40 times of 40, in eight copies on three crowded cores.
 

@@ -20,7 +20,7 @@ At first, the block was shown to any live node. Now there are no witnesses, sinc
 
 ## Tests
 
-`test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained` in `tests/regressions/suite/test_drained_holders.py`. It failed without the first fix.
+`test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained` in `tests/storage/test_drained_holders.py`. It failed without the first fix.
 
 ## Cost
 

@@ -28,8 +28,8 @@ The same program's loops now take at most 11 MiB and 0.1 s, on 11 numbers of lan
 
 ## Tests
 
-Two in `lang/tests/main/compiling.rs` count what is allocated. `tests/regressions/flow/test_compiling_memory.py` took a node of 56 MiB to 73, and now to 34. All three were seen to fail without the fix.
-`test_privileged_a_starved_loop_under_faults_stays_within_memory` in `tests/regressions/outside/test_starved_loop.py` is seed 13257935 on two cores. Without the fix it failed in one run and reached 93% in another.
+Two in `lang/tests/main/compiling.rs` count what is allocated. `tests/memory/test_compiling_memory.py` took a node of 56 MiB to 73, and now to 34. All three were seen to fail without the fix.
+`test_privileged_a_starved_loop_under_faults_stays_within_memory` in `tests/memory/test_starved_loop.py` is seed 13257935 on two cores. Without the fix it failed in one run and reached 93% in another.
 With it, both seeds kept every promise in six runs on one or two cores, where the worst node took 56% to 90% of its memory.
 With the limit lowered to 60 and 250 kB, so that small loops are parted too, 250 random graphs matched the reference at each.
 

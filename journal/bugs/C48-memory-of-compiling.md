@@ -27,7 +27,7 @@ The pool was warmed up to the node's whole budget, including the part that was s
 
 ## Tests
 
-`test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory` in `tests/regressions/flow/test_compiling_memory.py` failed twice of twice without the fix.
+`test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory` in `tests/memory/test_compiling_memory.py` failed twice of twice without the fix.
 Two in `lang/tests/main/compiling.rs` count what is allocated. With the old estimate and the old limit on rows both fail: 11 MiB where 6 were counted, and 84 MiB.
 
 ## Cost

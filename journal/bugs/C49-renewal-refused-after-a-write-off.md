@@ -24,7 +24,7 @@ or the floor has passed those tokens. The second refusal cannot happen any more,
 
 ## Tests
 
-`test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away` (`tests/regressions/clients/test_juries.py`) failed before the fix. So does `a_renewal_adopts_nothing_while_...` in `source/renewal.rs`.
+`test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away` (`tests/ingest/test_juries.py`) failed before the fix. So does `a_renewal_adopts_nothing_while_...` in `source/renewal.rs`.
 
 ## Attacks
 

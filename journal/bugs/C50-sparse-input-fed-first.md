@@ -20,7 +20,7 @@ A block that follows an empty frame goes by the ring if it has not been dealt (`
 
 ## Tests
 
-`test_a_sparse_input_can_be_fed_before_the_other` (`tests/regressions/clients/test_sparse_inputs.py`). Both cases failed without the fix.
+`test_a_sparse_input_can_be_fed_before_the_other` (`tests/ingest/test_sparse_inputs.py`). Both cases failed without the fix.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A drain waits only for the old plans that were proposed before it began, or that
 
 ## Tests
 
-`test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails` (`tests/regressions/control/test_drained.py`), which failed without the fix.
+`test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails` (`tests/control/test_drained.py`), which failed without the fix.
 
 ## Cost
 

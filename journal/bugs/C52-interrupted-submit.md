@@ -14,7 +14,7 @@ silence the leader drops a run that is loading, if some table is on no node and 
 
 A new leader counts the 8 s from when it takes over. At first it did not, and a run stayed `loading` if the leader changed too.
 
-**Tests.** `tests/regressions/clients/test_interrupted_submit.py`.
+**Tests.** `tests/control/test_interrupted_submit.py`.
 
 **Cost.** Protocol. A `submit` that is paused or cut off for 8 s during its upload fails, and must be repeated. A source that is opened
 during the upload waits for the first plan.

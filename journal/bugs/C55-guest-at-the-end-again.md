@@ -9,7 +9,7 @@ A guest with a delayed read started at 1000, and the stream closed at 1000. The 
 
 **Fix.** `View::ingested_front` covers the whole stream once every input is acknowledged to its end. Both go by it.
 
-**Tests.** `test_the_reader_of_a_slice_of_it_finishes` in `tests/regressions/flow/test_guest_at_the_end.py`, and `test_a_follower_of_the_tables_finishes` in `tests/regressions/flow/test_guest_at_the_end.py`.
+**Tests.** `test_the_reader_of_a_slice_of_it_finishes` in `tests/guests/test_guest_at_the_end.py`, and `test_a_follower_of_the_tables_finishes` in `tests/guests/test_guest_at_the_end.py`.
 
 **Cost.** None.
 

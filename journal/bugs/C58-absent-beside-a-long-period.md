@@ -21,7 +21,7 @@ Its word counts only for half a second, for that very token, and once it has fin
 
 ## Tests
 
-`test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold` (`tests/regressions/clients/test_sparse_inputs.py`). Both cases failed without the fix.
+`test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold` (`tests/ingest/test_sparse_inputs.py`). Both cases failed without the fix.
 `test_a_sparse_token_that_had_to_wait_has_nobody_filled_once_it_is_stored` failed with its first form.
 
 ## Cost

@@ -10,7 +10,7 @@ The other three carry on, and `status` names both. If one of those three fails o
 
 **Fix.** None. Drop a dead member before you restart another.
 
-**Tests.** `test_one_of_five_members_that_restarts_while_another_is_dead_votes_again` in `tests/regressions/outside/test_etcd_members.py`, which is expected to fail.
+**Tests.** `test_one_of_five_members_that_restarts_while_another_is_dead_votes_again` in `tests/control/test_etcd_members.py`, which is expected to fail.
 
 **Cost.** None.
 

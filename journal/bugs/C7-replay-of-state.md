@@ -25,7 +25,7 @@ A node never refuses a request of its own. It hangs up on a member whose request
 
 ## Tests
 
-`tests/regressions/flow/test_replay_from_snapshot.py` and `test_replay_beyond_a_million_requests.py`, which failed before and pass now.
+`tests/storage/test_replay_from_snapshot.py` and `test_replay_beyond_a_million_requests.py`, which failed before and pass now.
 In the simulator, `a_replay_asks_no_more_at_once_for_being_longer`: without stretches, a node's 5,811 requests grew to 20,453 with a stream four times as long.
 No test reaches the limit of 2^20 requests any more, so hanging up on a member has not been run.
 

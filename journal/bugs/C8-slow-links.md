@@ -26,7 +26,7 @@ And if the very first message on a connection takes over 4 s, the connection is 
 
 ## Tests
 
-`tests/regressions/flow/test_slow_client_link.py`. `slow_links.rs` in the simulator, whose clients' links can now have a bandwidth. Unit tests in `uplink/peers.rs`,
+`tests/clients/test_slow_client_link.py`. `slow_links.rs` in the simulator, whose clients' links can now have a bandwidth. Unit tests in `uplink/peers.rs`,
 `uplink/controller.rs`, `node/clients.rs` and the crate `net`. Slow links between nodes, and slow transfers of tables and adopted blocks, were not run.
 
 ## Cost

@@ -11,7 +11,7 @@ aside if one node still reached it. Output stopped at the horizon, with a health
 **Fix.** It is cut off if it hears fewer than two of the live nodes, or under a quarter. It then stands aside in every term, after a delay that doubles
 from 2 s (`controller/src/handover.rs`).
 
-**Tests.** Unit tests of the detector and of `Handover`, and `tests/regressions/control/test_deaf_leader.py`.
+**Tests.** Unit tests of the detector and of `Handover`, and `tests/control/test_deaf_leader.py`.
 
 **Cost.** If that many nodes really die, the office goes round a few times before they are marked down. If only one node is left, it goes on doing so, ever more slowly.
 Each change leaves the cluster without a leader for 2 to 3 s.

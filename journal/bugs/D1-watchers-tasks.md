@@ -25,7 +25,7 @@ Their results still share the cache with all others, and their input crosses the
 
 ## Tests
 
-`test_a_watcher_cannot_stop_output_by_asking_for_old_tasks` in `tests/regressions/access/test_watch_right.py`, and `a_watcher_that_keeps_asking_for_tasks_does_not_hold_up_the_readers` in the simulator.
+`test_a_watcher_cannot_stop_output_by_asking_for_old_tasks` in `tests/security/test_watch_right.py`, and `a_watcher_that_keeps_asking_for_tasks_does_not_hold_up_the_readers` in the simulator.
 
 ## Cost
 

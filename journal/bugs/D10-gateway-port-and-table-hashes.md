@@ -24,7 +24,7 @@ The gateway's socket did not go through the check that every other listener has.
 
 ## Tests
 
-`tests/regressions/access/test_gateway_port.py`; `a_node_takes_no_table_that_does_not_match_its_hash` in the simulator; unit tests in `view/table_hash.rs` and `gateway/subnet.rs`.
+`tests/gateway/test_gateway_port.py`; `a_node_takes_no_table_that_does_not_match_its_hash` in the simulator; unit tests in `view/table_hash.rs` and `gateway/subnet.rs`.
 The test of the stranger was seen to fail before the fix with `--senders` left out, since the option is new.
 
 ## Cost

@@ -26,7 +26,7 @@ Each guest was checked with an `Allowance` of its own, which was not tied to `--
 ## Tests
 
 `the_time_for_compiling_counts_too` and `a_run_and_all_its_guests_share_one_allowance` in `lang/tests/main/limits.rs`.
-On a cluster, the two in `tests/regressions/access/test_costly_guests.py`, which failed before.
+On a cluster, the two in `tests/security/test_costly_guests.py`, which failed before.
 
 ## Cost
 

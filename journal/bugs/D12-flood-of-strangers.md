@@ -21,7 +21,7 @@ A flood from the caller's own address, or from as many addresses as there are pl
 
 ## Tests
 
-`test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out` in `tests/regressions/access/test_http_callers.py`, and a unit test in `net/src/listener.rs`.
+`test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out` in `tests/security/test_http_callers.py`, and a unit test in `net/src/listener.rs`.
 
 ## Cost
 

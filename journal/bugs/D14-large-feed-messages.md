@@ -26,7 +26,7 @@ Besides, its buffer is taken before the caches have heard of it, and the pool of
 
 ## Tests
 
-`test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory` in `tests/regressions/access/test_feed_right.py` reached 338 MiB without the fix.
+`test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory` in `tests/security/test_feed_right.py` reached 338 MiB without the fix.
 Its body is now thrown away, as are those of the test before it and of the bomb of [D4](D4-packed-bomb.md). So `test_messages_as_large_as_the_runs_blocks_take_turns_and_honest_ones_are_stored` has a run with blocks
 of 68 MiB on nodes of 256 MiB. The unit tests in `pools.rs` show that large messages wait for each other and for the tick, and `net/tests/main/quotas.rs` that a link goes on afterwards.
 Those three fail if their parts of the fix are undone. The test with large blocks was not run without the fix.

@@ -24,7 +24,7 @@ Dropping a client's requests when its link ends is still done in one turn. It ta
 
 ## Tests
 
-Two tests in `tests/regressions/access/test_watch_right.py`, and unit tests in `node/effort.rs`, `node/clients.rs` and `node/serve.rs`. The limit on reads has no test.
+Two tests in `tests/security/test_watch_right.py`, and unit tests in `node/effort.rs`, `node/clients.rs` and `node/serve.rs`. The limit on reads has no test.
 
 ## Cost
 

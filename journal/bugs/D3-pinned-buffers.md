@@ -24,7 +24,7 @@ One message of `feed` may still be half of `--memory` (D14).
 
 ## Tests
 
-`test_unread_answers_stay_within_a_nodes_memory` in `tests/regressions/access/test_watch_right.py`, and unit tests in `node/serve.rs` and `node/clients.rs`. An attack under several rights at once has only the unit test, and was not run against real processes.
+`test_unread_answers_stay_within_a_nodes_memory` in `tests/security/test_watch_right.py`, and unit tests in `node/serve.rs` and `node/clients.rs`. An attack under several rights at once has only the unit test, and was not run against real processes.
 
 ## Cost
 

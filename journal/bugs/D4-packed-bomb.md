@@ -20,7 +20,7 @@ A body may be cut from a longer one, so its header may claim more rows than it s
 
 ## Tests
 
-`test_a_packed_block_cannot_take_a_node_beyond_its_memory` in `tests/regressions/access/test_feed_right.py`, a test of the crate `packing`, and an assertion in the fuzzer of the decoder.
+`test_a_packed_block_cannot_take_a_node_beyond_its_memory` in `tests/security/test_feed_right.py`, a test of the crate `packing`, and an assertion in the fuzzer of the decoder.
 Since [D14](D14-large-feed-messages.md) that bomb is thrown away unread, so `test_a_bomb_that_is_too_small_to_be_thrown_away_unread_is_refused` sends a smaller one. That one was not run without the fix.
 
 ## Cost

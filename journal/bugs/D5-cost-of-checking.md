@@ -30,7 +30,7 @@ streams copied, aborted it at 6 GB. And a program of long dotted keys took 528 M
 
 ## Tests
 
-Eight in `lang/tests/main/limits.rs`, and the case on a cluster in `tests/regressions/access/test_hostile_stages.py`.
+Eight in `lang/tests/main/limits.rs`, and the case on a cluster in `tests/security/test_hostile_stages.py`.
 Each was seen to fail without its part of the fix.
 
 ## Cost

@@ -20,7 +20,7 @@ Sections and lists may nest 32 deep. Programs, lists from `-D` and plans are par
 
 ## Tests
 
-`lang/tests/main/limits.rs`, `deep_nesting_is_refused_on_a_small_stack`, which aborted before; and the case over HTTP in `tests/regressions/access/test_http_callers.py`.
+`lang/tests/main/limits.rs`, `deep_nesting_is_refused_on_a_small_stack`, which aborted before; and the case over HTTP in `tests/security/test_http_callers.py`.
 
 ## Cost
 

@@ -10,7 +10,7 @@ A subscription to lanes `0..2**63` of 16 was accepted. The capacity became 0 B/s
 **Fix.** The controller makes the same check (`Shape::check_slice`), so no subscription counts for more than one whole reader.
 The best-effort subscriptions of one output that have no reader count for one reader at most. Those that hold output count in full, until `unsubscribe`.
 
-**Tests.** `tests/regressions/access/test_read_right.py`.
+**Tests.** `tests/security/test_read_right.py`.
 
 **Cost.** While several best-effort readers of one output are away, plans allow for only one of them.
 

@@ -20,7 +20,7 @@ Each request made a new client, which built the graph on one of the two threads 
 
 ## Tests
 
-`test_watchers_of_the_tables_do_not_hold_up_an_order` in `tests/regressions/access/test_http_callers.py`. Floods of the other two paths were not run.
+`test_watchers_of_the_tables_do_not_hold_up_an_order` in `tests/security/test_http_callers.py`. Floods of the other two paths were not run.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Every node and client checked the guest on its event loop when it was proposed, 
 
 ## Tests
 
-`test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host` in `tests/regressions/access/test_hostile_stages.py`, which failed before with a stall of 14 s.
+`test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host` in `tests/security/test_hostile_stages.py`, which failed before with a stall of 14 s.
 The simulator can now give each check its own time (`Scenario::check_time`). Two tests in `sim/tests/main/amendments.rs` use that, one without faults and one with.
 
 ## Cost

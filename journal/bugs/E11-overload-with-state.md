@@ -81,7 +81,7 @@ By reading, the fifth fix touches only plans with units of over a frame, and the
 
 ## Two readers that are apart
 
-`tests/regressions/state/test_large_state.py` stalled for 1.2 to 1.4 s in three traced runs of three, always in `beams`, which needs no state.
+`tests/switches/test_large_state.py` stalled for 1.2 to 1.4 s in three traced runs of three, always in `beams`, which needs no state.
 A slower plan lets `peaks` fall more than a window behind `beams`. Every frame is then computed twice, so the cluster stays overloaded. A cut goes by the state, so it lies *behind* `beams`.
 
 | cause | fix |

@@ -21,7 +21,7 @@ The old plan stays for a reader that is still trying any plan in force, unless a
 
 ## Tests
 
-`test_a_switch_onto_links_that_were_never_used_does_not_stall` in `tests/regressions/switches/test_slow_links.py`, unchanged. It failed in 7 of 8 runs without the fix.
+`test_a_switch_onto_links_that_were_never_used_does_not_stall` in `tests/switches/test_slow_links.py`, unchanged. It failed in 7 of 8 runs without the fix.
 With it, ten runs of ten passed, with a worst stall of 0.27 s.
 
 ## Cost

@@ -24,7 +24,7 @@ An old plan's task that was never timed counts as a bridge if the next plan amen
 ## Tests
 
 `slow_plans::the_old_plan_gets_past_the_tasks_of_a_slow_guest` in the simulator, which can now hide a guest's cost. Without the fix the host stalls in 17 of its 120 seeds, and with it in none.
-`tests/regressions/switches/test_guest_stalls.py` is the case on real processes.
+`tests/switches/test_guest_stalls.py` is the case on real processes.
 
 ## Cost
 

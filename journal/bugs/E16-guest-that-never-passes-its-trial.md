@@ -42,7 +42,7 @@ Seeds in which the host stalled after the `add`, in that scenario and in variant
 The seed with state stalls for 0.6 s before the guest begins, with the fix or without, while its unit waits for input. In the other, of 501 ms, the host's task waited the 100 ms for a guest's.
 
 On real processes, two nodes of one core carried a guest of hidden cost, of 0.9 s for a frame every 0.8 s, for 30 s. The host's worst stall was 0.02 s.
-`tests/regressions/switches/test_guest_stalls.py` needs six quiet cores, and was not run with this fix.
+`tests/switches/test_guest_stalls.py` needs six quiet cores, and was not run with this fix.
 
 ## Cost
 

@@ -27,7 +27,7 @@ Each loss meant a replay from the snapshot, on a quarter of a core.
 ## Tests
 
 `a_chain_keeps_its_carry_while_three_plans_fill_the_memory` (`crates/sim/tests/main/state.rs`), in which one of 60 seeds stalled for 7 s without the pins, and two unit tests in `node/results.rs`.
-In `tests/regressions/state/test_large_state.py`, `peaks` stalled for 12.9 s before. In five runs afterwards its stalls were never the longest. `bench/switches.sh` was not run.
+In `tests/switches/test_large_state.py`, `peaks` stalled for 12.9 s before. In five runs afterwards its stalls were never the longest. `bench/switches.sh` was not run.
 
 ## Cost
 

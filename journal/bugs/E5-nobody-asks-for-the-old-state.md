@@ -21,7 +21,7 @@ The first task of a lane does not wait for the old plan if it has or follows sta
 
 ## Tests
 
-`tests/regressions/state/test_held_tokens.py`. The longest stall in 16 switches was 1.87 s before, and 0.10 s after this fix and that of E2 together. Neither was tried alone.
+`tests/switches/test_held_tokens.py`. The longest stall in 16 switches was 1.87 s before, and 0.10 s after this fix and that of E2 together. Neither was tried alone.
 
 ## Cost
 

@@ -25,7 +25,7 @@ Where the forecast is wrong, [the trial](E7-slow-links.md) takes over.
 
 ## Tests
 
-`tests/regressions/switches/test_slow_kernels.py`, and `slow_plans::` in the simulator. With the fix the three switches by the operator are refused, and the worst stall was 0.26 s on a busy machine.
+`tests/switches/test_slow_kernels.py`, and `slow_plans::` in the simulator. With the fix the three switches by the operator are refused, and the worst stall was 0.26 s on a busy machine.
 
 ## Cost
 

@@ -25,7 +25,7 @@ Where the links have been timed, the forecast of E6 refuses the switch. Links th
 
 ## Tests
 
-`tests/regressions/switches/test_slow_links.py`: one switch is refused, and the other is called off after 7 to 12 s with a worst stall of 0.27 s, since [E14](E14-called-off-plan-lost-its-stand-in.md).
+`tests/switches/test_slow_links.py`: one switch is refused, and the other is called off after 7 to 12 s with a worst stall of 0.27 s, since [E14](E14-called-off-plan-lost-its-stand-in.md).
 Unit tests in `consumer/trial.rs` and `controller/retirement.rs`.
 
 ## Cost

@@ -22,7 +22,7 @@ Since [E16](E16-guest-that-never-passes-its-trial.md) a guest is not fused with 
 
 ## Tests
 
-`tests/regressions/switches/test_guest_stalls.py`. Both guests are added, with a worst stall of 0.27 s.
+`tests/switches/test_guest_stalls.py`. Both guests are added, with a worst stall of 0.27 s.
 
 ## Cost
 

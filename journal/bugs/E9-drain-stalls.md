@@ -21,7 +21,7 @@ Then it is undone, and `drain` fails with the reason and the way round: `retune 
 
 ## Tests
 
-`tests/regressions/switches/test_drain_stalls.py`, and `a_drain_is_refused_if_its_plan_does_not_fit_beside_the_old_one` in the simulator.
+`tests/switches/test_drain_stalls.py`, and `a_drain_is_refused_if_its_plan_does_not_fit_beside_the_old_one` in the simulator.
 `after_the_loss_of_nodes_a_plan_that_does_not_fit_beside_the_old_one_waits_for_it` used drains as its losses, and now uses crashes.
 
 ## Cost

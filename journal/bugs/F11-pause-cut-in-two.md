@@ -22,7 +22,7 @@ As before, two like pauses with a real stretch of the stream between them are pa
 
 ## Tests
 
-`the_lead_outlasts_a_pause_with_a_few_tokens_in_it` in `controller/trail.rs`, which fails without the fix, and `test_output_outlasts_a_controller_that_dies_after_a_pause_with_a_few_tokens_in_it` in `tests/regressions/outside/test_horizon.py`.
+`the_lead_outlasts_a_pause_with_a_few_tokens_in_it` in `controller/trail.rs`, which fails without the fix, and `test_output_outlasts_a_controller_that_dies_after_a_pause_with_a_few_tokens_in_it` in `tests/tables/test_horizon.py`.
 
 ## Cost
 

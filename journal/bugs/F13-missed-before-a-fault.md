@@ -10,7 +10,7 @@ no token and named none as missed. They only reported the fault.
 
 **Fix.** It notes that however the call ends. `read` and Python name the tokens before they report the error.
 
-**Tests.** `tests/regressions/clients/test_missed.py`.
+**Tests.** `tests/clients/test_missed.py`.
 
 **Cost.** None.
 

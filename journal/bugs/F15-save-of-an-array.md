@@ -9,7 +9,7 @@ The first contents came by `program.set_table`. Once output had passed them, `--
 
 **Fix.** Such contents have the origin "an array", so `--save` names them and fails.
 
-**Tests.** `test_a_save_names_a_first_table_that_was_given_as_an_array_and_is_gone` in `tests/regressions/clients/test_history.py`.
+**Tests.** `test_a_save_names_a_first_table_that_was_given_as_an_array_and_is_gone` in `tests/tables/test_history.py`.
 
 **Cost.** None.
 

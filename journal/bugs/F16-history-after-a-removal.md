@@ -9,7 +9,7 @@ After `remove tuned --at 2000`, the stream went on to 10,000. The replay said th
 
 **Fix.** `history.toml` lists as `removed` the tables that nothing beyond the horizon uses, and the replay asks no horizon of those.
 
-**Tests.** `test_a_history_replays_after_an_output_was_removed` in `tests/regressions/clients/test_history.py`.
+**Tests.** `test_a_history_replays_after_an_output_was_removed` in `tests/tables/test_history.py`.
 
 **Cost.** Earlier releases refuse a history that has `removed`.
 

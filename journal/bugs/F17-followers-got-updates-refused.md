@@ -17,7 +17,7 @@ lack of room, although the others had retired.
 **Fix.** The control store names the followers, 64 at most. A follower also leaves on SIGINT, SIGTERM and an error. While versions
 are kept only for followers, `earliest_update` lies 5 s later, and under one leader it does not fall back from there. Retired tables give way as passed versions do.
 
-**Tests.** The last four in `tests/regressions/clients/test_followers.py`, and one in `controller/followers.rs`.
+**Tests.** The last four in `tests/tables/test_followers.py`, and one in `controller/followers.rs`.
 
 **Cost.** A commit when a follower comes or goes. With no controller, a follower takes up to 10 s to end, unless it gets a second
 signal. Nothing is kept between a follower's end and the start of the next.

@@ -10,7 +10,7 @@ A guest had `resample` with `up = 6`, and then a stage that asserts. The error n
 **Fix.** If sound firings share the position, `Graph::with_fault` ends the outputs one position later, and limits the failed stage to the firings before the fault.
 A sooner fault at the same position lowers the counts again. If no output is left, the input of that position is still kept for another guest.
 
-**Tests.** `test_a_reader_gets_the_sound_tokens_that_share_a_position_with_a_fault` in `tests/regressions/carry/test_failing_guest.py`.
+**Tests.** `test_a_reader_gets_the_sound_tokens_that_share_a_position_with_a_fault` in `tests/guests/test_failing_guest.py`.
 `a_fault_amid_a_position_ends_outputs_of_random_programs_without_changing_a_bit` checks random plans against the reference.
 
 **Cost.** Protocol: such a removal is recorded as before, but gives other counts. A guest that takes over at that position makes its sound tokens again.

@@ -19,7 +19,7 @@ It checkpoints both sources before it exits.
 
 ## Tests
 
-`test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples` in `tests/regressions/clients/test_gateway_packets.py` failed before.
+`test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples` in `tests/gateway/test_gateway_packets.py` failed before.
 
 ## Cost
 

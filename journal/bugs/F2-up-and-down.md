@@ -11,7 +11,7 @@ Any program with `--dir X/node0` on its command line was killed. `up` in a folde
 **Fix.** A process must also name its own address. `up` refuses a `cluster.toml` with controllers that are not its own, before it
 writes anything.
 
-**Tests.** `tests/regressions/clients/test_up_and_down.py`.
+**Tests.** `tests/operating/test_up_and_down.py`.
 
 **Cost.** `down` no longer ends a node that somebody started by hand in one of its folders, at another address.
 

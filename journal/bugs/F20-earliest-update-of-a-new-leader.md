@@ -13,7 +13,7 @@ So it can also fall back, both at the change and after it. Of two updates at the
 
 **Fix.** None. Ask again after a refusal. In a series of updates, give each a position beyond that of the last.
 
-**Tests.** `test_the_earliest_position_that_a_new_leader_names_will_do` in `tests/regressions/clients/test_followers.py` is marked as this bug.
+**Tests.** `test_the_earliest_position_that_a_new_leader_names_will_do` in `tests/tables/test_followers.py` is marked as this bug.
 
 **Cost.** None.
 

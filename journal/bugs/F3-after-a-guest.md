@@ -21,7 +21,7 @@ Retirement keeps the best-effort subscriptions that have not confirmed the end. 
 
 ## Tests
 
-`tests/regressions/control/test_after_a_guest.py`.
+`tests/guests/test_after_a_guest.py`.
 
 ## Cost
 

@@ -10,7 +10,7 @@ With a lead of 5 s, a pause of 2.7 s and then 2 s of input, output went on for l
 **Fix.** `controller/trail.rs`. The pace is also measured without the one gap that is over twice as long as any other, and the higher counts. Regular gaps are still
 part of the pace, and so are two like pauses within two leads. A leader keeps the inherited lead through its first rest.
 
-**Tests.** `tests/regressions/outside/test_horizon.py`, and three unit tests of `Trail`.
+**Tests.** `tests/tables/test_horizon.py`, and three unit tests of `Trail`.
 
 **Cost.** If the input catches up slowly after a stall, the horizon lies a little further ahead for two leads, and so does the earliest update.
 

@@ -9,7 +9,7 @@ A program with no `sample_rate` and `frequency` was refused. A large sky took se
 
 **Fix.** Such heaps have no `utc` and no `frequency`, and `read` says so. The sky is made in pieces of 1 MiB on another thread.
 
-**Tests.** `test_any_output_can_be_sent_as_spead` in `tests/regressions/clients/test_labels.py`, and
+**Tests.** `test_any_output_can_be_sent_as_spead` in `tests/formats/test_labels.py`, and
 `test_making_a_sky_obeys_ctrl_c` in `test_python_edges.py`.
 
 **Cost.** Each call of `Sky.samples` starts a thread.

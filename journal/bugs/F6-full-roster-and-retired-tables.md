@@ -24,7 +24,7 @@ A name kept its number and its record for ever. A saved history supplied only ve
 
 ## Tests
 
-`a_full_roster_frees_the_numbers_of_forgotten_nodes_that_are_in_no_doubt`, `tests/regressions/control/test_roster.py`, and
+`a_full_roster_frees_the_numbers_of_forgotten_nodes_that_are_in_no_doubt`, `tests/control/test_roster.py`, and
 `a_table_that_the_controller_has_wholly_forgotten_stays_in_the_history`. The history was not tried on real processes, and the simulator never fills the roster.
 
 ## Cost

@@ -21,7 +21,7 @@ It also goes down to 16 when no input has come for a second, in case the disks a
 
 ## Tests
 
-`test_a_snapshot_does_not_hold_up_a_steady_stream` in `tests/regressions/storage/test_room.py`.
+`test_a_snapshot_does_not_hold_up_a_steady_stream` in `tests/storage/test_room.py`.
 
 ## Cost
 

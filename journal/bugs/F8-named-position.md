@@ -11,7 +11,7 @@ which made `test_a_refusal_names_a_position_that_will_do` fail on a busy machine
 **Fix.** The refusals of `set`, `add` and `remove` go by the rate since the stream began to move (`Gauge::at_pace`). The position that `add` and `remove` choose
 by themselves still goes by the mean, or it would lie far ahead after every burst.
 
-**Tests.** `the_pace_leaves_out_a_rest_and_is_zero_in_one`, and `tests/regressions/suite/test_named_position.py` for `set` and `remove`. `add` has no test of its own.
+**Tests.** `the_pace_leaves_out_a_rest_and_is_zero_in_one`, and `tests/tables/test_named_position.py` for `set` and `remove`. `add` has no test of its own.
 
 **Cost.** Just after a burst, the named position is up to eight times further ahead than it was.
 

@@ -21,7 +21,7 @@ It cannot be lifted altogether: the hashes alone of 16,384 tables are a third of
 
 ## Tests
 
-`tests/regressions/load/test_many_tables.py`. The case of 1,000 failed before.
+`tests/tables/test_many_tables.py`. The case of 1,000 failed before.
 
 ## Cost
 

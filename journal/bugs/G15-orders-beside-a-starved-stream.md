@@ -22,7 +22,7 @@ That of C43. Those loops now take about 15 ms.
 
 ## Tests
 
-`test_privileged_a_drain_returns_on_a_starved_core` in `tests/regressions/outside/test_starved_loop.py`. Its run failed once more just before the fix, and kept every promise in seven of seven with it.
+`test_privileged_a_drain_returns_on_a_starved_core` in `tests/memory/test_starved_loop.py`. Its run failed once more just before the fix, and kept every promise in seven of seven with it.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The count stopped at the cut, at 13,312 tokens, while the reader went on to 20,2
 **Fix.** The test counts all tokens, and notes when each frame is whole. Its limits are the same, and so are its times
 if frames come whole. A hang now shows what `status` waits for, and the errors of the threads that feed and read.
 
-**Tests.** `test_control_frames_are_counted_under_a_plan_with_shorter_units` in `tests/regressions/load/test_many_states.py`.
+**Tests.** `test_control_frames_are_counted_under_a_plan_with_shorter_units` in `tests/switches/test_many_states.py`.
 It fails with the old count.
 
 **Cost.** None.

@@ -12,162 +12,162 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 |---|---|---|---|---|
 | [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | df967767, 01c86fb0, 7d7bde65 | [a_restart_within_the_wait_makes_no_heap_of_two](../../crates/formats/tests/main/spead/ends.rs) | Pauses, reused numbers and overlaps now show a restart. The rest has the same packets as a sound heap |
 | [A31](A31-stray-freed-before-it-was-compared.md) | A source's other bytes were acknowledged, where a stray had been freed before it was compared | e2a8c8fd | [other_bytes_are_refused_although_the_stray_has_been_freed](../../crates/protocol/src/client/source/writer.rs) | A whole stray is now judged by its checksum. For the rest nothing is left to compare |
-| [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
-| [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/regressions/clients/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
-| [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed, df967767 | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/regressions/clients/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
-| [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault, and still does if it is paused for long | f5455ae5, 04be5491 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/regressions/clients/test_followers.py) | The nodes keep versions for a follower, for a bounded time. With no bound, a watcher could block updates and stops |
+| [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/gateway/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
+| [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/gateway/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
+| [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed, df967767 | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/gateway/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
+| [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault, and still does if it is paused for long | f5455ae5, 04be5491 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/tables/test_followers.py) | The nodes keep versions for a follower, for a bounded time. With no bound, a watcher could block updates and stops |
 | [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797, 3bf34207, 84f565d7 | [the_last_heaps_are_handed_over_if_digitisers_stop_in_turn_after_a_long_stall](../../crates/formats/tests/main/spead/ends.rs) | Three forms of a fix. The last fails only where the pace is measured too low |
 | [B38](B38-strays-at-a-stop.md) | A gateway that is stopped believed stray heaps, and now drops right heaps that look like strays | 058f2b07, 84f565d7 | [a_lone_survivor_that_began_far_ahead_of_the_receiver_loses_nothing_at_a_stop](../../crates/formats/tests/main/spead/ends.rs) | A jump is believed if the silences around it bear it out. To believe every jump made all digitisers late for the next gateway |
 | [B39](B39-number-used-again.md) | A heap whose number had just been used was dropped, and no count showed it | 7d7bde65 | [a_heap_is_kept_although_its_number_has_just_been_used](../../crates/formats/tests/main/spead/ends.rs) | They are now counted. To keep them gave wrong samples, and was undone |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
-| [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress | bde5f724, 1ee18134 | [test_with_no_controller_output_goes_on_without_a_standby_that_is_paused](../../tests/regressions/clients/test_gateway_pooling.py) | A link between gateways. To give up a silent standby lost samples, as any fix of the rest would |
+| [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress | bde5f724, 1ee18134 | [test_with_no_controller_output_goes_on_without_a_standby_that_is_paused](../../tests/gateway/test_gateway_pooling.py) | A link between gateways. To give up a silent standby lost samples, as any fix of the rest would |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | No fix was built: its file shows that any would break P27 |
-| [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |  | [test_a_source_goes_on_after_one_crash_while_another_node_restarted](../../tests/regressions/storage/test_doubt.py) | No fix was built: its file shows that none can be complete, and weighs four ways to narrow it |
+| [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |  | [test_a_source_goes_on_after_one_crash_while_another_node_restarted](../../tests/storage/test_doubt.py) | No fix was built: its file shows that none can be complete, and weighs four ways to narrow it |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry | 654e2a0f, e9ac94eb | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | Two causes are mended. Asking the reader before an answer is made again helped only in the simulator, and was left out |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
-| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots](../../tests/regressions/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
+| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
-| [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/regressions/outside/test_etcd_members.py) | No fix was built: its file weighs three |
-| [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/regressions/outside/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
+| [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/control/test_etcd_members.py) | No fix was built: its file weighs three |
+| [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [switches_do_not_stall_readers_that_are_apart_under_overload](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | Nothing since a789985. It needs work on speed, and hundreds of machines |
-| [F20](F20-earliest-update-of-a-new-leader.md) | The position that a new leader names for an update may not do |  | [test_the_earliest_position_that_a_new_leader_names_will_do](../../tests/regressions/clients/test_followers.py) | Traced. No fix was built: its file weighs three |
+| [F20](F20-earliest-update-of-a-new-leader.md) | The position that a new leader names for an update may not do |  | [test_the_earliest_position_that_a_new_leader_names_will_do](../../tests/tables/test_followers.py) | Traced. No fix was built: its file weighs three |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
-| [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/regressions/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
+| [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
 
 ## Fixed
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
-| [A1](A1-inner-axes.md) | `select`, `split` and `join` along an inner axis delivered other elements, or killed every node | be0a9025 | [test_a_move_along_an_inner_axis_equals_the_reference](../../tests/regressions/computation/test_computation.py) | None |
-| [A2](A2-ctrl-c-in-a-consumer.md) | Ctrl-C made a Python consumer skip an array | 4f6d33d8 | [test_ctrl_c_makes_no_gap_in_a_consumers_output](../../tests/regressions/clients/test_python_edges.py) | None |
-| [A3](A3-feed-after-a-fill.md) | A `feed` that began a file after a fill shifted its antennas in time | 4f6d33d8 | [test_a_late_feed_skips_the_part_of_its_file_that_was_filled](../../tests/regressions/clients/test_feeding.py) | A source's note is longer |
+| [A1](A1-inner-axes.md) | `select`, `split` and `join` along an inner axis delivered other elements, or killed every node | be0a9025 | [test_a_move_along_an_inner_axis_equals_the_reference](../../tests/programs/test_computation.py) | None |
+| [A2](A2-ctrl-c-in-a-consumer.md) | Ctrl-C made a Python consumer skip an array | 4f6d33d8 | [test_ctrl_c_makes_no_gap_in_a_consumers_output](../../tests/clients/test_python_edges.py) | None |
+| [A3](A3-feed-after-a-fill.md) | A `feed` that began a file after a fill shifted its antennas in time | 4f6d33d8 | [test_a_late_feed_skips_the_part_of_its_file_that_was_filled](../../tests/ingest/test_feeding.py) | A source's note is longer |
 | [A4](A4-stale-snapshot.md) | After the last stage with state had left, `drain` hung and the floor could move back | f57b2871 | [the_floor_leaves_its_snapshot_behind_when_the_last_state_has_gone](../../crates/sim/tests/main/names.rs) | None |
-| [A5](A5-axis-with-two-lengths.md) | A written stage read and wrote outside its tokens | cc659639 | [test_a_stage_cannot_read_beyond_its_tokens](../../tests/regressions/access/test_hostile_stages.py) | Such a stage is refused |
+| [A5](A5-axis-with-two-lengths.md) | A written stage read and wrote outside its tokens | cc659639 | [test_a_stage_cannot_read_beyond_its_tokens](../../tests/security/test_hostile_stages.py) | Such a stage is refused |
 | [A6](A6-removal-changed-the-carry.md) | Removing one output changed the bits of another | f57b2871 | [no_amendment_changes_the_carry_up_to_its_position](../../crates/stages/tests/main/amendments.rs) | None |
 | [A7](A7-expired-table-version.md) | A best-effort reader got output made with the wrong version of a table | f57b2871 | [no_task_runs_without_its_versions_when_the_floor_overtakes_a_best_effort_reader](../../crates/sim/tests/main/names.rs) | A check as each task starts; not timed |
 | [A8](A8-overruled-blocks.md) | Blocks that were never acknowledged came back, and replaced acknowledged input | 906ac129 | [the_first_seeds_do_not_revive_overruled_blocks_when_both_their_holders_return](../../crates/sim/tests/main/copies.rs) | New format of the control store; protocol |
 | [A9](A9-deposed-leader.md) | A deposed leader answered from its old view | 65e11c86 | [a_deposed_leader_gives_new_clients_no_view_and_no_answer](../../crates/sim/tests/main/leaders.rs) | A small commit for each query; no new client while the store hangs; protocol |
-| [A10](A10-next-run.md) | `feed`, `read` and `set` acted on the next run | 65e11c86 | [test_a_feed_does_not_put_its_samples_into_the_next_run](../../tests/regressions/control/test_own_run.py) | One more query as a command starts |
-| [A11](A11-two-dumps.md) | Two dumps of one moment mixed their samples, and a dump overwrote a file | ba7fcf7a | [test_two_dumps_of_one_moment_do_not_mix_their_samples](../../tests/regressions/clients/test_recordings.py) | A dump that is killed leaves its draft |
-| [A12](A12-labels.md) | Labels and headers had wrong frequencies, times and bandwidths | 4f6d33d8, 3009d354 | [test_a_pulse_is_labelled_with_its_own_time](../../tests/regressions/clients/test_labels.py) | Some outputs have no frequencies, and so no `.fil` or `.dada` |
-| [A13](A13-python-changes-a-program.md) | Python silently changed a program | 5c3b3c7c, 2b321b84 | [test_two_functions_of_one_name_are_kept_apart_or_refused](../../tests/regressions/clients/test_python_edges.py) | Stages whose names clash are refused |
-| [A14](A14-dada-inside-a-sample.md) | A DADA file that began inside a sample was fed with its antennas rotated | 4f6d33d8 | [test_a_dada_file_that_begins_inside_a_sample_does_not_swap_antennas](../../tests/regressions/clients/test_feeding.py) | None |
-| [A15](A15-flags-after-a-fill.md) | After a fill, real samples were flagged as zeros | fad7ba9a | [test_flags_agree_with_the_samples_after_a_fill](../../tests/regressions/clients/test_gateways.py) | One more survey for a fill of flags |
+| [A10](A10-next-run.md) | `feed`, `read` and `set` acted on the next run | 65e11c86 | [test_a_feed_does_not_put_its_samples_into_the_next_run](../../tests/control/test_own_run.py) | One more query as a command starts |
+| [A11](A11-two-dumps.md) | Two dumps of one moment mixed their samples, and a dump overwrote a file | ba7fcf7a | [test_two_dumps_of_one_moment_do_not_mix_their_samples](../../tests/formats/test_recordings.py) | A dump that is killed leaves its draft |
+| [A12](A12-labels.md) | Labels and headers had wrong frequencies, times and bandwidths | 4f6d33d8, 3009d354 | [test_a_pulse_is_labelled_with_its_own_time](../../tests/formats/test_labels.py) | Some outputs have no frequencies, and so no `.fil` or `.dada` |
+| [A13](A13-python-changes-a-program.md) | Python silently changed a program | 5c3b3c7c, 2b321b84 | [test_two_functions_of_one_name_are_kept_apart_or_refused](../../tests/clients/test_python_edges.py) | Stages whose names clash are refused |
+| [A14](A14-dada-inside-a-sample.md) | A DADA file that began inside a sample was fed with its antennas rotated | 4f6d33d8 | [test_a_dada_file_that_begins_inside_a_sample_does_not_swap_antennas](../../tests/ingest/test_feeding.py) | None |
+| [A15](A15-flags-after-a-fill.md) | After a fill, real samples were flagged as zeros | fad7ba9a | [test_flags_agree_with_the_samples_after_a_fill](../../tests/gateway/test_gateways.py) | One more survey for a fill of flags |
 | [A16](A16-same-checksum.md) | Other bytes with the same CRC-32C replaced acknowledged samples | 906ac129 | [other_bytes_with_the_same_checksum_replace_no_block_in_memory_or_on_disk](../../crates/protocol/src/node/storage/block_index.rs) | A block that is sent again is fetched and compared; not timed |
-| [A17](A17-short-dump.md) | A dump to the newest sample lacked acknowledged samples, and reported success | 6b41584b | [test_a_dump_reaches_the_newest_acknowledged_sample](../../tests/regressions/clients/test_newest_sample.py) | Such a dump begins 0.1 s later, and needs all nodes but one; protocol |
+| [A17](A17-short-dump.md) | A dump to the newest sample lacked acknowledged samples, and reported success | 6b41584b | [test_a_dump_reaches_the_newest_acknowledged_sample](../../tests/clients/test_newest_sample.py) | Such a dump begins 0.1 s later, and needs all nodes but one; protocol |
 | [A18](A18-guest-between-two-tokens.md) | A guest that started between two tokens took a table's new version one token late | f57b2871 | [a_guest_takes_a_version_at_the_same_token_as_its_host_wherever_it_starts](../../crates/stages/tests/main/amendments.rs) | Such a guest has other bits next to an update |
 | [A19](A19-retired-output-grew.md) | A removed output grew when it was retired | f57b2871 | [retirement_changes_no_count](../../crates/stages/tests/main/amendments.rs) | None to speak of |
-| [A20](A20-planted-blocks.md) | A caller with `feed` could plant other bytes for acknowledged input on a node that did not hold it | c572d8d9 | [test_a_source_cannot_plant_other_samples_beside_acknowledged_ones](../../tests/regressions/access/test_feed_right.py) | 160 more bytes of messages for each block; protocol |
-| [A21](A21-gateways-of-two-inputs.md) | Gateways of different inputs pooled each other's samples | 46730af0 | [test_a_dead_antenna_is_not_given_the_samples_of_another_input](../../tests/regressions/clients/test_gateway_inputs.py) | Protocol |
-| [A22](A22-two-faced-source.md) | A hostile source could give two contents to tokens that it wrote itself | 494e7531, 30dd7fb1 | [test_a_source_cannot_give_two_pairs_of_nodes_two_contents](../../tests/regressions/access/test_feed_right.py) | For sources that are no members, a round trip and a hash for each block, and a wait after two faults; protocol and format |
-| [A23](A23-dada-across-feeds.md) | A later feed doubled or skipped samples of a DADA observation | ca21799f | [test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation](../../tests/regressions/clients/test_feeding.py) | A longer note; files that do not continue each other need `--at` or `--again` |
-| [A24](A24-complex-arguments.md) | Python turned complex arguments into pairs of real numbers, and the reverse | 0bd1dc8b | [test_a_complex_number_is_not_taken_for_two_real_ones](../../tests/regressions/clients/test_python_arguments.py) | Two numbers given to `delayed` are always two tokens |
-| [A25](A25-store-gone-back-by-a-moment.md) | Restarted nodes followed a control store that had gone back by up to 5 s | f4a54dd1 | [test_a_store_that_has_gone_back_by_a_moment_is_refused](../../tests/regressions/storage/test_rolled_back.py) | Two more syncs on each node for each change that bears on output; with a live table and slow syncs, later acknowledgements |
-| [A26](A26-reopened-source.md) | A reopened Python source said that nothing was acknowledged | ff835b1e | [test_a_reopened_source_knows_what_is_acknowledged](../../tests/regressions/clients/test_python_edges.py) | None |
+| [A20](A20-planted-blocks.md) | A caller with `feed` could plant other bytes for acknowledged input on a node that did not hold it | c572d8d9 | [test_a_source_cannot_plant_other_samples_beside_acknowledged_ones](../../tests/security/test_feed_right.py) | 160 more bytes of messages for each block; protocol |
+| [A21](A21-gateways-of-two-inputs.md) | Gateways of different inputs pooled each other's samples | 46730af0 | [test_a_dead_antenna_is_not_given_the_samples_of_another_input](../../tests/gateway/test_gateway_inputs.py) | Protocol |
+| [A22](A22-two-faced-source.md) | A hostile source could give two contents to tokens that it wrote itself | 494e7531, 30dd7fb1 | [test_a_source_cannot_give_two_pairs_of_nodes_two_contents](../../tests/security/test_feed_right.py) | For sources that are no members, a round trip and a hash for each block, and a wait after two faults; protocol and format |
+| [A23](A23-dada-across-feeds.md) | A later feed doubled or skipped samples of a DADA observation | ca21799f | [test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation](../../tests/ingest/test_feeding.py) | A longer note; files that do not continue each other need `--at` or `--again` |
+| [A24](A24-complex-arguments.md) | Python turned complex arguments into pairs of real numbers, and the reverse | 0bd1dc8b | [test_a_complex_number_is_not_taken_for_two_real_ones](../../tests/clients/test_python_arguments.py) | Two numbers given to `delayed` are always two tokens |
+| [A25](A25-store-gone-back-by-a-moment.md) | Restarted nodes followed a control store that had gone back by up to 5 s | f4a54dd1 | [test_a_store_that_has_gone_back_by_a_moment_is_refused](../../tests/storage/test_rolled_back.py) | Two more syncs on each node for each change that bears on output; with a live table and slow syncs, later acknowledgements |
+| [A26](A26-reopened-source.md) | A reopened Python source said that nothing was acknowledged | ff835b1e | [test_a_reopened_source_knows_what_is_acknowledged](../../tests/clients/test_python_edges.py) | None |
 | [A27](A27-dada-endian-and-sideband.md) | A DADA header's `ENDIAN` and a negative `BW` were ignored | 3dee0b86 | [values_in_another_byte_order_are_refused](../../crates/formats/tests/main/dada.rs) | Such files must be rewritten |
 | [A28](A28-digest-of-a-slice.md) | Small files of a slice were taken for one another | 3dee0b86 | [small_files_of_a_slice_of_a_large_token_are_told_apart](../../crates/client/src/samples.rs) | A large file of whole tokens is read once more if its slice has under 64 MiB |
 | [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797, df967767 | [a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again](../../crates/formats/tests/main/spead.rs) | A part of B29 is open again |
-| [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/regressions/clients/test_recordings.py) | Two more syncs, five times a second |
-| [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/regressions/flow/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
-| [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/regressions/outside/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
-| [B4](B4-plain-stop-and-remove.md) | A plain `stop` or `remove` discarded acknowledged, unread data | 6f592422 | [test_stop_spares_unread_output_just_after_a_change_of_leader](../../tests/regressions/control/test_new_leader.py) | A plain `stop` or `remove` takes up to 0.1 s longer, and needs all nodes but one |
-| [B5](B5-one-host.md) | Both copies ended up on one host although another had room | 906ac129 | [test_a_drain_leaves_the_copies_on_two_hosts](../../tests/regressions/storage/test_hosts.py) | Some blocks are copied once more |
-| [B6](B6-surplus-copies.md) | Copies beyond the second were never freed | 906ac129 | [test_lost_copies_are_restored_after_other_nodes_have_paused](../../tests/regressions/storage/test_room.py) | Two reads for each copy that is freed; protocol |
-| [B7](B7-early-end.md) | A caller with only `feed` could free all unread, acknowledged input | 6f592422, c572d8d9 | [test_a_source_cannot_discard_acknowledged_input](../../tests/regressions/access/test_feed_right.py) | Closing or reopening a source takes 50 ms and a round trip longer |
-| [B8](B8-drain.md) | `drain` returned while the node had a copy that mattered, and a drained node put itself back in service | 906ac129, 1bc90d67 | [test_a_drained_node_is_not_one_of_the_two_copies](../../tests/regressions/storage/test_drain.py) | A drain takes one more commit, and a draining node no longer stands in for a lost one |
-| [B9](B9-background-check.md) | The documented background check of blocks did not exist | 6a2aeefe | [test_a_rotten_copy_is_found_before_it_is_the_last](../../tests/regressions/storage/test_bit_rot.py) | Each node reads up to 8 MB a second |
-| [B10](B10-wrong-checksums-at-a-restart.md) | Three seconds of wrong checksums at a restart lost the whole backlog | 442d25ae, 76592e4b | [test_a_backlog_survives_three_seconds_of_wrong_checksums_at_a_restart](../../tests/regressions/storage/test_garbled_restart.py) | An acknowledgement waits for two syncs |
-| [B11](B11-freed-savings.md) | The limit counted room that freed input had saved | 906ac129 | [test_room_that_freed_input_had_saved_is_not_offered_again](../../tests/regressions/storage/test_room.py) | One more number in each heartbeat |
+| [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
+| [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
+| [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
+| [B4](B4-plain-stop-and-remove.md) | A plain `stop` or `remove` discarded acknowledged, unread data | 6f592422 | [test_stop_spares_unread_output_just_after_a_change_of_leader](../../tests/control/test_new_leader.py) | A plain `stop` or `remove` takes up to 0.1 s longer, and needs all nodes but one |
+| [B5](B5-one-host.md) | Both copies ended up on one host although another had room | 906ac129 | [test_a_drain_leaves_the_copies_on_two_hosts](../../tests/storage/test_hosts.py) | Some blocks are copied once more |
+| [B6](B6-surplus-copies.md) | Copies beyond the second were never freed | 906ac129 | [test_lost_copies_are_restored_after_other_nodes_have_paused](../../tests/storage/test_room.py) | Two reads for each copy that is freed; protocol |
+| [B7](B7-early-end.md) | A caller with only `feed` could free all unread, acknowledged input | 6f592422, c572d8d9 | [test_a_source_cannot_discard_acknowledged_input](../../tests/security/test_feed_right.py) | Closing or reopening a source takes 50 ms and a round trip longer |
+| [B8](B8-drain.md) | `drain` returned while the node had a copy that mattered, and a drained node put itself back in service | 906ac129, 1bc90d67 | [test_a_drained_node_is_not_one_of_the_two_copies](../../tests/storage/test_drain.py) | A drain takes one more commit, and a draining node no longer stands in for a lost one |
+| [B9](B9-background-check.md) | The documented background check of blocks did not exist | 6a2aeefe | [test_a_rotten_copy_is_found_before_it_is_the_last](../../tests/storage/test_bit_rot.py) | Each node reads up to 8 MB a second |
+| [B10](B10-wrong-checksums-at-a-restart.md) | Three seconds of wrong checksums at a restart lost the whole backlog | 442d25ae, 76592e4b | [test_a_backlog_survives_three_seconds_of_wrong_checksums_at_a_restart](../../tests/storage/test_garbled_restart.py) | An acknowledgement waits for two syncs |
+| [B11](B11-freed-savings.md) | The limit counted room that freed input had saved | 906ac129 | [test_room_that_freed_input_had_saved_is_not_offered_again](../../tests/storage/test_room.py) | One more number in each heartbeat |
 | [B12](B12-late-requests.md) | A `stop` or `submit` that was given up acted much later | 65e11c86, 7d29fc72 | [a_request_that_was_held_up_until_its_client_gave_up_does_not_act](../../crates/protocol/src/controller/callers/leases.rs) | A request needs a round trip of under about 5 s; protocol |
-| [B13](B13-deaf-gateway.md) | A deaf gateway wrote zeros for ever, while its standby heard everything | fad7ba9a | [test_a_standby_takes_over_from_a_gateway_that_never_heard_its_digitisers](../../tests/regressions/clients/test_gateways.py) | That of B22 |
-| [B14](B14-mistaken-takeover.md) | A mistaken takeover wrote zeros over samples that the other gateway held | fad7ba9a | [test_a_takeover_by_mistake_keeps_what_the_active_gateway_had_heard](../../tests/regressions/clients/test_gateways.py) | That of B22 |
-| [B15](B15-wrong-clock.md) | One digitiser with a wrong clock zeroed all the others | 3fef371a | [test_one_digitiser_with_a_wrong_clock_does_not_cost_the_others_their_samples](../../tests/regressions/clients/test_gateways.py) | With under half of the digitisers left, output waits for up to a minute after an outage |
-| [B16](B16-timestamp-wrap.md) | When a 40-bit timestamp wrapped, every later heap was dropped as late | 3fef371a | [test_timestamps_of_40_bits_may_wrap](../../tests/regressions/clients/test_gateways.py) | None |
-| [B17](B17-old-stop-heap.md) | One old stop heap ended the run at the next pause | 3fef371a | [test_an_old_stop_heap_does_not_end_the_stream_at_a_later_hiccup](../../tests/regressions/clients/test_gateways.py) | A stream ends 5 s later if only some senders say stop |
-| [B18](B18-followed-history.md) | `tables --save --follow` stopped when the first slice closed | 4f6d33d8 | [test_a_followed_history_replays_the_run](../../tests/regressions/clients/test_history.py) | None |
-| [B19](B19-force-and-locks.md) | `--force` overwrote a file that a `read` was writing | ba7fcf7a | [test_no_flag_overwrites_any_file_that_a_read_is_writing](../../tests/regressions/clients/test_recordings.py) | `dump --force` needs leave to write the old file |
+| [B13](B13-deaf-gateway.md) | A deaf gateway wrote zeros for ever, while its standby heard everything | fad7ba9a | [test_a_standby_takes_over_from_a_gateway_that_never_heard_its_digitisers](../../tests/gateway/test_gateways.py) | That of B22 |
+| [B14](B14-mistaken-takeover.md) | A mistaken takeover wrote zeros over samples that the other gateway held | fad7ba9a | [test_a_takeover_by_mistake_keeps_what_the_active_gateway_had_heard](../../tests/gateway/test_gateways.py) | That of B22 |
+| [B15](B15-wrong-clock.md) | One digitiser with a wrong clock zeroed all the others | 3fef371a | [test_one_digitiser_with_a_wrong_clock_does_not_cost_the_others_their_samples](../../tests/gateway/test_gateways.py) | With under half of the digitisers left, output waits for up to a minute after an outage |
+| [B16](B16-timestamp-wrap.md) | When a 40-bit timestamp wrapped, every later heap was dropped as late | 3fef371a | [test_timestamps_of_40_bits_may_wrap](../../tests/gateway/test_gateways.py) | None |
+| [B17](B17-old-stop-heap.md) | One old stop heap ended the run at the next pause | 3fef371a | [test_an_old_stop_heap_does_not_end_the_stream_at_a_later_hiccup](../../tests/gateway/test_gateways.py) | A stream ends 5 s later if only some senders say stop |
+| [B18](B18-followed-history.md) | `tables --save --follow` stopped when the first slice closed | 4f6d33d8 | [test_a_followed_history_replays_the_run](../../tests/tables/test_history.py) | None |
+| [B19](B19-force-and-locks.md) | `--force` overwrote a file that a `read` was writing | ba7fcf7a | [test_no_flag_overwrites_any_file_that_a_read_is_writing](../../tests/formats/test_recordings.py) | `dump --force` needs leave to write the old file |
 | [B20](B20-failing-last-reader.md) | A guest's fault halted the whole run if the guest was an input's last reader | f57b2871, 60cca78a | [a_guest_that_fails_harms_only_itself_even_as_the_last_reader_of_an_input](../../crates/sim/tests/main/names.rs) | With no output left, input is kept until the disks are full |
-| [B21](B21-old-etcd-disk.md) | A member of etcd with an old disk voted at once, and an update that had returned was lost | 5668a31f | [test_a_member_that_restarts_while_another_is_away_does_not_vote_away_an_update](../../tests/regressions/outside/test_old_etcd_disk.py) | Each restart of a member is a rejoin, and waits if another is away; one more port |
-| [B22](B22-gateways-pool-samples.md) | A gateway wrote zeros for heaps that its standby had | fad7ba9a | [test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing](../../tests/regressions/clients/test_gateway_pooling.py) | Output waits for the standby at each missed heap; protocol |
+| [B21](B21-old-etcd-disk.md) | A member of etcd with an old disk voted at once, and an update that had returned was lost | 5668a31f | [test_a_member_that_restarts_while_another_is_away_does_not_vote_away_an_update](../../tests/control/test_old_etcd_disk.py) | Each restart of a member is a rejoin, and waits if another is away; one more port |
+| [B22](B22-gateways-pool-samples.md) | A gateway wrote zeros for heaps that its standby had | fad7ba9a | [test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing](../../tests/gateway/test_gateway_pooling.py) | Output waits for the standby at each missed heap; protocol |
 | [B23](B23-flushed-tokens.md) | A doubt could clear, or a drain return, while flushed tokens were on one node | 906ac129 | [flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has](../../crates/protocol/src/node/storage/repair.rs) | A doubt or a drain can wait for one more block |
-| [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held | bde5f724 | [test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds](../../tests/regressions/clients/test_gateway_pooling.py) | A standby takes over when it is 2 MiB ahead, and not 128 KiB |
-| [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output | f57b2871 | [test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap](../../tests/python/test_guest_programs.py) | Such a `remove` ends a little later than was asked |
-| [B28](B28-a-host-that-was-out.md) | Input that came while a host was out stayed on one host, and `status` was all clear | 15d03a86 | [test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear](../../tests/regressions/storage/test_hosts.py) | A host that returns gets a copy of the backlog |
-| [B31](B31-fill-of-a-source-in-step.md) | With `fill_after`, a source that was in step with a sparse input was replaced by zeros | 71577551 | [test_sources_that_rest_in_step_are_not_filled](../../tests/regressions/clients/test_sparse_inputs.py) | Beside only a sparse source, zeros come a period at a time |
-| [B32](B32-backup-of-a-running-node.md) | A node that was restored from a backup counted blocks that it did not have | 98fda4cf | [test_blocks_that_a_backup_lists_but_lacks_are_not_counted_as_copies](../../tests/regressions/storage/test_backup.py) | A node reads its whole backlog before it joins |
-| [B33](B33-ending-in-doubt.md) | A gateway that ended while it doubted a jump dropped the samples beyond it | 57cd416c, 058f2b07 | [test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds](../../tests/regressions/clients/test_gateway_packets.py) | Such a gateway takes up to a minute longer to stop |
-| [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c, 72f8a27e, b99956d6 | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/regressions/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
+| [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held | bde5f724 | [test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds](../../tests/gateway/test_gateway_pooling.py) | A standby takes over when it is 2 MiB ahead, and not 128 KiB |
+| [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output | f57b2871 | [test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap](../../tests/guests/test_guest_programs.py) | Such a `remove` ends a little later than was asked |
+| [B28](B28-a-host-that-was-out.md) | Input that came while a host was out stayed on one host, and `status` was all clear | 15d03a86 | [test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear](../../tests/storage/test_hosts.py) | A host that returns gets a copy of the backlog |
+| [B31](B31-fill-of-a-source-in-step.md) | With `fill_after`, a source that was in step with a sparse input was replaced by zeros | 71577551 | [test_sources_that_rest_in_step_are_not_filled](../../tests/ingest/test_sparse_inputs.py) | Beside only a sparse source, zeros come a period at a time |
+| [B32](B32-backup-of-a-running-node.md) | A node that was restored from a backup counted blocks that it did not have | 98fda4cf | [test_blocks_that_a_backup_lists_but_lacks_are_not_counted_as_copies](../../tests/storage/test_backup.py) | A node reads its whole backlog before it joins |
+| [B33](B33-ending-in-doubt.md) | A gateway that ended while it doubted a jump dropped the samples beyond it | 57cd416c, 058f2b07 | [test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds](../../tests/gateway/test_gateway_packets.py) | Such a gateway takes up to a minute longer to stop |
+| [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c, 72f8a27e, b99956d6 | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/progress/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
-| [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/regressions/clients/test_python_edges.py) | None |
-| [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/regressions/control/test_retired_stage.py) | One node's panic refuses a plan; protocol |
-| [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/regressions/clients/test_logging.py) | Lines of a log can be lost |
+| [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/clients/test_python_edges.py) | None |
+| [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/guests/test_retired_stage.py) | One node's panic refuses a plan; protocol |
+| [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
-| [C4](C4-needs-of-disk.md) | Needs of disk were measured before delays and held tokens had grown | ce552b8c | [test_an_echo_that_the_disks_cannot_hold_is_refused](../../tests/regressions/computation/test_delays.py) | Less room for a backlog beside large snapshots |
-| [C5](C5-default-disk-allowance.md) | With no `--disk`, a restart shrank the allowance below what the node held | 8524642a | [test_privileged_the_stream_goes_on_after_a_power_cut_behind_a_backlog](../../tests/regressions/storage/test_default_disk.py) | One more file in a node's folder |
-| [C6](C6-doubt-after-one-crash.md) | After one crash, a restarted source waited for a person, and could stop repair | 5d0503ed | [test_a_source_goes_on_after_one_crash_while_another_node_paused](../../tests/regressions/storage/test_doubt.py) | Protocol and format |
-| [C7](C7-replay-of-state.md) | After one kill, the replay of state wedged the survivors, took several times their memory, or deadlocked | 5cf865e4 | [test_a_long_replay_stays_within_memory](../../tests/regressions/flow/test_replay_from_snapshot.py) | With over 2,000 states, a replay gathers less far ahead |
-| [C8](C8-slow-links.md) | A client on a slow link never got an answer through | 83b6ab62 | [test_a_reader_on_a_slow_link_gets_its_output](../../tests/regressions/flow/test_slow_client_link.py) | A node behind a very slow link is not marked down; protocol |
-| [C9](C9-deaf-leader.md) | A leader that nobody could reach kept its office for ever | c44fcc14 | [test_a_deaf_controller_stands_aside_each_time_that_it_is_elected](../../tests/regressions/control/test_deaf_leader.py) | If most nodes die, the leader changes a few times |
-| [C10](C10-home-beyond-the-unit.md) | After a long `delay`, output waited for a frame that was never dealt | 7facb860 | [test_the_output_of_a_delayed_stream_reaches_its_end](../../tests/regressions/computation/test_delays.py) | All nodes need the change |
+| [C4](C4-needs-of-disk.md) | Needs of disk were measured before delays and held tokens had grown | ce552b8c | [test_an_echo_that_the_disks_cannot_hold_is_refused](../../tests/programs/test_delays.py) | Less room for a backlog beside large snapshots |
+| [C5](C5-default-disk-allowance.md) | With no `--disk`, a restart shrank the allowance below what the node held | 8524642a | [test_privileged_the_stream_goes_on_after_a_power_cut_behind_a_backlog](../../tests/storage/test_default_disk.py) | One more file in a node's folder |
+| [C6](C6-doubt-after-one-crash.md) | After one crash, a restarted source waited for a person, and could stop repair | 5d0503ed | [test_a_source_goes_on_after_one_crash_while_another_node_paused](../../tests/storage/test_doubt.py) | Protocol and format |
+| [C7](C7-replay-of-state.md) | After one kill, the replay of state wedged the survivors, took several times their memory, or deadlocked | 5cf865e4 | [test_a_long_replay_stays_within_memory](../../tests/storage/test_replay_from_snapshot.py) | With over 2,000 states, a replay gathers less far ahead |
+| [C8](C8-slow-links.md) | A client on a slow link never got an answer through | 83b6ab62 | [test_a_reader_on_a_slow_link_gets_its_output](../../tests/clients/test_slow_client_link.py) | A node behind a very slow link is not marked down; protocol |
+| [C9](C9-deaf-leader.md) | A leader that nobody could reach kept its office for ever | c44fcc14 | [test_a_deaf_controller_stands_aside_each_time_that_it_is_elected](../../tests/control/test_deaf_leader.py) | If most nodes die, the leader changes a few times |
+| [C10](C10-home-beyond-the-unit.md) | After a long `delay`, output waited for a frame that was never dealt | 7facb860 | [test_the_output_of_a_delayed_stream_reaches_its_end](../../tests/programs/test_delays.py) | All nodes need the change |
 | [C11](C11-smallest-disks.md) | Disks that `submit` or `set` accepted could deadlock ingress | ce552b8c | [the_smallest_disks_still_do_when_a_node_is_lost_for_good](../../crates/sim/tests/main/room.rs) | The least disk is a tenth to two thirds larger |
-| [C12](C12-exit-in-a-takeover.md) | A gateway exited in the middle of a takeover | fad7ba9a | [test_gateways_that_contend_for_a_takeover_all_stay_up](../../tests/regressions/clients/test_gateways.py) | None |
+| [C12](C12-exit-in-a-takeover.md) | A gateway exited in the middle of a takeover | fad7ba9a | [test_gateways_that_contend_for_a_takeover_all_stay_up](../../tests/gateway/test_gateways.py) | None |
 | [C13](C13-split-generator.md) | A stage with no `Read` killed every node when it was split | cc659639 | [a_generator_matches_the_reference_whatever_the_axes_of_its_driver](../../crates/exec/tests/main/axes.rs) | The stage is not split along that axis |
 | [C14](C14-large-ports-little-work.md) | A one-line written stage took gigabytes and half a minute to compile | 69a06f90 | [a_loop_does_not_take_in_many_firings_of_a_stage_that_is_large_but_does_little](../../crates/lang/tests/main/limits.rs) | Some graphs become several loops; not timed |
-| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` | e989cf3e, e5f3ee1b, d6b61e80 | [test_the_memory_that_a_refusal_names_will_do](../../tests/regressions/flow/test_named_memory.py) | Some programs need a larger `--memory`; protocol and format |
-| [C16](C16-node-too-small.md) | A node that was too small built the kernels all the same, and blocked every later plan | dcf03570 | [test_a_node_that_is_too_small_keeps_no_later_plan_from_the_others](../../tests/regressions/flow/test_small_node.py) | None that is new |
-| [C17](C17-large-units.md) | A unit with over 1 GiB of output was never delivered | 7b86c982 | [test_a_unit_of_more_than_a_gibibyte_is_delivered](../../tests/regressions/flow/test_large_unit.py) | None |
-| [C18](C18-add-at-rest.md) | `add` never returned if the stream rested with three plans in force | f57b2871 | [test_add_returns_with_three_plans_in_force](../../tests/regressions/control/test_add_at_rest.py) | Such an `add` takes up to 10 s |
-| [C19](C19-guest-at-the-end.md) | The reader of a guest that started at the end of the stream waited for ever | f57b2871 | [test_the_reader_of_a_guest_that_starts_at_the_end_finishes](../../tests/regressions/flow/test_guest_at_the_end.py) | None |
-| [C20](C20-forked-child.md) | A new `Cluster` hung in a forked Python child | 4f6d33d8 | [test_a_new_connection_in_a_forked_child_works_or_raises](../../tests/regressions/clients/test_python_edges.py) | None |
-| [C21](C21-blocks-on-draining-nodes.md) | Output stopped for good when a block lay only on draining nodes and the others were full | cb3200bd | [test_output_flows_while_one_holder_drains_and_the_other_is](../../tests/regressions/suite/test_drained_holders.py) | Output is slow until there is room |
-| [C22](C22-many-states.md) | With thousands of states, a switch froze every node | eed7eec0, 5cf865e4 | [test_a_switch_behind_a_small_backlog_does_not_freeze_the_nodes](../../tests/regressions/load/test_many_states.py) | None that was measured |
-| [C23](C23-idle-state.md) | A state that seldom changed was copied for every unit | eed7eec0 | [test_a_state_that_seldom_changes_stays_within_memory](../../tests/regressions/load/test_idle_state.py) | None |
-| [C24](C24-unread-answers-of-members.md) | Under a feedback loop and faults, a node went to four times its memory | aa47f76d | [test_answers_that_a_member_has_yet_to_read_stay_within_memory_and_all_come](../../tests/regressions/access/test_deaf_member.py) | Short answers are copied once more; not timed |
-| [C28](C28-restart-behind-full-disks.md) | Behind full disks, output stopped if one holder was lost and the other restarted | c572d8d9 | [test_output_flows_after_one_holder_is_lost_and_the_other_restarts](../../tests/regressions/suite/test_drained_holders.py) | It relies on the fixes of A20 and A22 |
-| [C30](C30-lagging-source-on-full-disks.md) | With state and too few disks left, a lagging source held ingress | ce552b8c | [test_there_is_room_for_a_lagging_source_up_to_the_next_snapshot](../../tests/regressions/storage/test_lagging_source.py) | On a cluster that has shrunk, more blocks stay single |
-| [C31](C31-tiny-values.md) | Tasks with tiny values took a node beyond its memory | 278a3631 | [test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory](../../tests/regressions/flow/test_tiny_values.py) | Fewer tiny tasks are admitted ahead; not timed |
+| [C15](C15-memory-of-the-worst-position.md) | Delays and large firings took many times `--memory` | e989cf3e, e5f3ee1b, d6b61e80 | [test_the_memory_that_a_refusal_names_will_do](../../tests/memory/test_named_memory.py) | Some programs need a larger `--memory`; protocol and format |
+| [C16](C16-node-too-small.md) | A node that was too small built the kernels all the same, and blocked every later plan | dcf03570 | [test_a_node_that_is_too_small_keeps_no_later_plan_from_the_others](../../tests/memory/test_small_node.py) | None that is new |
+| [C17](C17-large-units.md) | A unit with over 1 GiB of output was never delivered | 7b86c982 | [test_a_unit_of_more_than_a_gibibyte_is_delivered](../../tests/memory/test_large_unit.py) | None |
+| [C18](C18-add-at-rest.md) | `add` never returned if the stream rested with three plans in force | f57b2871 | [test_add_returns_with_three_plans_in_force](../../tests/guests/test_add_at_rest.py) | Such an `add` takes up to 10 s |
+| [C19](C19-guest-at-the-end.md) | The reader of a guest that started at the end of the stream waited for ever | f57b2871 | [test_the_reader_of_a_guest_that_starts_at_the_end_finishes](../../tests/guests/test_guest_at_the_end.py) | None |
+| [C20](C20-forked-child.md) | A new `Cluster` hung in a forked Python child | 4f6d33d8 | [test_a_new_connection_in_a_forked_child_works_or_raises](../../tests/clients/test_python_edges.py) | None |
+| [C21](C21-blocks-on-draining-nodes.md) | Output stopped for good when a block lay only on draining nodes and the others were full | cb3200bd | [test_output_flows_while_one_holder_drains_and_the_other_is](../../tests/storage/test_drained_holders.py) | Output is slow until there is room |
+| [C22](C22-many-states.md) | With thousands of states, a switch froze every node | eed7eec0, 5cf865e4 | [test_a_switch_behind_a_small_backlog_does_not_freeze_the_nodes](../../tests/switches/test_many_states.py) | None that was measured |
+| [C23](C23-idle-state.md) | A state that seldom changed was copied for every unit | eed7eec0 | [test_a_state_that_seldom_changes_stays_within_memory](../../tests/memory/test_idle_state.py) | None |
+| [C24](C24-unread-answers-of-members.md) | Under a feedback loop and faults, a node went to four times its memory | aa47f76d | [test_answers_that_a_member_has_yet_to_read_stay_within_memory_and_all_come](../../tests/security/test_deaf_member.py) | Short answers are copied once more; not timed |
+| [C28](C28-restart-behind-full-disks.md) | Behind full disks, output stopped if one holder was lost and the other restarted | c572d8d9 | [test_output_flows_after_one_holder_is_lost_and_the_other_restarts](../../tests/storage/test_drained_holders.py) | It relies on the fixes of A20 and A22 |
+| [C30](C30-lagging-source-on-full-disks.md) | With state and too few disks left, a lagging source held ingress | ce552b8c | [test_there_is_room_for_a_lagging_source_up_to_the_next_snapshot](../../tests/storage/test_lagging_source.py) | On a cluster that has shrunk, more blocks stay single |
+| [C31](C31-tiny-values.md) | Tasks with tiny values took a node beyond its memory | 278a3631 | [test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory](../../tests/memory/test_tiny_values.py) | Fewer tiny tasks are admitted ahead; not timed |
 | [C32](C32-small-disks-and-slow-nodes.md) | On small disks, output waited for slow nodes although the quick ones could carry the load | 9a7e21fe | [small_disks_do_not_make_output_wait_for_slow_nodes](../../crates/sim/tests/main/dealing.rs) | Such frames cross the network once more |
 | [C33](C33-switch-retried-without-end.md) | A switch that needed a node which never prepared was retried without end | 822a5d2f, 18e125f8 | [a_switch_that_needs_nodes_which_never_prepare_is_refused_in_the_end](../../crates/sim/tests/main/slow_plans.rs) | A request is refused if a node takes over a minute to prepare |
-| [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it | ce071257 | [test_a_node_that_restarts_with_too_little_memory_stays_within_it](../../tests/regressions/flow/test_small_node.py) | Such a node gets no tasks until the plan is checked; protocol and format |
+| [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it | ce071257 | [test_a_node_that_restarts_with_too_little_memory_stays_within_it](../../tests/memory/test_small_node.py) | Such a node gets no tasks until the plan is checked; protocol and format |
 | [C36](C36-crawl-on-the-smallest-disks.md) | On the smallest disks that are accepted, input crawled | d21299d1 | [input_does_not_crawl_on_the_smallest_disks](../../crates/sim/tests/main/room.rs) | That of C37 |
 | [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts could stop input for good | d21299d1, 1aebc40e | [the_smallest_disks_still_do_when_sources_restart](../../crates/sim/tests/main/room.rs) | The least disk is up to two frames larger; protocol |
-| [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks | f624f063 | [test_there_is_room_for_a_chain_of_units_that_do_not_line_up](../../tests/regressions/storage/test_room.py) | Such plans need larger disks |
+| [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks | f624f063 | [test_there_is_room_for_a_chain_of_units_that_do_not_line_up](../../tests/storage/test_room.py) | Such plans need larger disks |
 | [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why | 61168d35, 8c5ce66f | [a_long_stream_stays_within_the_allowances](../../crates/cli/tests/main/cluster.rs) | A nearly full disk takes one frame for each commit |
 | [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog | 2cad9f92, 1e3148a3 | [a_switch_just_after_a_burst_of_input_is_not_put_off_beyond_the_backlog](../../crates/sim/tests/main/state.rs) | Protocol |
-| [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there | 8b5a5794, 3ed6cb22 | [test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained](../../tests/regressions/suite/test_drained_holders.py) | None |
-| [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory | 24d8d0ba | [test_a_long_sum_over_few_lanes_is_compiled_within_the_memory](../../tests/regressions/flow/test_compiling_memory.py) | A long period over few lanes runs as several loops; not timed |
+| [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there | 8b5a5794, 3ed6cb22 | [test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained](../../tests/storage/test_drained_holders.py) | None |
+| [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory | 24d8d0ba | [test_a_long_sum_over_few_lanes_is_compiled_within_the_memory](../../tests/memory/test_compiling_memory.py) | A long period over few lanes runs as several loops; not timed |
 | [C44](C44-jury-lost-to-one-fault.md) | One fault could make a source with only the right to feed wait until a node returned | e8f5f8f5 | [a_source_goes_on_while_the_leader_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | More renewals, of about 0.1 s each; format |
 | [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal | e8f5f8f5 | [a_source_goes_on_although_the_ledger_has_forgotten_its_requests](../../crates/protocol/src/client/source/renewal.rs) | None |
 | [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/storage/repair.rs) | Repair may be slower on small nodes; not timed |
-| [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory | 3528da98 | [test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory](../../tests/regressions/flow/test_compiling_memory.py) | A very large stage may be refused on a small node, and threads take turns to compile |
-| [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` | aff5a211 | [test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away](../../tests/regressions/clients/test_juries.py) | Such a source waits where it raised an error |
-| [C50](C50-sparse-input-fed-first.md) | A sparse input could not be fed ahead of the others | 76cbdae7 | [test_a_sparse_input_can_be_fed_before_the_other](../../tests/regressions/clients/test_sparse_inputs.py) | Frames before an early sparse token go by the ring, so a slow node is not passed over |
-| [C51](C51-drain-among-switches.md) | `drain` did not return while switches went on beside a trailing reader of state | 253fbb7a | [test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails](../../tests/regressions/control/test_drained.py) | None |
-| [C52](C52-interrupted-submit.md) | An interrupted `submit` left a run that took input and never made output | 4fad09f1, e38ff4de | [test_a_submit_that_is_killed_during_its_upload_lapses](../../tests/regressions/clients/test_interrupted_submit.py) | A `submit` that is silent for 8 s during its upload fails; protocol |
-| [C53](C53-replacing-a-member-of-etcd.md) | Replacing a member of etcd left two voters for good | e9f0fab8, 28db7776 | [test_a_member_is_replaced_although_its_supervisor_starts_it_again](../../tests/regressions/outside/test_etcd_members.py) | A dropped member returns only with an empty folder |
-| [C55](C55-guest-at-the-end-again.md) | With a guest that started at the very end, the reader of a slice and `tables --follow` waited for ever | 633a895d | [test_the_reader_of_a_slice_of_it_finishes](../../tests/regressions/flow/test_guest_at_the_end.py) | None |
-| [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87, 1c8d3a53 | [test_no_node_holds_numpy_however_it_was_started](../../tests/python/test_node_memory.py) | Pip's command starts Python twice |
-| [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f, 10f9fa0f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/regressions/clients/test_sparse_inputs.py) | None |
-| [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/regressions/access/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
-| [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/regressions/access/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
-| [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/regressions/access/test_watch_right.py) | One more copy of some answers |
-| [D4](D4-packed-bomb.md) | `feed` could store a packed block that is a bomb | 752c93a0 | [test_a_packed_block_cannot_take_a_node_beyond_its_memory](../../tests/regressions/access/test_feed_right.py) | None |
-| [D5](D5-cost-of-checking.md) | A stage file of 400 bytes exhausted the memory of every process | 2549ff40, e84dd0b8 | [test_a_short_file_of_constants_cannot_exhaust_memory](../../tests/regressions/access/test_hostile_stages.py) | A very large program may be refused |
+| [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory | 3528da98 | [test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory](../../tests/memory/test_compiling_memory.py) | A very large stage may be refused on a small node, and threads take turns to compile |
+| [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` | aff5a211 | [test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away](../../tests/ingest/test_juries.py) | Such a source waits where it raised an error |
+| [C50](C50-sparse-input-fed-first.md) | A sparse input could not be fed ahead of the others | 76cbdae7 | [test_a_sparse_input_can_be_fed_before_the_other](../../tests/ingest/test_sparse_inputs.py) | Frames before an early sparse token go by the ring, so a slow node is not passed over |
+| [C51](C51-drain-among-switches.md) | `drain` did not return while switches went on beside a trailing reader of state | 253fbb7a | [test_a_drain_returns_while_switches_go_on_beside_a_reader_of_state_that_trails](../../tests/control/test_drained.py) | None |
+| [C52](C52-interrupted-submit.md) | An interrupted `submit` left a run that took input and never made output | 4fad09f1, e38ff4de | [test_a_submit_that_is_killed_during_its_upload_lapses](../../tests/control/test_interrupted_submit.py) | A `submit` that is silent for 8 s during its upload fails; protocol |
+| [C53](C53-replacing-a-member-of-etcd.md) | Replacing a member of etcd left two voters for good | e9f0fab8, 28db7776 | [test_a_member_is_replaced_although_its_supervisor_starts_it_again](../../tests/control/test_etcd_members.py) | A dropped member returns only with an empty folder |
+| [C55](C55-guest-at-the-end-again.md) | With a guest that started at the very end, the reader of a slice and `tables --follow` waited for ever | 633a895d | [test_the_reader_of_a_slice_of_it_finishes](../../tests/guests/test_guest_at_the_end.py) | None |
+| [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87, 1c8d3a53 | [test_no_node_holds_numpy_however_it_was_started](../../tests/memory/test_node_memory.py) | Pip's command starts Python twice |
+| [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f, 10f9fa0f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/ingest/test_sparse_inputs.py) | None |
+| [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
+| [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
+| [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/security/test_watch_right.py) | One more copy of some answers |
+| [D4](D4-packed-bomb.md) | `feed` could store a packed block that is a bomb | 752c93a0 | [test_a_packed_block_cannot_take_a_node_beyond_its_memory](../../tests/security/test_feed_right.py) | None |
+| [D5](D5-cost-of-checking.md) | A stage file of 400 bytes exhausted the memory of every process | 2549ff40, e84dd0b8 | [test_a_short_file_of_constants_cannot_exhaust_memory](../../tests/security/test_hostile_stages.py) | A very large program may be refused |
 | [D6](D6-deep-toml.md) | A program of 3 kB aborted the controller with a stack overflow | da2de066 | [deep_nesting_is_refused_on_a_small_stack](../../crates/lang/tests/main/limits.rs) | Programs nest at most 32 deep |
 | [D7](D7-commits-by-readers.md) | `read` could make etcd grow by 33 MB a second | 27e6b61f, 92fac8e9 | [a_flood_of_requests_is_answered_in_full_and_writes_little](../../crates/protocol/src/controller/callers/throttle.rs) | In a flood, a request waits up to 50 ms longer |
-| [D8](D8-slice-beyond-the-token.md) | `read` could falsify the cost model | 8a25a62c, 92fac8e9 | [test_a_slice_beyond_the_token_does_not_spoil_the_cost_model](../../tests/regressions/access/test_read_right.py) | Plans allow for only one absent best-effort reader of an output |
-| [D9](D9-watchers-hold-up-orders.md) | `watch.token` could hold up operators' orders | 88552551 | [test_watchers_of_the_tables_do_not_hold_up_an_order](../../tests/regressions/access/test_http_callers.py) | One more thread |
+| [D8](D8-slice-beyond-the-token.md) | `read` could falsify the cost model | 8a25a62c, 92fac8e9 | [test_a_slice_beyond_the_token_does_not_spoil_the_cost_model](../../tests/security/test_read_right.py) | Plans allow for only one absent best-effort reader of an output |
+| [D9](D9-watchers-hold-up-orders.md) | `watch.token` could hold up operators' orders | 88552551 | [test_watchers_of_the_tables_do_not_hold_up_an_order](../../tests/security/test_http_callers.py) | One more thread |
 | [D10](D10-gateway-port-and-table-hashes.md) | A gateway listened anywhere and to anybody, and nodes never checked a table against its hash | 49625d9a | [a_node_takes_no_table_that_does_not_match_its_hash](../../crates/sim/tests/main/rogues.rs) | Real digitisers need a cluster with credentials; protocol and format |
-| [D11](D11-guests-and-compiling.md) | Guests' allowances added up, and compiling had no limit | 00d7bb34 | [test_guests_together_keep_a_node_within_its_memory](../../tests/regressions/access/test_costly_guests.py) | A very large program or guest may be refused |
-| [D12](D12-flood-of-strangers.md) | A lasting flood of strangers kept a slow caller out of HTTP | d07334c1 | [test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out](../../tests/regressions/access/test_http_callers.py) | None |
-| [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory | 4a8eb0d2, 11b98489 | [test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory](../../tests/regressions/access/test_feed_right.py) | Very large blocks wait up to 20 ms, and for each other |
+| [D11](D11-guests-and-compiling.md) | Guests' allowances added up, and compiling had no limit | 00d7bb34 | [test_guests_together_keep_a_node_within_its_memory](../../tests/security/test_costly_guests.py) | A very large program or guest may be refused |
+| [D12](D12-flood-of-strangers.md) | A lasting flood of strangers kept a slow caller out of HTTP | d07334c1 | [test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out](../../tests/security/test_http_callers.py) | None |
+| [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory | 4a8eb0d2, 11b98489 | [test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory](../../tests/security/test_feed_right.py) | Very large blocks wait up to 20 ms, and for each other |
 | [D15](D15-floods-of-queries.md) | A flood of queries stopped the controller, and with it output | 8200f873 | [a_flood_of_queries_is_answered_in_short_turns_and_holds_up_no_other_right](../../crates/protocol/src/controller/tests.rs) | A right's queries get a fifth of the leader's time |
 | [D16](D16-requests-that-wait.md) | Requests that wait kept the controller busy, and had no limit in bytes | 8200f873 | [large_requests_that_wait_take_a_bounded_memory](../../crates/protocol/src/controller/tests.rs) | An adoption that does not fit is refused later |
 | [D17](D17-unread-replies.md) | Replies that many connections left unread had no common limit | 6101f241, b6a407b9 | [many_clients_that_each_leave_a_little_unread_are_held_to_the_same_limit](../../crates/net/tests/main/quotas.rs) | A slow client can be cut off sooner |
@@ -177,39 +177,39 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D21](D21-crowds-of-connections.md) | A crowd's connections took a node beyond its memory | 6101f241 | [clients_may_have_fewer_seats_than_members](../../crates/net/tests/main/quotas.rs) | A node takes a quarter as many clients with credentials |
 | [D22](D22-surveys.md) | A flood of surveys made nodes fall silent | b6a407b9 | [a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end](../../crates/protocol/src/node/tests.rs) | Behind a long backlog a source restarts half a second later for each 100,000 blocks |
 | [D25](D25-lying-reader-keeps-an-old-plan.md) | A lying reader kept an old plan for ever, and put off drains and switches | ae0e7094 | [a_liar_cannot_put_a_drain_off](../../crates/sim/tests/main/slow_plans.rs) | After 20 s an honest reader too can lose the old plan |
-| [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host | b7f1bad4 | [test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host](../../tests/regressions/access/test_hostile_stages.py) | A client that is checking can delay an `add` by 20 s; protocol |
+| [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host | b7f1bad4 | [test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host](../../tests/security/test_hostile_stages.py) | A client that is checking can delay an `add` by 20 s; protocol |
 | [E2](E2-state-evicted-in-a-switch.md) | Large state in tight memory is evicted and replayed | 2f8716be | [a_chain_keeps_its_carry_while_three_plans_fill_the_memory](../../crates/sim/tests/main/state.rs) | A switch can be refused for want of room for the carry; protocol and format |
 | [E3](E3-old-plan-retired-too-soon.md) | The old plan goes while it still serves a reader | 217895f2 | [a_fourth_plan_does_not_push_out_the_one_that_a_reader_lives_on](../../crates/sim/tests/main/state.rs) | Under overload a third switch in a row can be refused |
 | [E4](E4-cut-behind-a-quick-shard.md) | The cut lies behind a quick shard, whose heir redoes its work | 217895f2 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Behind a backlog, a switch with state takes effect later |
-| [E5](E5-nobody-asks-for-the-old-state.md) | Nobody asks for the old plan's state while the new plan waits for memory | 2f8716be | [test_switches_do_not_stall_a_program_with_held_tokens](../../tests/regressions/state/test_held_tokens.py) | A task takes its memory up to 2 s sooner |
-| [E6](E6-slow-frames-on-one-core.md) | A switch to a plan that gives a slow frame to one core stalled output | 81624138 | [test_a_switch_to_whole_frames_on_one_core_does_not_stall](../../tests/regressions/switches/test_slow_kernels.py) | Such a switch is refused, even with `--force` |
-| [E7](E7-slow-links.md) | A switch to `fetched` stalled output on slow or busy links | 81624138 | [test_a_switch_to_fetched_frames_does_not_stall](../../tests/regressions/switches/test_slow_links.py) | `switch` returns after 1.8 s in place of 0.8; protocol |
-| [E8](E8-slow-guest.md) | A slow guest stalled its host | 81624138 | [test_adding_a_guest_does_not_stall_the_host](../../tests/regressions/switches/test_guest_stalls.py) | A guest can be refused, even with `--force` |
-| [E9](E9-drain-stalls.md) | A drain skipped every check of a switch | 81624138 | [test_a_drain_does_not_stall](../../tests/regressions/switches/test_drain_stalls.py) | A drain can be refused |
+| [E5](E5-nobody-asks-for-the-old-state.md) | Nobody asks for the old plan's state while the new plan waits for memory | 2f8716be | [test_switches_do_not_stall_a_program_with_held_tokens](../../tests/switches/test_held_tokens.py) | A task takes its memory up to 2 s sooner |
+| [E6](E6-slow-frames-on-one-core.md) | A switch to a plan that gives a slow frame to one core stalled output | 81624138 | [test_a_switch_to_whole_frames_on_one_core_does_not_stall](../../tests/switches/test_slow_kernels.py) | Such a switch is refused, even with `--force` |
+| [E7](E7-slow-links.md) | A switch to `fetched` stalled output on slow or busy links | 81624138 | [test_a_switch_to_fetched_frames_does_not_stall](../../tests/switches/test_slow_links.py) | `switch` returns after 1.8 s in place of 0.8; protocol |
+| [E8](E8-slow-guest.md) | A slow guest stalled its host | 81624138 | [test_adding_a_guest_does_not_stall_the_host](../../tests/switches/test_guest_stalls.py) | A guest can be refused, even with `--force` |
+| [E9](E9-drain-stalls.md) | A drain skipped every check of a switch | 81624138 | [test_a_drain_does_not_stall](../../tests/switches/test_drain_stalls.py) | A drain can be refused |
 | [E10](E10-reader-waits-for-a-snapshot.md) | A reader that is behind another waits for a snapshot's replay | 7f1b9d7c | [a_reader_of_state_that_is_behind_another_reader_does_not_wait_for_a_replay](../../crates/sim/tests/main/state.rs) | A snapshot that needs a replay can take four times as long |
 | [E12](E12-first-plans.md) | The gaps of a first plan fell into the first switch | bda87854, 7facb860 | [the_long_units_of_a_first_plan_stall_no_switch](../../crates/sim/tests/main/amendments.rs) | A run cannot begin with units of over a frame |
-| [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off | afb3c720, f4aac4f4 | [test_a_switch_onto_links_that_were_never_used_does_not_stall](../../tests/regressions/switches/test_slow_links.py) | The old plan leaves a second later |
+| [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off | afb3c720, f4aac4f4 | [test_a_switch_onto_links_that_were_never_used_does_not_stall](../../tests/switches/test_slow_links.py) | The old plan leaves a second later |
 | [E15](E15-stand-in-behind-a-slow-guest.md) | The old plan's stand-in waited behind a slow guest, and the host stalled | 2c35ee06, 51e2b471 | [the_old_plan_gets_past_the_tasks_of_a_slow_guest](../../crates/sim/tests/main/slow_plans.rs) | That of E16, whose fix replaced this one |
 | [E16](E16-guest-that-never-passes-its-trial.md) | A host stalled beside a slow guest | 51e2b471 | [a_slow_guest_does_not_stall_three_readers_up_to_the_end_of_its_trial](../../crates/sim/tests/main/slow_plans.rs) | A guest of a heavy stream needs more memory, links and processor time |
-| [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted | 906ac129 | [test_single_copies_are_counted_when_one_of_two_nodes_dies](../../tests/regressions/clients/test_last_two_nodes.py) | None |
-| [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster | 4f6d33d8 | [test_down_spares_another_program_that_names_a_nodes_folder](../../tests/regressions/clients/test_up_and_down.py) | `down` spares a node that was started by hand at another address |
-| [F3](F3-after-a-guest.md) | After a guest, a history could not replay the host, and a best-effort reader was not told what it missed | f57b2871 | [test_the_host_can_be_replayed_from_a_history_that_has_a_guests_table](../../tests/regressions/control/test_after_a_guest.py) | Such a subscription stays in the view for longer |
-| [F4](F4-lead-after-a-pause.md) | After a pause of the input, output outlasted the controller by less than the lead | 0bba4251 | [test_output_outlasts_a_controller_that_dies_after_a_pause](../../tests/regressions/outside/test_horizon.py) | After a stall the horizon can lie a little further ahead |
-| [F5](F5-spead-and-sky.md) | Not every output could be sent as SPEAD, and `Sky.samples` ignored Ctrl-C | 4f6d33d8 | [test_any_output_can_be_sent_as_spead](../../tests/regressions/clients/test_labels.py) | A thread for each call of `Sky.samples` |
-| [F6](F6-full-roster-and-retired-tables.md) | The roster never freed a name, and a long history could lose a retired table | 00993e61, 0a3bd04f | [test_a_node_that_is_forgotten_makes_room_for_another](../../tests/regressions/control/test_roster.py) | Format |
-| [F7](F7-stop-at-each-snapshot.md) | On small disks, output stood still at each snapshot | ce552b8c | [test_a_snapshot_does_not_hold_up_a_steady_stream](../../tests/regressions/storage/test_room.py) | More snapshots on nearly full disks |
+| [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted | 906ac129 | [test_single_copies_are_counted_when_one_of_two_nodes_dies](../../tests/storage/test_last_two_nodes.py) | None |
+| [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster | 4f6d33d8 | [test_down_spares_another_program_that_names_a_nodes_folder](../../tests/operating/test_up_and_down.py) | `down` spares a node that was started by hand at another address |
+| [F3](F3-after-a-guest.md) | After a guest, a history could not replay the host, and a best-effort reader was not told what it missed | f57b2871 | [test_the_host_can_be_replayed_from_a_history_that_has_a_guests_table](../../tests/guests/test_after_a_guest.py) | Such a subscription stays in the view for longer |
+| [F4](F4-lead-after-a-pause.md) | After a pause of the input, output outlasted the controller by less than the lead | 0bba4251 | [test_output_outlasts_a_controller_that_dies_after_a_pause](../../tests/tables/test_horizon.py) | After a stall the horizon can lie a little further ahead |
+| [F5](F5-spead-and-sky.md) | Not every output could be sent as SPEAD, and `Sky.samples` ignored Ctrl-C | 4f6d33d8 | [test_any_output_can_be_sent_as_spead](../../tests/formats/test_labels.py) | A thread for each call of `Sky.samples` |
+| [F6](F6-full-roster-and-retired-tables.md) | The roster never freed a name, and a long history could lose a retired table | 00993e61, 0a3bd04f | [test_a_node_that_is_forgotten_makes_room_for_another](../../tests/control/test_roster.py) | Format |
+| [F7](F7-stop-at-each-snapshot.md) | On small disks, output stood still at each snapshot | ce552b8c | [test_a_snapshot_does_not_hold_up_a_steady_stream](../../tests/storage/test_room.py) | More snapshots on nearly full disks |
 | [F8](F8-named-position.md) | After a rest, the position that a refusal named would not do | 6b41584b | [the_pace_leaves_out_a_rest_and_is_zero_in_one](../../crates/protocol/src/controller/progress/flow.rs) | After a burst, the position that is named lies further ahead |
-| [F9](F9-many-tables.md) | A cluster refused a sound program with over about 720 tables | 1f77fc43 | [test_a_cluster_takes_a_thousand_stages_with_a_table_each](../../tests/regressions/load/test_many_tables.py) | At the limit, only about 300 later versions fit at once |
+| [F9](F9-many-tables.md) | A cluster refused a sound program with over about 720 tables | 1f77fc43 | [test_a_cluster_takes_a_thousand_stages_with_a_table_each](../../tests/tables/test_many_tables.py) | At the limit, only about 300 later versions fit at once |
 | [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead | 91bc3e05 | [the_lead_outlasts_a_pause_with_a_few_tokens_in_it](../../crates/protocol/src/controller/progress/trail.rs) | In a trickle the lead keeps the earlier pace for a while |
 | [F12](F12-cargo-run.md) | `cargo run --release -- demo`, the README's first command, did not run | d6e943e4 | [a_bare_cargo_run_means_the_command](../../xtask/src/tidy.rs) | None |
-| [F13](F13-missed-before-a-fault.md) | A best-effort reader of a guest that had failed was not told what it missed | cdeb5f88 | [test_a_late_reader_of_a_guest_that_has_failed_is_told_what_it_missed](../../tests/regressions/clients/test_missed.py) | None |
+| [F13](F13-missed-before-a-fault.md) | A best-effort reader of a guest that had failed was not told what it missed | cdeb5f88 | [test_a_late_reader_of_a_guest_that_has_failed_is_told_what_it_missed](../../tests/clients/test_missed.py) | None |
 | [F14](F14-two-nodes-with-one-name.md) | Two live nodes with one name, host and path displaced each other for ever | 9af0d118 | [a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one](../../crates/protocol/src/controller/membership/mod.rs) | None |
-| [F15](F15-save-of-an-array.md) | `tables --save` did not name a lost first table that had been given as an array | 633a895d | [test_a_save_names_a_first_table_that_was_given_as_an_array_and_is_gone](../../tests/regressions/clients/test_history.py) | None |
-| [F16](F16-history-after-a-removal.md) | A history could not be replayed after the last stage with a table had been removed | 633a895d | [test_a_history_replays_after_an_output_was_removed](../../tests/regressions/clients/test_history.py) | Earlier releases refuse a history that has `removed` |
-| [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491, b99956d6 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_left](../../tests/regressions/clients/test_followers.py) | A commit when a follower comes or goes |
-| [F18](F18-sound-tokens-at-a-fault.md) | A failed guest's reader lacked the sound tokens that share a position with the fault | 3e7d844c | [test_a_reader_gets_the_sound_tokens_that_share_a_position_with_a_fault](../../tests/regressions/carry/test_failing_guest.py) | Protocol |
-| [F19](F19-last-report-of-a-gateway.md) | A gateway that was stopped could leave `ingested` behind | c9932fc3 | [test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples](../../tests/regressions/clients/test_gateway_packets.py) | With no controller it takes 5 s longer to stop |
+| [F15](F15-save-of-an-array.md) | `tables --save` did not name a lost first table that had been given as an array | 633a895d | [test_a_save_names_a_first_table_that_was_given_as_an_array_and_is_gone](../../tests/tables/test_history.py) | None |
+| [F16](F16-history-after-a-removal.md) | A history could not be replayed after the last stage with a table had been removed | 633a895d | [test_a_history_replays_after_an_output_was_removed](../../tests/tables/test_history.py) | Earlier releases refuse a history that has `removed` |
+| [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491, b99956d6 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_left](../../tests/tables/test_followers.py) | A commit when a follower comes or goes |
+| [F18](F18-sound-tokens-at-a-fault.md) | A failed guest's reader lacked the sound tokens that share a position with the fault | 3e7d844c | [test_a_reader_gets_the_sound_tokens_that_share_a_position_with_a_fault](../../tests/guests/test_failing_guest.py) | Protocol |
+| [F19](F19-last-report-of-a-gateway.md) | A gateway that was stopped could leave `ingested` behind | c9932fc3 | [test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples](../../tests/gateway/test_gateway_packets.py) | With no controller it takes 5 s longer to stop |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
-| [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/regressions/outside/test_starved_loop.py) | That of C43 |
-| [G16](G16-short-units-taken-for-a-hang.md) | A test took output in short units for a hang | 5cfa1071 | [test_control_frames_are_counted_under_a_plan_with_shorter_units](../../tests/regressions/load/test_many_states.py) | None |
+| [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |
+| [G16](G16-short-units-taken-for-a-hang.md) | A test took output in short units for a hang | 5cfa1071 | [test_control_frames_are_counted_under_a_plan_with_shorter_units](../../tests/switches/test_many_states.py) | None |

@@ -3,7 +3,4 @@
 import sys
 from pathlib import Path
 
-REGRESSIONS = Path(__file__).parents[1] / "regressions"
-sys.path += [str(REGRESSIONS / folder) for folder in [".", "state", "switches"]]
-
-from regressions.conftest import bed, slowness  # noqa: E402, F401
+sys.path.append(str(Path(__file__).parents[1] / "switches"))

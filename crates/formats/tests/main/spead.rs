@@ -1,4 +1,4 @@
-//! The receiver against any order of packets, on a clock of our own. tests/observatory has a real sender.
+//! The receiver against any order of packets, on a clock of our own. tests/gateway has a real sender.
 
 mod ends;
 mod stops;

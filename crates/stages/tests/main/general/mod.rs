@@ -1,5 +1,5 @@
 //! The general stages give the same bits under any slice, batch and scattering, on any bit pattern.
-//! tests/test_general_stages.py checks what those bits are.
+//! tests/programs/test_general_stages.py checks what those bits are.
 
 use std::ops::Range;
 

@@ -8,7 +8,7 @@ import threading
 import numpy as np
 from array_site import ANTENNAS, CHANNELS, wait_for
 from digitisers import Array, Gateway
-from test_gateway import check, read_outputs
+from live_outputs import check, read_outputs
 
 OPTIONS = "--close --wait 1"
 

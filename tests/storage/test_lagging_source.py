@@ -13,7 +13,7 @@ LANES = 4096
 
 def test_there_is_room_for_a_lagging_source_up_to_the_next_snapshot(bed):
     """Four of six nodes are drained. The late source's part of the input between two snapshots exceeds the headroom.
-    tests/python/test_full_disks.py has the same without state."""
+    tests/storage/test_full_disks.py has the same without state."""
     shrink_while_a_source_lags(bed, nodes=6, early_lanes=3072, zeros=0, least_fill=0.75)
 
 

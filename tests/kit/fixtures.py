@@ -1,7 +1,11 @@
-import pytest
+"""The clusters that a test in any folder can ask for. `pyproject.toml` loads this as a plugin."""
 
+import pytest
+from array_site import Site
 from testbed import Testbed
 from witness import measure_slowness
+
+import retune
 
 
 @pytest.fixture
@@ -18,3 +22,16 @@ def bed(tmp_path, request, slowness):
     testbed.close()
     # In a timed test a crash looks like lateness, which the witness might excuse.
     assert not (crashed and request.node.get_closest_marker("timed")), f"these have crashed: {crashed}"
+
+
+@pytest.fixture
+def site(tmp_path):
+    site = Site(tmp_path)
+    yield site
+    site.close()
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with retune.LocalCluster(4, tmp_path / "cluster", cores=1, memory="1GiB", disk="1GiB") as cluster:
+        yield cluster

@@ -13,13 +13,13 @@ from pathlib import Path
 import pytest
 
 import retune
-from clients.edge_tools import ANTENNAS, Digitisers, Gateway, chain, mark
+from edge_tools import ANTENNAS, Digitisers, Gateway, chain, mark
 from testbed import RETUNE
 from witness import assert_in_time
 
 pytestmark = pytest.mark.timed
 
-ROOT = Path(__file__).parents[3]
+ROOT = Path(__file__).parents[2]
 SWITCH_STALL_PROMISE = 3
 
 

@@ -6,7 +6,7 @@ import tomllib
 import numpy as np
 from array_site import ANTENNAS, ROOT, noise, wait_for
 from digitisers import Array, Gateway
-from test_gateway import check, read_outputs, stored
+from live_outputs import check, read_outputs, stored
 
 SAMPLES = 4_000_000
 

@@ -10,7 +10,7 @@ import pytest
 
 from testbed import require
 
-CHECK = Path(__file__).parents[3] / "checks/outside"
+CHECK = Path(__file__).parents[2] / "checks/outside"
 
 
 def assert_kept(promise, scene, seed, cores, folder):

@@ -8,7 +8,7 @@ import time
 import numpy as np
 import pytest
 
-from control.control_plane import Proxy, cluster_file
+from control_plane import Proxy, cluster_file
 from edge_tools import (
     ANTENNAS,
     CHANNELS,
