@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use crate::machine::ms;
+use crate::token_bucket::TokenBucket;
 use crate::{Right, Time};
 
 /// A bucket saves up for this long, which bounds the work of one turn of the event loop.
-const BURST: Duration = ms(100);
+pub(super) const BURST: Duration = ms(100);
 
 pub(super) struct Effort {
     /// Bytes that are unpacked or read from the disk.
@@ -29,52 +30,11 @@ impl Effort {
     pub fn of(right: Right) -> Effort {
         let (bytes, looks) = if right == Right::Read { (1e9, 128e3) } else { (256e6, 16e3) };
         Effort {
-            bytes: TokenBucket::new(bytes),
-            looks: TokenBucket::new(looks),
-            late_looks: TokenBucket::new(looks),
-            news: TokenBucket::new(16e6),
-            blocks: TokenBucket::new(1e6),
+            bytes: TokenBucket::new(bytes, BURST),
+            looks: TokenBucket::new(looks, BURST),
+            late_looks: TokenBucket::new(looks, BURST),
+            news: TokenBucket::new(16e6, BURST),
+            blocks: TokenBucket::new(1e6, BURST),
         }
-    }
-}
-
-/// It may go into debt, so work of any size is done in the end.
-pub(super) struct TokenBucket {
-    per_second: f64,
-    /// The time by which all that was spent will have been earned.
-    paid_at: Time,
-}
-
-impl TokenBucket {
-    pub fn new(per_second: f64) -> TokenBucket {
-        TokenBucket { per_second, paid_at: Time::ZERO }
-    }
-
-    pub fn has_credit(&self, now: Time) -> bool {
-        self.paid_at < now + BURST
-    }
-
-    pub fn spend(&mut self, now: Time, amount: usize) {
-        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(amount as f64 / self.per_second);
-    }
-
-    /// Spends one token if there is credit, and returns whether there was.
-    pub fn take(&mut self, now: Time) -> bool {
-        let has_credit = self.has_credit(now);
-        self.spend(now, has_credit.into());
-        has_credit
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_bucket_saves_up_one_burst_and_a_debt_is_waited_out() {
-        let (mut bucket, now) = (TokenBucket::new(1000.0), ms(60_000));
-        assert_eq!((0..1000).filter(|_| bucket.take(now)).count(), 100);
-        bucket.spend(now, 5000);
-        assert_eq!([4900, 5100].map(|later| bucket.has_credit(now + ms(later))), [false, true]);
     }
 }

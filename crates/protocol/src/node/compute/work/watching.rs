@@ -6,7 +6,8 @@
 use retune_rights::limits::max_standing_requests;
 
 use super::{Class, Entry, Work};
-use crate::node::effort::TokenBucket;
+use crate::node::effort::BURST;
+use crate::token_bucket::TokenBucket;
 use crate::{Job, Time, Urgency};
 
 /// Watchers' tasks get this fraction of the room for tasks, and of the standing requests that a right may have.
@@ -22,7 +23,7 @@ pub(super) struct Watching {
 
 impl Default for Watching {
     fn default() -> Watching {
-        Watching { names: 0, effort: TokenBucket::new(NAMES_PER_SECOND) }
+        Watching { names: 0, effort: TokenBucket::new(NAMES_PER_SECOND, BURST) }
     }
 }
 
