@@ -84,6 +84,7 @@ and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
 - [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.
 - [Attacking each right](rights-check.md): half an hour under each, eight bugs fixed, and two left.
 - [Tests that must not fail by chance](tests-and-chance.md): what that cost in strictness, and what was won back.
+- [Past runs](past-runs.md): every measured run of the main job, of switches and of many machines, the worse ones included.
 - [The baseline](baseline.md): the first whole version, against which later ones are measured.
 - [On real machines](real-machines.md): rates and faults beyond one host.
 - [Rehearsing the telescope](many-sources.md): 256 sources on up to 66 nodes, and two mechanisms that did not help.

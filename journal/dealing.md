@@ -107,7 +107,7 @@ Two larger windows lost. At 95%, which is where nodes stop taking copies, five b
 
 ## Catching up
 
-After a partition of half the nodes, input is processed at 81 to 92% of the undisturbed rate, where the aim was 90%. [performance.md](../docs/performance.md#catching-up) has the runs.
+After a partition of half the nodes, input is processed at 81 to 92% of the undisturbed rate, where the aim was 90%. [performance.md](past-runs.md#catching-up) has the runs.
 Each node's busy time, second by second, shows two causes. Neither is cured.
 
 **For 2 to 4 s the nodes move blocks.** The sources that were cut off went by the ring on their own side, while the dealer gave the same frames to the other side.

@@ -59,7 +59,7 @@ nodes stay within 130 peers through switches (99 were seen). Clusters of 64 or f
 
 ## On 600 machines
 
-[performance.md](../docs/performance.md#600-machines-of-one-core) has the figures. A rehearsal on 140 showed that the leader's machine spends far more
+[performance.md](past-runs.md#600-machines-of-one-core) has the figures. A rehearsal on 140 showed that the leader's machine spends far more
 on its tunnel than on the controller: half a core for 1,000 messages a second. So beats now slow down from 200 nodes on, to one a second at 1,000, and those
 of sources to five a second. With 527 nodes that machine used 0.4 of its core, and the controller 0.07.
 

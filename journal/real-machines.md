@@ -4,7 +4,7 @@ These are virtual machines (AMD EPYC with VNNI), with etcd, three controllers an
 [bench/machines](../bench/machines). Their traffic goes through a tunnel that uses their own cores. **Speeds vary
 between machines, from minute to minute, and between one set of machines and the next**, so each rate has raw TCP on the same set beside it.
 Links were authenticated and **not encrypted**, except in the runs with power loss. On machines of 4 cores, sources and consumers shared the nodes' machines.
-[performance.md](../docs/performance.md#many-machines) has the figures for 200 machines; this says how we got there, and what limits them.
+[performance.md](past-runs.md#many-machines) has the figures for 200 machines; this says how we got there, and what limits them.
 
 ## 200 machines: the slowest source of the minute
 

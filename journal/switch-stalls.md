@@ -1,7 +1,7 @@
 # The stalls that were left
 
 2027-01-05. Every case of promise 3 was run at full size on quiet cores, and each stall was traced to its cause.
-No buffer came back. The figures, with every failed run, are in [performance.md](../docs/performance.md#switches).
+No buffer came back. The figures, with every failed run, are in [performance.md](past-runs.md#switches).
 
 ## With real processes
 

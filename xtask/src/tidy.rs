@@ -131,18 +131,17 @@ fn numbers_after(before: &str, text: &str) -> BTreeSet<String> {
 
 #[test]
 fn known_issues_and_marked_tests_and_the_journal_name_the_same_open_bugs() {
-    let readme = std::fs::read_to_string(root().join("README.md")).unwrap();
-    let issues = readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap();
-    let listed = numbers_after("(journal/bugs/", issues);
+    let issues = std::fs::read_to_string(root().join("docs/known-issues.md")).unwrap();
+    let listed = numbers_after("(../journal/bugs/", &issues);
 
     let code = files(&["rs", "py"]).into_iter().filter(|(path, _)| !path.ends_with("tidy.rs"));
     let marked: BTreeSet<_> = code.flat_map(|(_, text)| numbers_after("open_bug(\"", &text)).collect();
     let odd: Vec<_> = marked.symmetric_difference(&listed).collect();
-    assert!(odd.is_empty(), "these have a marked test or a line in the README, but not both: {odd:?}");
+    assert!(odd.is_empty(), "these have a marked test or are known issues, but not both: {odd:?}");
 
     let index = std::fs::read_to_string(root().join("journal/bugs/README.md")).unwrap();
     let (open, _fixed) = index.split_once("\n## Fixed").unwrap();
-    assert_eq!(numbers_after("](", open), listed, "the journal's open bugs are not the README's");
+    assert_eq!(numbers_after("](", open), listed, "the journal's open bugs are not the known issues");
     assert_none(&["md"], "list these in journal/bugs/README.md", |path, _| {
         let name = path.strip_prefix("journal/bugs").ok().and_then(Path::to_str);
         name.is_some_and(|name| name != "README.md" && !index.contains(name))

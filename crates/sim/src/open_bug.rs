@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// Runs the body of a test that must fail for as long as bug `number` is among the README's known issues.
+/// Runs the body of a test that must fail for as long as bug `number` is listed in docs/known-issues.md.
 ///
 /// # Panics
 /// If the test passes, so that the mark goes when the bug does.
