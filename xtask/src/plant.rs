@@ -116,7 +116,7 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "update a table before the horizon",
         breaks: "ExactOutput",
-        file: "controller/progress/tables.rs",
+        file: "controller/steps/progress.rs",
         sound: "(self.view(), self.view().marks.horizon);",
         broken: "(self.view(), self.view().marks.floor);",
     },
@@ -130,21 +130,21 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "stop waiting for any forgotten node",
         breaks: "TwoCopies",
-        file: "controller/membership/mod.rs",
+        file: "controller/membership/leaving.rs",
         sound: "let (name, member) = (roster.name(node), &roster[node]);",
         broken: "let (name, member, accept_loss) = (roster.name(node), &roster[node], accept_loss | true);",
     },
     Bug {
         name: "write again over acknowledged input that is lost",
         breaks: "TwoCopies",
-        file: "controller/clients.rs",
+        file: "controller/ingest/endings.rs",
         sound: "if extent < acknowledged {",
         broken: "if extent < acknowledged && write_offs.is_none() {",
     },
     Bug {
         name: "let a node return after a source has gone on without it",
         breaks: "ExactOutput",
-        file: "controller/clients.rs",
+        file: "controller/steps/ingest.rs",
         sound: "if write_offs.is_some() {",
         broken: "if write_offs == Some(0) {",
     },

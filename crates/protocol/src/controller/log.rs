@@ -17,6 +17,8 @@ pub(super) struct Log {
     committing_run: Option<ResolvedRun>,
     /// When the last commit was asked for.
     pub asked: Time,
+    /// The version of this term's first commit. Until that is done, another leader may be ahead of us.
+    pub term_began: u64,
 }
 
 impl Log {
@@ -24,6 +26,7 @@ impl Log {
         let draft = ResolvedView::new(view.clone(), build);
         let committed_run = draft.run.clone();
         Log {
+            term_began: view.version() + 1,
             draft,
             committed: view,
             committing: None,
@@ -40,6 +43,11 @@ impl Log {
     /// The version that edits made now will have.
     pub fn next(&self) -> u64 {
         self.committing.as_ref().unwrap_or(&self.committed).version() + 1
+    }
+
+    /// Until its first commit, a leader cannot be sure that its term is the newest.
+    pub fn has_term_begun(&self) -> bool {
+        self.committed.version() >= self.term_began
     }
 
     pub fn is_dirty(&self) -> bool {

@@ -2,7 +2,10 @@
 
 use retune_compiler::NodeId;
 
-use super::{Controller, Dealer};
+use super::Controller;
+use super::membership::doubts::{is_all_input_freed, last_holders};
+use super::membership::leaving::scarce;
+use super::progress::tables::earliest_update;
 use crate::model::frames::position_bytes;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Member, Standing, State};
@@ -27,29 +30,19 @@ impl Controller {
         status
     }
 
-    /// The word for the run's state, which every message to people uses.
-    pub(super) fn state(&self) -> &'static str {
-        match &self.log.draft.run {
-            None => "idle",
-            Some(_) if self.view().marks.fault.is_some() => "halted",
-            Some(_) if self.view().plans.log.is_empty() => "loading",
-            Some(run) if run.has_ended() => "ended",
-            Some(_) => "running",
-        }
-    }
-
     fn describe(&self) -> Status {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
-        let shares = self.dealer.as_ref().map(Dealer::shares).unwrap_or_default();
+        let shares = self.ingest.dealt_shares();
         let members = view.roster.iter().filter(|(_, member)| member.standing == Standing::Member);
-        let last_holders = self.last_holders();
+        let last_holders = last_holders(self.observed());
         let nodes = members.map(|(node, member)| {
             let status = self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0));
             NodeStatus { stale: status.stale || last_holders.contains(&node), ..status }
         });
         let mut nodes: Vec<NodeStatus> = nodes.collect();
         // The last two nodes are never marked down, so the one that is left still counts on the other's copies.
-        let mut left = view.roster.alive().filter(|&node| !self.detector.is_overdue(self.now, node));
+        let mut left =
+            view.roster.alive().filter(|&node| !self.membership.detector().is_overdue(self.now, node));
         if let (Some(last), None) = (left.next(), left.next())
             && let Some(node) = nodes.iter_mut().find(|node| node.name == view.roster.name(last))
         {
@@ -63,9 +56,9 @@ impl Controller {
         Status {
             confirmed: false,
             epoch: view.plans.log.last().map_or(0, |entry| entry.epoch),
-            state: self.state().into(),
+            state: self.observed().state().into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
-                + self.scarce(view.roster.alive(), is_apart),
+                + scarce(self.observed(), view.roster.alive(), is_apart),
             stale_nodes: nodes.iter().filter(|node| node.stale).count(),
             unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
             waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| self.waiting_for(run, it)),
@@ -78,14 +71,14 @@ impl Controller {
     }
 
     fn node_status(&self, node: NodeId, member: &Member, share: f64) -> NodeStatus {
-        let report = self.report(node).cloned().unwrap_or_default();
+        let report = self.observed().report(node).cloned().unwrap_or_default();
         // A node counts its single copies by the roster that it has: the loss of a node makes more, and so does a new host.
-        let is_fresh =
-            self.detector.is_report_fresh(self.now, node) && report.version >= self.view().roster.changed;
+        let is_fresh = self.membership.detector().is_report_fresh(self.now, node)
+            && report.version >= self.view().roster.changed;
         let state = match member.state {
             State::Down => "down",
-            _ if self.is_quiet(node) => "silent",
-            _ if !self.reports.contains_key(&node) => "joining",
+            _ if self.observed().is_quiet(node) => "silent",
+            _ if !self.membership.reports().contains_key(&node) => "joining",
             State::Up => "up",
             State::Draining => "draining",
             State::Drained => "drained",
@@ -98,10 +91,16 @@ impl Controller {
             address: member.profile.address.clone(),
             host: member.profile.host.clone(),
             cores: member.profile.cores,
-            catching_up: member.doubt.is_some() && member.state != State::Down && !self.is_all_input_freed(),
+            catching_up: member.doubt.is_some()
+                && member.state != State::Down
+                && !is_all_input_freed(self.observed()),
             in_doubt: member.doubt.is_some(),
             stale: member.state != State::Down && !is_fresh,
-            report_age_seconds: self.detector.report_age(self.now, node).map(|age| age.as_secs_f64()),
+            report_age_seconds: self
+                .membership
+                .detector()
+                .report_age(self.now, node)
+                .map(|age| age.as_secs_f64()),
             share,
             speed: self.speed(node),
             blame: self.blame(node),
@@ -126,11 +125,12 @@ impl Controller {
             input: graph.inputs[source.input].name.clone(),
             range: (source.range.start, source.range.end),
             incarnation: source.incarnation,
-            acknowledged: self.acknowledged(run, id),
+            acknowledged: self.observed().acknowledged(run, id),
             end: source.end,
             absent: source.is_absent,
             connected: !source.is_absent
                 && self
+                    .observed()
                     .clients()
                     .any(|report| matches!(report, ClientReport::Source(report) if report.source == id)),
         });
@@ -139,7 +139,7 @@ impl Controller {
             output: graph.outputs[subscription.output].name.clone(),
             confirmed: subscription.confirmed,
             delay_seconds: self.delay(run, subscription).as_secs_f64(),
-            connected: self.consumer_of(subscription).is_some(),
+            connected: self.observed().consumer_of(subscription).is_some(),
             best_effort: subscription.is_best_effort,
         });
         let subscriptions: Vec<SubscriptionStatus> = subscriptions.collect();
@@ -159,10 +159,11 @@ impl Controller {
             floor: view.marks.floor.0,
             limit: view.marks.limit.0,
             horizon: settings.lead.map(|_| view.marks.horizon.0),
-            earliest_update: self.earliest_update().map(|position| position.0),
-            ingest_rate: self.flow.ingress.rate() * bytes,
-            output_rate: self.flow.delivery.rate() * bytes,
-            backlog_bytes: (view.marks.ingested.0.saturating_sub(self.flow.delivery.position().0) as f64
+            earliest_update: earliest_update(self.observed()).map(|position| position.0),
+            ingest_rate: self.progress.flow().ingress.rate() * bytes,
+            output_rate: self.progress.flow().delivery.rate() * bytes,
+            backlog_bytes: (view.marks.ingested.0.saturating_sub(self.progress.flow().delivery.position().0)
+                as f64
                 * bytes) as u64,
             held_bytes: (view.marks.ingested.0.saturating_sub(view.marks.floor.0) as f64 * bytes) as u64,
             delay_seconds: held_for.map(|it| it.delay_seconds).fold(0.0, f64::max),

@@ -82,7 +82,7 @@ impl Controller {
             Some(old) if old.id == submission.run.id => return DONE,
             Some(old) => {
                 let file = &old.program.file;
-                return Err(match self.state() {
+                return Err(match self.observed().state() {
                     "ended" => format!("{file} has ended, but its run stays until `retune stop` discards it"),
                     "halted" => {
                         format!("{file} has halted, but its run stays until `retune stop` discards it")
@@ -137,7 +137,7 @@ impl Controller {
         let is_stored = |entry: &TableEntry| {
             view.roster
                 .serving()
-                .filter_map(|node| self.report(node))
+                .filter_map(|node| self.observed().report(node))
                 .any(|it| it.tables.contains(&entry.hash))
         };
         // Clients open no source before a run has started. If one has, its input is not ours to discard.

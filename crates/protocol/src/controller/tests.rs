@@ -6,7 +6,7 @@ use super::*;
 use crate::Right;
 use crate::fixture::{FRAME, RUN, SECRET, build, view_with_sources as view};
 use crate::model::view::Adopted;
-use crate::wire::report::ConsumerReport;
+use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::Adoption;
 
 const FRAMES: u64 = 10_000;
@@ -116,17 +116,23 @@ fn the_readers_of_a_thousand_subscriptions_are_found_without_a_search() {
                 trial: None,
                 waiting: None,
             };
-            controller.keep_report(Link::Caller(number), 0, false, ClientReport::Consumer(report));
+            controller.progress.keep_report(
+                Time::ZERO,
+                Link::Caller(number),
+                0,
+                false,
+                ClientReport::Consumer(report),
+            );
         }
     }
     many.lost(Time::ZERO, Link::Caller(7));
-    many.keep_report(Link::Caller(8), 0, false, ClientReport::Nothing);
+    many.progress.keep_report(Time::ZERO, Link::Caller(8), 0, false, ClientReport::Nothing);
     // The least of many short times, which a busy machine does not spoil.
     let mut least = [Duration::MAX; 2];
     for _ in 0..200 {
         for ((controller, readers), least) in [(&few, 1), (&many, 998)].into_iter().zip(&mut least) {
             let (began, subscriptions) = (Instant::now(), controller.view().subscriptions.iter());
-            assert_eq!(subscriptions.filter_map(|it| controller.consumer_of(it)).count(), readers);
+            assert_eq!(subscriptions.filter_map(|it| controller.observed().consumer_of(it)).count(), readers);
             *least = began.elapsed().min(*least);
         }
     }

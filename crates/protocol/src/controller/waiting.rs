@@ -6,6 +6,7 @@ use std::time::Duration;
 use retune_compiler::{NodeId, bytes_text};
 
 use super::Controller;
+use super::membership::doubts::last_holders;
 use crate::machine::ms;
 use crate::model::frames::{input_position, input_width, position_bytes};
 use crate::model::resolved_view::ResolvedRun;
@@ -22,11 +23,12 @@ const MAX_MENTIONED: usize = 4;
 impl Controller {
     pub(super) fn delay(&self, run: &ResolvedRun, subscription: &Subscription) -> Duration {
         let stream = run.graph.outputs[subscription.output].stream;
-        let next = self.consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
+        let next =
+            self.observed().consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
         if next >= run.length(stream) {
             return Duration::ZERO;
         }
-        self.flow.arrivals.age(self.now, run.graph.position_of(stream, next))
+        self.progress.flow().arrivals.age(self.now, run.graph.position_of(stream, next))
     }
 
     /// Causes come before their effects.
@@ -45,11 +47,11 @@ impl Controller {
             format!("a guest: no output is left from position {last}, and the input is kept for `retune add`")
         }));
         lines.extend(self.waiting_for_room(run));
-        let lull = self.flow.arrivals.lull(self.now);
+        let lull = self.progress.flow().arrivals.lull(self.now);
         if lines.is_empty() && !run.has_ended() && lull > LATE {
             lines.push(format!("input: the sources have had nothing acknowledged for {} s", lull.as_secs()));
         }
-        if let names = self.names(self.last_holders())
+        if let names = self.observed().names(last_holders(self.observed()))
             && !names.is_empty()
         {
             lines
@@ -65,8 +67,8 @@ impl Controller {
 
     fn waiting_for_reports(&self) -> Option<String> {
         let alive = self.view().roster.alive();
-        let late = alive.filter(|&node| !self.detector.is_report_fresh(self.now, node)).count();
-        (late > 1 && self.detector.doubts_itself(self.now)).then(|| {
+        let late = alive.filter(|&node| !self.membership.detector().is_report_fresh(self.now, node)).count();
+        (late > 1 && self.membership.detector().doubts_itself(self.now)).then(|| {
             format!(
                 "reports from {late} nodes; with so many late, the controller suspects an overload, and waits longer \
                  before it marks any down"
@@ -74,17 +76,10 @@ impl Controller {
         })
     }
 
-    pub(super) fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> String {
-        let names: Vec<_> = nodes.into_iter().map(|node| self.view().roster.name(node)).collect();
-        let rest = names.len().saturating_sub(2 * MAX_MENTIONED);
-        let listed = names[..names.len() - rest].join(", ");
-        if rest == 0 { listed } else { format!("{listed} and {rest} more") }
-    }
-
     /// The nodes that are down and may have taken a block's last copy with them, unless given up beyond `standing`.
     fn away(&self, standing: Standing) -> String {
         let away = self.view().roster.iter().filter(|(_, it)| it.is_awaited() && it.standing <= standing);
-        self.names(away.map(|(node, _)| node))
+        self.observed().names(away.map(|(node, _)| node))
     }
 
     pub(super) fn is_store_hung(&self) -> bool {
@@ -107,7 +102,7 @@ impl Controller {
         if view.plans.log.is_empty() {
             lines.push("the tables to reach the nodes".into());
         }
-        if view.roster.serving().filter(|&node| !self.is_quiet(node)).count() < 2 {
+        if view.roster.serving().filter(|&node| !self.observed().is_quiet(node)).count() < 2 {
             lines.push("a second node, because input is acknowledged only on two".into());
         }
         let is_scanning =
@@ -119,20 +114,21 @@ impl Controller {
             let why = "which may hold input that a restarted source must not contradict";
             lines.push(format!("{away}, {why} (or `retune forget --accept-loss`)"));
         }
-        let has_unreadable = |&node: &NodeId| self.report(node).is_some_and(|it| it.unreadable_copies > 0);
-        if let names = self.names(view.roster.alive().filter(has_unreadable))
+        let has_unreadable =
+            |&node: &NodeId| self.observed().report(node).is_some_and(|it| it.unreadable_copies > 0);
+        if let names = self.observed().names(view.roster.alive().filter(has_unreadable))
             && !names.is_empty()
         {
             lines.push(format!(
                 "unreadable blocks on {names}, which are being read again and fetched from other nodes"
             ));
         }
-        let troubles = self.reports.iter().filter_map(|(&node, report)| {
+        let troubles = self.membership.reports().iter().filter_map(|(&node, report)| {
             let (name, why) = (view.roster.name(node), report.disk_trouble.as_ref()?);
             if view.roster.is_alive(node) {
                 return Some(format!("the disk of {name}: {why}"));
             }
-            let is_told = view.roster[node].standing == Standing::Member && !self.is_quiet(node);
+            let is_told = view.roster[node].standing == Standing::Member && !self.observed().is_quiet(node);
             is_told.then(|| format!("the disk of {name}: {why}; the node stays down until it works again"))
         });
         lines.extend(troubles.take(MAX_MENTIONED));
@@ -153,8 +149,8 @@ impl Controller {
         let all = self.view().sources.iter().zip(&status.sources);
         let furthest =
             all.map(|(entry, source)| position(entry.input, source.acknowledged)).max().unwrap_or(0);
-        let lag = self.flow.ingress.over(LATE) + graph.frame;
-        let has_stopped = self.flow.arrivals.lull(self.now) > LATE;
+        let lag = self.progress.flow().ingress.over(LATE) + graph.frame;
+        let has_stopped = self.progress.flow().arrivals.lull(self.now) > LATE;
         let lines =
             sources.filter(|source| source.acknowledged < run.bounds.ends[input]).filter_map(|source| {
                 let ((start, end), at) = (source.range, position(input, source.acknowledged));
@@ -196,7 +192,7 @@ impl Controller {
     fn waiting_for_tasks(&self, run: &ResolvedRun) -> Vec<String> {
         let roster = &self.view().roster;
         let lines = roster.alive().filter_map(|node| {
-            let report = self.report(node).filter(|report| report.run == Some(run.id))?;
+            let report = self.observed().report(node).filter(|report| report.run == Some(run.id))?;
             let task = report.longest_task.filter(|task| task.elapsed > LONG_TASK)?;
             let piece =
                 run.plans.get(&task.epoch).and_then(|it| Some((it.plan.pieces.get(task.piece)?, &it.graph)));
@@ -215,10 +211,13 @@ impl Controller {
 
     /// The oldest things that nodes and consumers have asked for.
     fn waiting_for_values(&self) -> Vec<String> {
-        let by_nodes = self.view().roster.alive().filter_map(|node| self.report(node)?.waiting.as_ref());
-        let by_consumers = self.consumers().filter_map(|(consumer, _)| consumer.waiting.as_ref());
+        let by_nodes =
+            self.view().roster.alive().filter_map(|node| self.observed().report(node)?.waiting.as_ref());
+        let by_consumers = self.observed().consumers().filter_map(|(consumer, _)| consumer.waiting.as_ref());
         // Requests stand ahead of their input, and that part of the wait is nobody's fault.
-        let due = |waiting: &Waiting| waiting.waited.min(self.flow.arrivals.age(self.now, waiting.position));
+        let due = |waiting: &Waiting| {
+            waiting.waited.min(self.progress.flow().arrivals.age(self.now, waiting.position))
+        };
         let mut waits: Vec<&Waiting> = by_nodes.chain(by_consumers).filter(|it| due(it) > LATE).collect();
         waits.sort_by_key(|waiting| (waiting.position, &waiting.what));
         waits.dedup_by_key(|waiting| &waiting.what);
@@ -226,9 +225,10 @@ impl Controller {
         let elsewhere = if away.is_empty() { away } else { format!("; it may be only on {away} (down)") };
         let lines = waits.into_iter().take(MAX_MENTIONED).map(|waiting| {
             let Waiting { position, what, on, .. } = waiting;
-            let silent = self.names(on.iter().copied().filter(|&node| self.is_quiet(node)));
+            let silent =
+                self.observed().names(on.iter().copied().filter(|&node| self.observed().is_quiet(node)));
             let silent = if silent.is_empty() { silent } else { format!("; no word from {silent}") };
-            let (on, seconds) = (self.names(on.iter().copied()), due(waiting).as_secs());
+            let (on, seconds) = (self.observed().names(on.iter().copied()), due(waiting).as_secs());
             format!("{what} at position {}, asked of {on} for {seconds} s{silent}{elsewhere}", position.0)
         });
         lines.collect()
@@ -237,7 +237,7 @@ impl Controller {
     fn waiting_for_consumer(&self, run: &ResolvedRun, subscription: &Subscription) -> Option<String> {
         let delay = Some(self.delay(run, subscription)).filter(|&delay| delay > LATE)?;
         let (name, output) = (&subscription.name, &run.graph.outputs[subscription.output]);
-        let whom = match self.consumer_of(subscription) {
+        let whom = match self.observed().consumer_of(subscription) {
             None => "a consumer to connect".into(),
             Some(ConsumerReport { waiting: None, delivered, .. })
                 if run.graph.position_of(output.stream, *delivered) >= self.log.committed.marks.ingested =>

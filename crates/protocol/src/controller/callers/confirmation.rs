@@ -17,7 +17,7 @@ const BURST: u32 = 40;
 
 /// The commits that are made only as proof.
 #[derive(Default)]
-pub(in crate::controller) struct Confirmations {
+pub struct Confirmations {
     /// A token bucket, kept as the time at which it would be full again.
     full_at: Time,
 }
@@ -41,7 +41,7 @@ impl Controller {
     pub(in crate::controller) fn hold_query(&mut self, query: Pending) {
         let version = match query.request {
             // Gateways ask many times a second, also while the store hangs, and act only through other requests.
-            Request::Probe { .. } => self.term_began,
+            Request::Probe { .. } => self.log.term_began,
             _ => self.confirmation(),
         };
         let (right, is_due) = (self.right_of(query.link), version <= self.log.committed.version());
@@ -59,7 +59,7 @@ impl Controller {
         });
         released.collect::<Vec<_>>().into_iter().for_each(|link| self.tell(link));
 
-        let is_hung = committed >= self.term_began && self.is_store_hung();
+        let is_hung = committed >= self.log.term_began && self.is_store_hung();
         self.queries.release(|_, version, request| {
             version <= committed || (is_hung && matches!(request, Request::LatestStatus))
         });

@@ -1,49 +1,48 @@
-//! Connects the dealer to the view, and to the nodes and clients that follow it.
+//! Connects the dealer to the view, and to the nodes' reports of their load.
 
-use retune_compiler::Crew;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::dealer::Table;
-use crate::controller::Controller;
-use crate::model::deals::DealCursor;
+use retune_compiler::{Crew, NodeId};
+
+use super::Ingest;
+use super::dealer::{Dealer, Table};
+use crate::Time;
+use crate::controller::observed::Observed;
 use crate::model::view::{Dealing, RunId};
 use crate::wire::report::Load;
-use crate::{Link, Message, Time};
 
-impl Controller {
-    /// Until its first commit, a leader cannot be sure that its term is the newest.
-    fn may_deal(&self) -> bool {
-        self.log.committed.version() >= self.term_began
+impl Ingest {
+    pub fn dealer(&self) -> Option<&Dealer> {
+        self.dealer.as_ref()
     }
 
-    pub(in crate::controller) fn follow(&mut self, link: Link, run: RunId, have: DealCursor, sent: Time) {
-        let dealer = self.dealer.as_ref().filter(|dealer| dealer.run() == run && self.may_deal());
-        let (Some(dealer), Some(caller)) = (dealer, self.callers.get_mut(&link)) else { return };
-        caller.dealt = Some(dealer.cursor());
-        let message =
-            Message::Dealt { batch: dealer.batch_for(have), echo: dealer.is_dealing().then_some(sent) };
-        self.send(link, message);
+    /// The part of the recent frames that each node has been dealt.
+    pub fn dealt_shares(&self) -> BTreeMap<NodeId, f64> {
+        self.dealer.as_ref().map(Dealer::shares).unwrap_or_default()
     }
 
-    pub(in crate::controller) fn hear_load(&mut self, link: Link, load: Load) {
-        let node = self.callers.get(&link).and_then(|caller| caller.node);
-        if let (Some(dealer), Some(node)) = (&mut self.dealer, node) {
-            if dealer.hear(self.now, node, load) && self.may_deal() {
-                self.tell_deals(link);
-            }
-            self.deal();
-        }
+    /// Call when the start or the stop of a run has been committed.
+    pub fn replace_dealer(&mut self, now: Time, run: Option<RunId>, term_began: u64) {
+        self.dealer = run.map(|run| Dealer::new(run, term_began, now));
     }
 
-    /// Holds a round, if one is due.
-    pub(in crate::controller) fn deal(&mut self) {
-        let (view, may_deal) = (&self.log.committed, self.may_deal());
-        let Some(dealer) =
-            self.dealer.as_mut().filter(|it| may_deal && it.is_due(self.now, view.roster.0.len()))
-        else {
-            return;
-        };
-        let run = self.log.draft.run.as_ref().filter(|run| run.id == dealer.run());
-        let (Some(run), Some(placement)) = (run, view.placements.of(dealer.next_frame())) else { return };
+    /// Records a node's load, and returns whether the node should be sent the deals now. `None` if there is no dealer.
+    pub fn hear_load(&mut self, now: Time, node: NodeId, load: Load) -> Option<bool> {
+        Some(self.dealer.as_mut()?.hear(now, node, load))
+    }
+
+    /// The deals that are to be stored with the next commit.
+    pub fn take_deal_entries(&mut self) -> impl Iterator<Item = (String, Vec<u8>)> {
+        self.dealer.iter_mut().flat_map(Dealer::take_entries)
+    }
+
+    /// Holds a round of dealing, if one is due. Returns the nodes that must hear of it.
+    pub fn hold_round(&mut self, seen: Observed) -> Option<BTreeSet<NodeId>> {
+        let (view, may_deal) = (&seen.log.committed, seen.log.has_term_begun());
+        let dealer =
+            self.dealer.as_mut().filter(|it| may_deal && it.is_due(seen.now, view.roster.0.len()))?;
+        let run = seen.log.draft.run.as_ref().filter(|run| run.id == dealer.run())?;
+        let placement = view.placements.of(dealer.next_frame())?;
         let (frame, marks) = (run.graph.frame, &view.marks);
         let pieces = run.plans.values().flat_map(|plan| &plan.plan.pieces);
         let table = Table {
@@ -61,18 +60,6 @@ impl Controller {
                 .unwrap_or(1),
             deals_by_queue: view.run.as_ref().is_some_and(|run| run.dealing != Dealing::Ring),
         };
-        let Some(audience) = dealer.round(self.now, &table) else { return };
-        for link in self.nodes_first(|caller| caller.node.is_none_or(|node| audience.contains(&node))) {
-            self.tell_deals(link);
-        }
-    }
-
-    /// Sends a follower the deals that it has not been sent.
-    fn tell_deals(&mut self, link: Link) {
-        let (Some(dealer), Some(caller)) = (&self.dealer, self.callers.get_mut(&link)) else { return };
-        if let Some(have) = caller.dealt.filter(|&have| have < dealer.cursor()) {
-            caller.dealt = Some(dealer.cursor());
-            self.send(link, Message::Dealt { batch: dealer.batch_for(have), echo: None });
-        }
+        dealer.round(seen.now, &table)
     }
 }

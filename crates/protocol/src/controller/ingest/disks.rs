@@ -2,7 +2,7 @@
 
 use retune_graph::{Graph, Position};
 
-use crate::controller::Controller;
+use crate::controller::observed::Observed;
 use crate::model::frames::least_frames;
 use crate::model::storage::{StorageNeeds, Unopened};
 use crate::model::view::{Member, Standing, View};
@@ -26,35 +26,33 @@ fn check(view: &View, graph: &Graph, span: u64, newcomer: Option<(usize, usize)>
     needs.check(positions, serving, usize::from(!has_lost))
 }
 
-impl Controller {
-    /// Turns down a new source whose blocks are too small.
-    pub(in crate::controller) fn check_new_source(&self, input: usize, width: usize) -> Result<(), String> {
-        let run = self.current(None)?;
-        let check = |newcomer| check(self.view(), &run.graph, run.longest_span(), newcomer);
-        match (check(None), check(Some((input, width)))) {
-            (Ok(()), Err(why)) => Err(format!("with so many sources {why}, or use fewer and wider sources")),
-            _ => Ok(()),
-        }
+/// Turns down a new source whose blocks are too small.
+pub fn check_new_source(seen: Observed, input: usize, width: usize) -> Result<(), String> {
+    let run = seen.current(None)?;
+    let check = |newcomer| check(seen.view(), &run.graph, run.longest_span(), newcomer);
+    match (check(None), check(Some((input, width)))) {
+        (Ok(()), Err(why)) => Err(format!("with so many sources {why}, or use fewer and wider sources")),
+        _ => Ok(()),
     }
+}
 
-    /// Turns down a guest that would start within a backlog which has left no room for its snapshots.
-    /// From any later start, that input is freed before they grow.
-    pub(in crate::controller) fn check_backlog(&self, amended: &Graph, from: Position) -> Result<(), String> {
-        let (roster, run) = (&self.view().roster, self.running());
-        let is_crowded = |&node: &_| {
-            let profile = &roster[node].profile;
-            let [old, new] = [&*run.graph, amended].map(|graph| profile.footprint.of_snapshots(graph));
-            let stored = self.report(node).map_or(0, |report| report.stored_bytes);
-            new > old && stored.saturating_add(new) > profile.disk_bytes
-        };
-        let stored = (self.newest_frame(run) + 1) * run.graph.frame;
-        let (crowded, all) = (roster.serving().filter(is_crowded).count(), roster.serving().count());
-        if from.0 < self.newest_frame(run) * run.graph.frame && crowded > 0 && all - crowded < 3 {
-            return Err(format!(
-                "the backlog leaves no room on the disks for this guest's snapshots; \
+/// Turns down a guest that would start within a backlog which has left no room for its snapshots.
+/// From any later start, that input is freed before they grow.
+pub fn check_backlog(seen: Observed, amended: &Graph, from: Position) -> Result<(), String> {
+    let (roster, run) = (&seen.view().roster, seen.running());
+    let is_crowded = |&node: &_| {
+        let profile = &roster[node].profile;
+        let [old, new] = [&*run.graph, amended].map(|graph| profile.footprint.of_snapshots(graph));
+        let stored = seen.report(node).map_or(0, |report| report.stored_bytes);
+        new > old && stored.saturating_add(new) > profile.disk_bytes
+    };
+    let stored = (seen.newest_frame(run) + 1) * run.graph.frame;
+    let (crowded, all) = (roster.serving().filter(is_crowded).count(), roster.serving().count());
+    if from.0 < seen.newest_frame(run) * run.graph.frame && crowded > 0 && all - crowded < 3 {
+        return Err(format!(
+            "the backlog leaves no room on the disks for this guest's snapshots; \
                  start it at {stored} or later, or wait until the backlog has been read"
-            ));
-        }
-        Ok(())
+        ));
     }
+    Ok(())
 }

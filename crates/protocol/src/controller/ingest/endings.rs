@@ -4,160 +4,200 @@
 
 use retune_graph::{Front, Position};
 
+use super::Ingest;
 use crate::Time;
-use crate::controller::requests::Outcome;
-use crate::controller::{Controller, Pending};
+use crate::controller::Pending;
+use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
 use crate::model::frames::input_position;
-use crate::model::view::Adopted;
-use crate::wire::request::Request;
+use crate::model::view::{Adopted, RunId};
+use crate::wire::request::Adoption;
 
-impl Controller {
-    /// Stops the run, unless that would discard finished output which nobody has confirmed, or input that is kept for a guest.
-    pub(in crate::controller) fn stop_if_all_is_read(&mut self, pending: &mut Pending) -> Outcome {
-        let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return self.stop() };
+impl Ingest {
+    /// Whether a plain `stop` may act now. It is refused if it would discard finished output which nobody has confirmed,
+    /// or input that is kept for a guest.
+    pub fn may_stop(&mut self, seen: Observed, pending: &mut Pending) -> Result<bool, String> {
+        let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return Ok(true) };
         let holds_no_output = run.has_subscribers(view) && view.holding_subscriptions().next().is_none();
         if holds_no_output && run.graph.last_removal().is_none() {
-            return self.stop();
+            return Ok(true);
         }
         // A consumer may have confirmed more since its last report.
-        let since = *pending.since.get_or_insert(self.now);
-        if !self.clients_have_reported_since(since) {
-            return Ok(None);
+        let since = *pending.since.get_or_insert(seen.now);
+        if !seen.clients_have_reported_since(since) {
+            return Ok(false);
         }
-        self.check_all_is_read(&self.acknowledged_inputs(run))?;
-        let Some(stored) = self.stored_since(since) else { return self.await_inventory_poll(since) };
-        self.check_all_is_read(&stored)?;
+        check_all_is_read(seen, &seen.acknowledged_inputs(run))?;
+        let Some(stored) = self.stored_since(seen, since) else {
+            return self.await_inventory_poll(seen, since).and(Ok(false));
+        };
+        check_all_is_read(seen, &stored)?;
         // Or a source could be acknowledged between the nodes' answers and their news of the stop.
-        if self.seal_input(since) { self.stop() } else { self.await_inventory_poll(since) }
-    }
-
-    pub(in crate::controller) fn is_stopping(&self) -> bool {
-        self.pending.iter().any(|pending| matches!(pending.request, Request::Stop { .. }))
-    }
-
-    /// All that can be computed from so many tokens of each input. An output that needs only some of the inputs may
-    /// be finished far beyond the slowest.
-    fn finished_front(&self, stored: &[u64]) -> Front {
-        let (marks, graph) = (&self.view().marks, &self.running().graph);
-        let reached = stored.iter().enumerate().map(|(input, &tokens)| input_position(graph, input, tokens));
-        let furthest = reached.fold(marks.ingested, Position::max);
-        graph.front(marks.fault.as_ref().map_or(furthest, |fault| fault.position.min(furthest)), stored)
-    }
-
-    /// The earliest position at which these outputs can end and keep all that `stored` finishes of them.
-    pub(in crate::controller) fn end_of_finished(&self, outputs: &[usize], stored: &[u64]) -> Position {
-        let (graph, front) = (&self.running().graph, self.finished_front(stored));
-        let ends = outputs.iter().filter_map(|&output| {
-            let last = graph.output_before(&front, output).checked_sub(1)?;
-            Some(Position(graph.position_of(graph.outputs[output].stream, last).0 + 1))
-        });
-        ends.max().unwrap_or_default()
-    }
-
-    /// Refuses if output that `stored` finishes has yet to be confirmed, however long its reader has waited for it.
-    fn check_all_is_read(&self, stored: &[u64]) -> Result<(), String> {
-        let (view, run, front) = (self.view(), self.running(), self.finished_front(stored));
-        let held = view.holding_subscriptions().map(|it| (it.output, it.confirmed, Some(&it.name)));
-        // With no subscription, all output above the floor is held for the first.
-        let unclaimed = (0..run.graph.outputs.len()).filter(|_| !run.has_subscribers(view));
-        let unclaimed = unclaimed.map(|output| (output, run.graph.output_before(&run.floor, output), None));
-        for (output, read, subscription) in held.chain(unclaimed) {
-            if let tokens @ 1.. = run.graph.output_before(&front, output).saturating_sub(read) {
-                let reader =
-                    subscription.map_or("any subscription".into(), |it| format!("subscription `{it}`"));
-                let how = if run.has_ended() { "read them" } else { "close the input and read them" };
-                return Err(format!(
-                    "{tokens} tokens of `{}` have not been read by {reader}; {how} first, or discard them with \
-                     `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
-                    run.graph.outputs[output].name
-                ));
-            }
+        if self.seal_input(seen, since) {
+            Ok(true)
+        } else {
+            self.await_inventory_poll(seen, since).and(Ok(false))
         }
-        self.check_no_input_is_kept(stored)
-    }
-
-    /// Refuses if `stored` goes beyond the end of the last output. Nothing has been made of that input yet.
-    fn check_no_input_is_kept(&self, stored: &[u64]) -> Result<(), String> {
-        let graph = &self.running().graph;
-        let Some(last) = graph.last_removal() else { return Ok(()) };
-        for (input, tokens) in stored.iter().enumerate() {
-            if let tokens @ 1.. = tokens.saturating_sub(graph.input_before(input, last)) {
-                return Err(format!(
-                    "no output is left from position {}, and {tokens} tokens of `{}` are kept for a guest; add one \
-                     there, or discard them with `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
-                    last.0, graph.inputs[input].name
-                ));
-            }
-        }
-        Ok(())
     }
 
     /// Whether a source that asked at `since` may end its stream after `end` tokens. False if it is too early to tell.
     /// retune's own sources scan the nodes first, so only a broken or hostile one is ever refused.
-    pub(in crate::controller) fn may_end_stream(
+    pub fn may_end_stream(
         &mut self,
+        seen: Observed,
         source: SourceId,
         end: u64,
         since: Time,
     ) -> Result<bool, String> {
         let refusal = || format!("the stream cannot end after {end} tokens, since more were acknowledged");
-        let (run, entry) = (self.running(), &self.view().sources[source]);
+        let (run, entry) = (seen.running(), &seen.view().sources[source]);
         if entry.end.is_some() || end >= run.bounds.ends[entry.input] {
             return Ok(true);
         }
         if !entry.is_decided() {
             return Err("a source must adopt what earlier ones left before it ends the stream".into());
         }
-        if end < self.acknowledged(run, source).max(entry.adoptions.inherited()) {
+        if end < seen.acknowledged(run, source).max(entry.adoptions.inherited()) {
             return Err(refusal());
         }
-        self.want_probe(source, end, since);
-        let Some(inventory_poll) = self.inventory_poll(since).filter(|it| it.probes(source, end)) else {
+        self.want_probe(seen, source, end, since);
+        let Some(inventory_poll) = self.inventory_poll(seen, since).filter(|it| it.probes(source, end))
+        else {
             return Ok(false);
         };
         let holders = inventory_poll.holders(source, end);
         match holders.len() {
             // The inventory poll need not be conclusive, or after two losses no stream could end. What it may miss was
             // written by the very incarnation that asks, since a conclusive one has checked what that inherited.
-            0 => Ok(inventory_poll.has_heard_the_living(&self.view().roster)),
+            0 => Ok(inventory_poll.has_heard_the_living(&seen.view().roster)),
             // An earlier incarnation may have left a block on one node, which was never acknowledged.
             1 => Ok(inventory_poll.uncertain().is_subset(&holders)),
             _ => Err(refusal()),
         }
     }
 
+    /// Whether a source may go on from what its recovery scan has found. If not, it must scan again. `None` if it is too
+    /// early to tell. `since` is when the nodes were first needed for the answer.
+    pub fn judge_scan(
+        &mut self,
+        seen: Observed,
+        run: RunId,
+        source: SourceId,
+        adoption: &Adoption,
+        since: &mut Option<Time>,
+    ) -> Result<Option<bool>, String> {
+        let Adoption { ref found, roster: scanned, write_offs, .. } = *adoption;
+        let (roster, extent) = (&seen.view().roster, found.extent);
+        let is_first = seen.view().sources[source].adoptions.latest().is_none();
+        // A node that has returned since may have replicated blocks that the recovery scan did not see. One that returns
+        // later learns what is overruled from the very view that lets it in.
+        let has_returned = !is_first && roster.0.iter().any(|it| it.since > scanned);
+        if has_returned || write_offs.is_some_and(|version| version != roster.changed) {
+            return Ok(Some(false));
+        }
+        // Outputs of these tokens may have been delivered, so they must not be given other bytes.
+        let acknowledged = seen.acknowledged(seen.current(Some(run))?, source);
+        if extent < acknowledged {
+            return Err(format!(
+                "{acknowledged} tokens were acknowledged, but no node in service has token {extent}, and a position \
+                 keeps its content for ever; bring back a node that has it, or `retune stop --discard-unread` and submit again"
+            ));
+        }
+        Ok(if is_first {
+            Some(true)
+        } else {
+            self.has_found_all(seen, source, found, *since.get_or_insert(seen.now))
+        })
+    }
+
     /// Whether a recovery scan that asked at `since` has found all that was ever on two nodes, so that the rest may be
     /// overruled. `None` if it is too early to tell. An honest source is told no only if the nodes have changed.
-    pub(in crate::controller) fn has_found_all(
+    fn has_found_all(
         &mut self,
+        seen: Observed,
         source: SourceId,
         found: &Adopted,
         since: Time,
     ) -> Option<bool> {
-        self.want_check(source, found, since);
-        if !self.is_first_gap(source, found.extent, since)? {
+        self.want_check(seen, source, found, since);
+        if !self.is_first_gap(seen, source, found.extent, since)? {
             return Some(false);
         }
         // Nothing beyond the gap was acknowledged, but a reader that began there may have had its output.
-        self.inventory_poll(since)
+        self.inventory_poll(seen, since)
             .filter(|it| it.checks(source, found))?
-            .confirms(source, &self.view().roster)
+            .confirms(source, &seen.view().roster)
     }
 
     /// The same for whether `token` was never acknowledged.
-    fn is_first_gap(&mut self, source: SourceId, token: u64, since: Time) -> Option<bool> {
-        self.want_probe(source, token, since);
+    fn is_first_gap(&mut self, seen: Observed, source: SourceId, token: u64, since: Time) -> Option<bool> {
+        self.want_probe(seen, source, token, since);
         let inventory_poll =
-            self.inventory_poll(since).filter(|it| it.probes(source, token) && it.is_conclusive())?;
+            self.inventory_poll(seen, since).filter(|it| it.probes(source, token) && it.is_conclusive())?;
         let holders = inventory_poll.holders(source, token);
         match holders.len() {
             0 => Some(true),
             1 if inventory_poll.uncertain().is_subset(&holders) || inventory_poll.is_lost(source, token) => {
                 Some(true)
             }
-            1 if inventory_poll.missing().any(|node| self.view().roster.is_alive(node)) => None,
+            1 if inventory_poll.missing().any(|node| seen.view().roster.is_alive(node)) => None,
             _ => Some(false),
         }
     }
+}
+
+/// All that can be computed from so many tokens of each input. An output that needs only some of the inputs may
+/// be finished far beyond the slowest.
+fn finished_front(seen: Observed, stored: &[u64]) -> Front {
+    let (marks, graph) = (&seen.view().marks, &seen.running().graph);
+    let reached = stored.iter().enumerate().map(|(input, &tokens)| input_position(graph, input, tokens));
+    let furthest = reached.fold(marks.ingested, Position::max);
+    graph.front(marks.fault.as_ref().map_or(furthest, |fault| fault.position.min(furthest)), stored)
+}
+
+/// The earliest position at which these outputs can end and keep all that `stored` finishes of them.
+pub fn end_of_finished(seen: Observed, outputs: &[usize], stored: &[u64]) -> Position {
+    let (graph, front) = (&seen.running().graph, finished_front(seen, stored));
+    let ends = outputs.iter().filter_map(|&output| {
+        let last = graph.output_before(&front, output).checked_sub(1)?;
+        Some(Position(graph.position_of(graph.outputs[output].stream, last).0 + 1))
+    });
+    ends.max().unwrap_or_default()
+}
+
+/// Refuses if output that `stored` finishes has yet to be confirmed, however long its reader has waited for it.
+fn check_all_is_read(seen: Observed, stored: &[u64]) -> Result<(), String> {
+    let (view, run, front) = (seen.view(), seen.running(), finished_front(seen, stored));
+    let held = view.holding_subscriptions().map(|it| (it.output, it.confirmed, Some(&it.name)));
+    // With no subscription, all output above the floor is held for the first.
+    let unclaimed = (0..run.graph.outputs.len()).filter(|_| !run.has_subscribers(view));
+    let unclaimed = unclaimed.map(|output| (output, run.graph.output_before(&run.floor, output), None));
+    for (output, read, subscription) in held.chain(unclaimed) {
+        if let tokens @ 1.. = run.graph.output_before(&front, output).saturating_sub(read) {
+            let reader = subscription.map_or("any subscription".into(), |it| format!("subscription `{it}`"));
+            let how = if run.has_ended() { "read them" } else { "close the input and read them" };
+            return Err(format!(
+                "{tokens} tokens of `{}` have not been read by {reader}; {how} first, or discard them with \
+                     `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
+                run.graph.outputs[output].name
+            ));
+        }
+    }
+    check_no_input_is_kept(seen, stored)
+}
+
+/// Refuses if `stored` goes beyond the end of the last output. Nothing has been made of that input yet.
+fn check_no_input_is_kept(seen: Observed, stored: &[u64]) -> Result<(), String> {
+    let graph = &seen.running().graph;
+    let Some(last) = graph.last_removal() else { return Ok(()) };
+    for (input, tokens) in stored.iter().enumerate() {
+        if let tokens @ 1.. = tokens.saturating_sub(graph.input_before(input, last)) {
+            return Err(format!(
+                "no output is left from position {}, and {tokens} tokens of `{}` are kept for a guest; add one \
+                     there, or discard them with `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
+                last.0, graph.inputs[input].name
+            ));
+        }
+    }
+    Ok(())
 }

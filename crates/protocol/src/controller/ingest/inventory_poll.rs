@@ -13,9 +13,10 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 use retune_graph::overlap;
 
-use crate::controller::log::edit;
+use super::Ingest;
+use crate::controller::Pending;
+use crate::controller::observed::Observed;
 use crate::controller::requests::Outcome;
-use crate::controller::{Controller, Pending};
 use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::frames::input_width;
@@ -24,7 +25,7 @@ use crate::model::view::{Adopted, Roster, Standing};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::request::Reply;
-use crate::{Link, Message, Time};
+use crate::{Link, Time};
 
 /// An operator's request waits this long for the nodes, which outlasts a change of leader, and is then refused.
 const INVENTORY_POLL_TIMEOUT: Duration = ms(10_000);
@@ -37,7 +38,7 @@ const MAX_CLAIMED_STRETCHES: usize = 4096;
 
 /// The newest inventory poll, and whether somebody needs another.
 #[derive(Default)]
-pub(in crate::controller) struct InventoryPolls {
+pub struct InventoryPolls {
     newest: Option<InventoryPoll>,
     is_wanted: bool,
     is_seal_wanted: bool,
@@ -51,7 +52,7 @@ pub(in crate::controller) struct InventoryPolls {
     sealed_versions: u64,
 }
 
-pub(in crate::controller) struct InventoryPoll {
+pub struct InventoryPoll {
     question: Question,
     /// The version of the roster. Any loss of a node's blocks shows there, so answers count only while it stands.
     roster: u64,
@@ -181,93 +182,90 @@ impl InventoryPoll {
     }
 }
 
-impl Controller {
+impl Ingest {
     /// Has an inventory poll taken, unless the newest began at `since` or later.
-    pub(in crate::controller) fn want_inventory_poll(&mut self, since: Time) {
-        self.flow.inventory_polls.is_wanted |= self.inventory_poll(since).is_none();
+    pub(super) fn want_inventory_poll(&mut self, seen: Observed, since: Time) {
+        self.inventory_polls.is_wanted |= self.inventory_poll(seen, since).is_none();
     }
 
     /// The same, for one that says exactly who holds `token`.
-    pub(in crate::controller) fn want_probe(&mut self, source: SourceId, token: u64, since: Time) {
-        self.flow.inventory_polls.is_wanted |=
-            !self.inventory_poll(since).is_some_and(|it| it.probes(source, token));
-        self.flow.inventory_polls.to_probe.insert((source, token));
+    pub(super) fn want_probe(&mut self, seen: Observed, source: SourceId, token: u64, since: Time) {
+        self.inventory_polls.is_wanted |=
+            !self.inventory_poll(seen, since).is_some_and(|it| it.probes(source, token));
+        self.inventory_polls.to_probe.insert((source, token));
     }
 
     /// The same, for one that says who holds tokens which `claim` leaves out.
-    pub(in crate::controller) fn want_check(&mut self, source: SourceId, claim: &Adopted, since: Time) {
-        self.flow.inventory_polls.is_wanted |=
-            !self.inventory_poll(since).is_some_and(|it| it.checks(source, claim));
-        self.flow.inventory_polls.claims.insert(source, claim.clone());
+    pub(super) fn want_check(&mut self, seen: Observed, source: SourceId, claim: &Adopted, since: Time) {
+        self.inventory_polls.is_wanted |=
+            !self.inventory_poll(seen, since).is_some_and(|it| it.checks(source, claim));
+        self.inventory_polls.claims.insert(source, claim.clone());
     }
 
     /// The newest inventory poll, if it began at `since` or later. Answers may still be coming.
-    pub(in crate::controller) fn inventory_poll(&self, since: Time) -> Option<&InventoryPoll> {
-        let newest = self.flow.inventory_polls.newest.as_ref();
-        newest.filter(|it| it.question.began >= since && it.roster == self.view().roster.changed)
+    pub(super) fn inventory_poll(&self, seen: Observed, since: Time) -> Option<&InventoryPoll> {
+        let newest = self.inventory_polls.newest.as_ref();
+        newest.filter(|it| it.question.began >= since && it.roster == seen.view().roster.changed)
     }
 
     /// For each input, the tokens that are stored without a gap. That covers all that was acknowledged before `since`,
     /// and perhaps a little that is about to be. `None` until the nodes have said.
-    pub(in crate::controller) fn stored_since(&mut self, since: Time) -> Option<Vec<u64>> {
-        let run = self.log.draft.run.as_ref()?;
-        if self.knows_all_input(run) {
-            return Some(self.acknowledged_inputs(run));
+    pub fn stored_since(&mut self, seen: Observed, since: Time) -> Option<Vec<u64>> {
+        let run = seen.log.draft.run.as_ref()?;
+        if knows_all_input(seen, run) {
+            return Some(seen.acknowledged_inputs(run));
         }
-        self.want_inventory_poll(since);
+        self.want_inventory_poll(seen, since);
         let (run, inventory_poll) =
-            (self.running(), self.inventory_poll(since).filter(|it| it.is_conclusive())?);
-        Some(self.input_tokens(run, |source| inventory_poll.extent(source, self.acknowledged(run, source))))
+            (seen.running(), self.inventory_poll(seen, since).filter(|it| it.is_conclusive())?);
+        Some(seen.input_tokens(run, |source| inventory_poll.extent(source, seen.acknowledged(run, source))))
     }
 
     /// Answers [`Request::Stored`](crate::wire::request::Request::Stored).
-    pub(in crate::controller) fn stored(
+    pub fn stored(
         &mut self,
+        seen: Observed,
         input: usize,
         range: &Range<usize>,
         query: &mut Pending,
     ) -> Outcome {
-        self.current(query.origin.run)?.graph.inputs.get(input).ok_or("no such input")?;
-        let since = *query.since.get_or_insert(self.now);
+        seen.current(query.origin.run)?.graph.inputs.get(input).ok_or("no such input")?;
+        let since = *query.since.get_or_insert(seen.now);
         // Anybody may ask, and must not be able to give the nodes more to do than their heartbeats.
-        let lately = self.now.saturating_sub(heartbeat_interval(self.view().roster.0.len()));
-        let must_wait = self.inventory_poll(since).is_none() && self.inventory_poll(lately).is_some();
-        if must_wait || self.stored_since(since).is_none() {
-            return self.await_inventory_poll(since);
+        let lately = seen.now.saturating_sub(heartbeat_interval(seen.view().roster.0.len()));
+        let must_wait =
+            self.inventory_poll(seen, since).is_none() && self.inventory_poll(seen, lately).is_some();
+        if must_wait || self.stored_since(seen, since).is_none() {
+            return self.await_inventory_poll(seen, since);
         }
-        let (run, inventory_poll) = (self.running(), self.inventory_poll(since));
-        let sources = self.view().sources.iter().enumerate().filter(|(_, entry)| entry.input == input);
+        let (run, inventory_poll) = (seen.running(), self.inventory_poll(seen, since));
+        let sources = seen.view().sources.iter().enumerate().filter(|(_, entry)| entry.input == input);
         // Nothing of an input can be read until all its sources have opened.
         let is_covered =
             sources.clone().map(|(_, it)| it.range.len()).sum::<usize>() == input_width(&run.graph, input);
         let extents = sources.filter(|(_, it)| overlap(&it.range, range).is_some()).map(|(source, _)| {
-            let known = self.acknowledged(run, source);
+            let known = seen.acknowledged(run, source);
             inventory_poll.map_or(known, |inventory_poll| inventory_poll.extent(source, known))
         });
         let tokens = extents.min().filter(|_| is_covered).unwrap_or(0).min(run.bounds.ends[input]);
         Ok(Some(Reply::Stored { tokens }))
     }
 
-    /// Whether no source has been opened yet, or all have got to the end.
-    fn knows_all_input(&self, run: &ResolvedRun) -> bool {
-        self.view().sources.is_empty() || self.acknowledged_inputs(run) == run.bounds.ends
-    }
-
     /// Whether [`Self::stored_since`] is still true when the draft is committed. If not, has the nodes sealed.
-    pub(in crate::controller) fn seal_input(&mut self, since: Time) -> bool {
-        let is_sealed = self.knows_all_input(self.running())
-            || self.inventory_poll(since).is_some_and(|it| it.question.sealed_until >= self.log.next());
-        self.flow.inventory_polls.is_seal_wanted |= !is_sealed;
+    pub(super) fn seal_input(&mut self, seen: Observed, since: Time) -> bool {
+        let is_sealed = knows_all_input(seen, seen.running())
+            || self.inventory_poll(seen, since).is_some_and(|it| it.question.sealed_until >= seen.log.next());
+        self.inventory_polls.is_seal_wanted |= !is_sealed;
         is_sealed
     }
 
     /// What becomes of an operator's request that has waited for an inventory poll from `since` until now.
-    pub(in crate::controller) fn await_inventory_poll(&self, since: Time) -> Outcome {
-        if self.now < since + INVENTORY_POLL_TIMEOUT {
+    pub fn await_inventory_poll(&self, seen: Observed, since: Time) -> Outcome {
+        if seen.now < since + INVENTORY_POLL_TIMEOUT {
             return Ok(None);
         }
-        let missing = self.flow.inventory_polls.newest.iter().flat_map(InventoryPoll::missing);
-        let silent = Some(self.names(missing)).filter(|names| !names.is_empty());
+        let missing = self.inventory_polls.newest.iter().flat_map(InventoryPoll::missing);
+        let silent = Some(seen.names(missing)).filter(|names| !names.is_empty());
         Err(format!(
             "it is not known how much input was acknowledged, since no word has come from {}; try again when the \
              nodes are back",
@@ -275,9 +273,42 @@ impl Controller {
         ))
     }
 
-    /// Begins an inventory poll if one is wanted, and asks the nodes that have yet to answer.
-    pub(in crate::controller) fn take_inventory_poll(&mut self) {
-        let (view, inventory_polls) = (&self.log.draft.view, &mut self.flow.inventory_polls);
+    fn begin_inventory_poll(
+        &mut self,
+        seen: Observed,
+        seals: bool,
+        to_probe: BTreeSet<(SourceId, u64)>,
+        claims: BTreeMap<SourceId, Adopted>,
+    ) {
+        let inventory_polls = &mut self.inventory_polls;
+        if seals {
+            inventory_polls.sealed_versions =
+                (2 * inventory_polls.sealed_versions).clamp(MIN_SEALED_VERSIONS, MAX_SEALED_VERSIONS);
+            inventory_polls.sealed_until =
+                inventory_polls.sealed_until.max(seen.log.next() + inventory_polls.sealed_versions);
+        }
+        let (view, run) = (seen.view(), seen.running());
+        let mut stretches = 0;
+        let claims = claims.into_iter().take_while(|(_, claim)| {
+            let has_room = stretches < MAX_CLAIMED_STRETCHES;
+            stretches += claim.strays.len();
+            has_room
+        });
+        let question = Question {
+            began: seen.now,
+            run: run.id,
+            version: view.routing().max(seen.log.term_began),
+            known: (0..view.sources.len()).map(|source| seen.acknowledged(run, source)).collect(),
+            probed: to_probe.into_iter().collect(),
+            claims: claims.collect(),
+            sealed_until: self.inventory_polls.sealed_until,
+        };
+        self.inventory_polls.newest = Some(InventoryPoll::new(question, &view.roster, view.roster.changed));
+    }
+
+    /// Begins an inventory poll if one is wanted, and the last has had its answers.
+    pub fn begin_wanted_poll(&mut self, seen: Observed) {
+        let (view, inventory_polls) = (&seen.log.draft.view, &mut self.inventory_polls);
         inventory_polls.newest.take_if(|inventory_poll| inventory_poll.roster != view.roster.changed);
         // Or a stream of requests would keep a slow inventory poll from ever ending.
         let is_free = inventory_polls.newest.as_ref().is_none_or(|it| it.has_heard_the_living(&view.roster));
@@ -287,91 +318,45 @@ impl Controller {
         );
         let to_probe = std::mem::take(&mut inventory_polls.to_probe);
         let claims = std::mem::take(&mut inventory_polls.claims);
-        if is_free && (is_wanted || seals) && self.log.draft.run.is_some() {
-            self.begin_inventory_poll(seals, to_probe, claims);
+        if is_free && (is_wanted || seals) && seen.log.draft.run.is_some() {
+            self.begin_inventory_poll(seen, seals, to_probe, claims);
         }
-        if !self.is_stopping() {
-            self.flow.inventory_polls.sealed_versions = 0;
-            // Only commits lift a seal, and a stream that is held up by one moves no mark.
-            if self.log.next() <= self.flow.inventory_polls.sealed_until {
-                edit!(self, marks);
-            }
-        }
-        self.ask_nodes();
     }
 
-    fn begin_inventory_poll(
-        &mut self,
-        seals: bool,
-        to_probe: BTreeSet<(SourceId, u64)>,
-        claims: BTreeMap<SourceId, Adopted>,
-    ) {
-        let inventory_polls = &mut self.flow.inventory_polls;
-        if seals {
-            inventory_polls.sealed_versions =
-                (2 * inventory_polls.sealed_versions).clamp(MIN_SEALED_VERSIONS, MAX_SEALED_VERSIONS);
-            inventory_polls.sealed_until =
-                inventory_polls.sealed_until.max(self.log.next() + inventory_polls.sealed_versions);
-        }
-        let (view, run) = (self.view(), self.running());
-        let mut stretches = 0;
-        let claims = claims.into_iter().take_while(|(_, claim)| {
-            let has_room = stretches < MAX_CLAIMED_STRETCHES;
-            stretches += claim.strays.len();
-            has_room
-        });
-        let question = Question {
-            began: self.now,
-            run: run.id,
-            version: view.routing().max(self.term_began),
-            known: (0..view.sources.len()).map(|source| self.acknowledged(run, source)).collect(),
-            probed: to_probe.into_iter().collect(),
-            claims: claims.collect(),
-            sealed_until: self.flow.inventory_polls.sealed_until,
-        };
-        self.flow.inventory_polls.newest =
-            Some(InventoryPoll::new(question, &view.roster, view.roster.changed));
+    /// Call while no stop waits. Returns whether the nodes are still sealed in this `version` of the view.
+    pub fn lift_seal(&mut self, version: u64) -> bool {
+        self.inventory_polls.sealed_versions = 0;
+        version <= self.inventory_polls.sealed_until
     }
 
-    fn ask_nodes(&mut self) {
-        let (now, committed) = (self.now, self.log.committed.version());
-        let newest = self.flow.inventory_polls.newest.as_mut();
-        let Some(inventory_poll) =
-            newest.filter(|inventory_poll| inventory_poll.question.version <= committed)
-        else {
-            return;
-        };
+    /// Returns the question of the inventory poll under way, and the links of the nodes to send it to now.
+    pub fn due_questions(&mut self, seen: Observed) -> Option<(Question, Vec<Link>)> {
+        let (now, committed) = (seen.now, seen.log.committed.version());
+        let newest = self.inventory_polls.newest.as_mut();
+        let inventory_poll = newest.filter(|it| it.question.version <= committed)?;
         let mut links = Vec::new();
         for (&node, asked) in &mut inventory_poll.missing {
             let is_due = asked.is_none_or(|asked| now >= asked + RETRY_INTERVAL);
-            if let Some(link) = self.detector.link(node).filter(|_| is_due) {
+            if let Some(link) = seen.membership.detector().link(node).filter(|_| is_due) {
                 *asked = Some(now);
                 links.push(link);
             }
         }
-        let question = inventory_poll.question.clone();
-        for link in links {
-            if self.callers.get(&link).is_some_and(|caller| caller.have.version < question.version) {
-                self.tell(link);
-            }
-            self.send(link, Message::Count(question.clone()));
-        }
+        Some((inventory_poll.question.clone(), links))
     }
 
-    pub(in crate::controller) fn hear_inventory_poll(&mut self, link: Link, answer: Answer) {
-        let node = self.callers.get(&link).and_then(|caller| caller.node);
-        let node = node.filter(|&node| self.detector.link(node) == Some(link));
-        let (Some(node), Some(inventory_poll)) = (node, &mut self.flow.inventory_polls.newest) else {
-            return;
-        };
-        let was_conclusive = inventory_poll.is_conclusive();
-        inventory_poll.record(node, answer);
-        if inventory_poll.is_conclusive() && !was_conclusive {
-            self.end_leases();
-            self.retry_pending();
-            self.release_for_inventory_poll();
-        }
+    /// Records a node's answer, and returns whether it is the one that makes the inventory poll conclusive.
+    pub fn hear_answer(&mut self, node: NodeId, answer: Answer) -> bool {
+        let Some(poll) = &mut self.inventory_polls.newest else { return false };
+        let was_conclusive = poll.is_conclusive();
+        poll.record(node, answer);
+        poll.is_conclusive() && !was_conclusive
     }
+}
+
+/// Whether no source has been opened yet, or all have got to the end.
+fn knows_all_input(seen: Observed, run: &ResolvedRun) -> bool {
+    seen.view().sources.is_empty() || seen.acknowledged_inputs(run) == run.bounds.ends
 }
 
 #[cfg(test)]

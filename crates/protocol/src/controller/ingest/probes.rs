@@ -7,7 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_rights::limits::{MAX_ALL_NOTICES_BYTES, MAX_NOTICES, MAX_NOTICES_PER_REPLY};
 
-use crate::controller::{Client, Controller, Pending};
+use super::Ingest;
+use crate::controller::Pending;
+use crate::controller::observed::Observed;
+use crate::controller::progress::reports::Client;
 use crate::machine::ms;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{RunId, Watermarks};
@@ -20,7 +23,7 @@ const NOTICE_LIFETIME: Duration = ms(90_000);
 
 /// The last notice of each gateway, oldest first.
 #[derive(Default)]
-pub(in crate::controller) struct Notices(VecDeque<Posted>);
+pub struct Notices(VecDeque<Posted>);
 
 /// A range of a gateway's two inputs.
 type Slice = (RunId, [usize; 2], Range<usize>);
@@ -66,14 +69,15 @@ impl Notices {
     }
 }
 
-impl Controller {
-    pub(in crate::controller) fn probe(
+impl Ingest {
+    pub fn probe(
         &mut self,
+        seen: Observed,
         pending: &Pending,
         range: Range<usize>,
         notice: Option<Notice>,
     ) -> Result<Probe, String> {
-        let (view, run) = (self.view(), self.current(None)?);
+        let (view, run) = (seen.view(), seen.current(None)?);
         let ids: Vec<_> =
             (0..view.sources.len()).filter(|&source| view.sources[source].range == range).collect();
         let sources = ids.iter().map(|&source| {
@@ -86,8 +90,8 @@ impl Controller {
             };
             SourceProgress {
                 input: entry.input,
-                acknowledged: self.acknowledged(run, source),
-                silence: self.clients.values().filter(is_it).map(|client| self.now - client.heard).min(),
+                acknowledged: seen.acknowledged(run, source),
+                silence: seen.progress.clients().values().filter(is_it).map(|client| seen.now - client.heard).min(),
                 is_absent: entry.is_absent,
                 has_ended: entry.end.is_some(),
             }
@@ -96,9 +100,12 @@ impl Controller {
         let has_room =
             |it: &SourceProgress| it.acknowledged < run.graph.input_before(it.input, view.marks.limit);
         let are_nodes_sound = view.roster.in_doubt().next().is_none()
-            && view.roster.alive().all(|node| !self.detector.has_missed_a_heartbeat(self.now, node));
+            && view
+                .roster
+                .alive()
+                .all(|node| !seen.membership.detector().has_missed_a_heartbeat(seen.now, node));
         let can_store = are_nodes_sound && sources.iter().all(has_room);
-        let wanted = self.wanted(run);
+        let wanted = wanted(seen, run);
 
         let Some(Notice { inputs, holds_samples, body }) = notice else {
             return Ok(Probe { sources, can_store, wanted, notices: Vec::new() });
@@ -106,27 +113,27 @@ impl Controller {
         let slice = (run.id, inputs, range);
         if holds_samples {
             let its_own = ids.into_iter().zip(&sources).filter(|(_, it)| inputs.contains(&it.input));
-            its_own.for_each(|(source, _)| self.flow.absences.excuse(self.now, source));
+            its_own.for_each(|(source, _)| self.absences.excuse(seen.now, source));
         }
-        let notices = self.flow.notices.exchange(self.now, pending.origin.client, pending.link, slice, body);
+        let notices = self.notices.exchange(seen.now, pending.origin.client, pending.link, slice, body);
         Ok(Probe { sources, can_store, wanted, notices })
     }
+}
 
-    fn wanted(&self, run: &ResolvedRun) -> u64 {
-        let view = self.view();
-        let readers = view.holding_subscriptions().filter_map(|subscription| {
-            let stream = run.graph.outputs[subscription.output].stream;
-            let consumer = self.consumer_of(subscription);
-            let next = consumer.map_or(subscription.confirmed, |it| it.delivered);
-            let position = |token| run.graph.position_of(stream, token).0;
-            (next < run.length(stream)).then(|| Reader {
-                last: next.checked_sub(1).map_or(0, position),
-                next: position(next),
-                is_connected: consumer.is_some(),
-            })
-        });
-        if run.has_subscribers(view) { wanted_by(&Vec::from_iter(readers), &view.marks) } else { 0 }
-    }
+fn wanted(seen: Observed, run: &ResolvedRun) -> u64 {
+    let view = seen.view();
+    let readers = view.holding_subscriptions().filter_map(|subscription| {
+        let stream = run.graph.outputs[subscription.output].stream;
+        let consumer = seen.consumer_of(subscription);
+        let next = consumer.map_or(subscription.confirmed, |it| it.delivered);
+        let position = |token| run.graph.position_of(stream, token).0;
+        (next < run.length(stream)).then(|| Reader {
+            last: next.checked_sub(1).map_or(0, position),
+            next: position(next),
+            is_connected: consumer.is_some(),
+        })
+    });
+    if run.has_subscribers(view) { wanted_by(&Vec::from_iter(readers), &view.marks) } else { 0 }
 }
 
 /// A subscription that holds input, with the positions of the last token that it has and of the next.

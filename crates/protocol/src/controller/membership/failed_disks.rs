@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use retune_compiler::NodeId;
 
-use crate::controller::Controller;
+use super::Membership;
+use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::wire::report::DiskCondition;
 
@@ -23,28 +24,31 @@ fn is_better_out(disk: DiskCondition, sound: usize, unsound: usize) -> bool {
     sound >= needed && (sound >= unsound || lasted >= COMMON_CAUSE_TIMEOUT)
 }
 
-impl Controller {
+impl Membership {
     /// What the node last said of its disk, whether it is up or down.
     fn disk(&self, node: NodeId) -> Option<DiskCondition> {
         self.reports.get(&node).map(|report| report.disk)
     }
 
     /// Whether its disk has failed, and is not yet known to work again.
-    pub(in crate::controller) fn has_failed_disk(&self, node: NodeId) -> bool {
+    pub(super) fn has_failed_disk(&self, node: NodeId) -> bool {
         matches!(self.disk(node), Some(DiskCondition::Failed { .. } | DiskCondition::OnProbation))
     }
+}
 
-    /// The live nodes that are to be marked down for their disks.
-    pub(in crate::controller) fn failed_disks(&self) -> Vec<NodeId> {
-        let roster = &self.view().roster;
-        let mut failed: Vec<NodeId> = roster.alive().filter(|&node| self.has_failed_disk(node)).collect();
-        if !failed.is_empty() {
-            let is_sound =
-                |&node: &NodeId| !self.is_quiet(node) && self.disk(node) == Some(DiskCondition::Sound);
-            let sound = roster.serving().filter(is_sound).count();
-            let unsound = roster.serving().count() - sound;
-            failed.retain(|&node| self.disk(node).is_some_and(|disk| is_better_out(disk, sound, unsound)));
-        }
-        failed
+/// The live nodes that are to be marked down for their disks.
+pub fn failed_disks(seen: Observed) -> Vec<NodeId> {
+    let roster = &seen.view().roster;
+    let mut failed: Vec<NodeId> =
+        roster.alive().filter(|&node| seen.membership.has_failed_disk(node)).collect();
+    if !failed.is_empty() {
+        let is_sound =
+            |&node: &NodeId| !seen.is_quiet(node) && seen.membership.disk(node) == Some(DiskCondition::Sound);
+        let sound = roster.serving().filter(is_sound).count();
+        let unsound = roster.serving().count() - sound;
+        failed.retain(|&node| {
+            seen.membership.disk(node).is_some_and(|disk| is_better_out(disk, sound, unsound))
+        });
     }
+    failed
 }

@@ -4,20 +4,23 @@
 //! together, at a cut that is no later than the guest's start. A removal is only a record in the view, since every plan
 //! can stop a stage where it is. Once the floor has passed it, one more switch leaves the removed stages out.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_graph::{Endpoint, Fault, Graph, Position, Slice, StageId};
 use retune_tuner::Tuner;
 
+use super::cut::{earliest_cut, earliest_live_cut, has_lost_none};
 use super::planner::{Approved, Planner, Refusal};
 use super::switch::{MAX_PLANS, SwitchRequest};
 use crate::Time;
 use crate::controller::background_jobs::{Finished, Prepared, Purpose};
-use crate::controller::ingest::disks::check_disks;
+use crate::controller::ingest::disks::{check_backlog, check_disks};
+use crate::controller::ingest::endings::end_of_finished;
 use crate::controller::log::edit;
+use crate::controller::observed::observed;
+use crate::controller::progress::reports::Client;
 use crate::controller::requests::{Outcome, REPLAN_INTERVAL, STALL_TIMEOUT};
-use crate::controller::{Client, Controller, Pending};
+use crate::controller::{Controller, Pending};
 use crate::machine::ms;
 use crate::model::resolved_view::Build;
 use crate::model::revisions::amended;
@@ -41,13 +44,13 @@ const REST_TIMEOUT: Duration = ms(10_000);
 const CHECK_TIMEOUT: Duration = ms(20_000);
 
 /// A plan that has passed every check, and the amendment that it is for.
-pub(in crate::controller) struct Amending {
+pub struct Amending {
     amendment: Amendment,
     approved: Approved,
 }
 
 /// What enters the view with the guest that is proposed.
-pub(in crate::controller) struct Baggage {
+pub struct Baggage {
     /// The updates under which its tables were staged.
     tables: Vec<u64>,
     subscriptions: Vec<Subscription>,
@@ -77,7 +80,7 @@ impl Amending {
 
 impl Controller {
     pub(in crate::controller) fn add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
-        self.current(pending.origin.run)?;
+        self.observed().current(pending.origin.run)?;
         let tables = addition.tables.clone();
         self.try_to_add(addition, pending).inspect_err(|_| self.unstage(&tables))
     }
@@ -140,31 +143,36 @@ impl Controller {
     fn can_amend(&self) -> bool {
         let plans = self.view().plans.log.len();
         // On a stream at rest no reader passes a cut, so no plan retires. The oldest must then be pushed out.
-        let is_at_rest = !self.flow.is_moving() && self.now > self.switched + REST_TIMEOUT;
+        let is_at_rest = !self.progress.flow().is_moving() && self.now > self.switched + REST_TIMEOUT;
         let has_room = plans > 0 && (plans < MAX_PLANS || is_at_rest);
-        self.switching.is_none() && !self.is_on_trial() && self.has_lost_none() && has_room
+        self.switching.is_none() && !self.is_on_trial() && has_lost_none(self.observed()) && has_room
     }
 
     /// The first frame that the input will not have reached after this long.
     fn ahead_of_input(&self, lead: Duration) -> Position {
-        let (marks, frame) = (&self.view().marks, self.running().graph.frame);
-        Position((marks.ingested.0 + self.flow.ingress.over(lead)).next_multiple_of(frame))
+        let (marks, frame) = (&self.view().marks, self.observed().running().graph.frame);
+        Position((marks.ingested.0 + self.progress.flow().ingress.over(lead)).next_multiple_of(frame))
     }
 
     /// A position for a refusal to name: one that input at `reached` will not pass for this long, even just after a rest.
     fn to_name(&self, reached: Position, lead: Duration) -> Position {
-        Position((reached.0 + self.flow.ingress.at_pace(lead)).next_multiple_of(self.running().graph.frame))
+        Position(
+            (reached.0 + self.progress.flow().ingress.at_pace(lead))
+                .next_multiple_of(self.observed().running().graph.frame),
+        )
     }
 
     /// A guest can start anywhere that the work has not reached, also within a backlog.
     fn can_start_at(&self, from: Position) -> bool {
-        from >= self.view().marks.floor && (from >= self.earliest_cut() || from >= self.earliest_live_cut())
+        from >= self.view().marks.floor
+            && (from >= earliest_cut(self.observed()) || from >= earliest_live_cut(self.observed()))
     }
 
     /// Whether these staged versions are on two nodes. Fails if one has been displaced.
     fn are_stored(&self, updates: &[u64]) -> Result<bool, String> {
         let view = self.view();
-        let report = |node| self.report(node).filter(|report| report.version >= view.tables.changed);
+        let report =
+            |node| self.observed().report(node).filter(|report| report.version >= view.tables.changed);
         updates.iter().try_fold(true, |are_stored, &update| {
             let hash = &self.staged(update)?.hash;
             let holders = view.roster.serving().filter_map(report).filter(|it| it.tables.contains(hash));
@@ -179,7 +187,7 @@ impl Controller {
 
     /// Checks what the request brings against the amended graph, and that there is room for it all.
     fn baggage(&self, addition: &Addition, amending: &Amending) -> Result<Baggage, String> {
-        let (view, old, new) = (self.view(), &self.running().graph, &amending.approved.plan.graph);
+        let (view, old, new) = (self.view(), &self.observed().running().graph, &amending.approved.plan.graph);
         let staged = addition.tables.iter().map(|&update| self.staged(update).map(|it| (it.table, it.bytes)));
         let sizes = new.tables.iter().map(|table| table.shape.bytes()).enumerate().skip(old.tables.len());
         if !sizes.eq(staged.collect::<Result<Vec<_>, _>>()?) {
@@ -203,7 +211,7 @@ impl Controller {
         check_amendments(&view.amendments, &amending.amendment, new.outputs.len())
             .map_err(|error| format!("this run has had as many guests as it has room for: {error}"))?;
         if let Amendment::Add(guest) = &amending.amendment {
-            self.check_backlog(new, guest.from)?;
+            check_backlog(self.observed(), new, guest.from)?;
         }
         Ok(Baggage { tables: addition.tables.clone(), subscriptions })
     }
@@ -226,7 +234,11 @@ impl Controller {
         let is_checking = |it: &Client| it.is_checking && !matches!(it.report, ClientReport::Nothing);
         matches!(self.view().amendments.proposed, Some(Amendment::Add(_)))
             && self.now < since + CHECK_TIMEOUT
-            && self.clients.values().any(|it| is_checking(it) && self.now < it.heard + CONTACT_TIMEOUT)
+            && self
+                .progress
+                .clients()
+                .values()
+                .any(|it| is_checking(it) && self.now < it.heard + CONTACT_TIMEOUT)
     }
 
     /// Commits the amendment that is proposed, if there is one. Returns the latest cut that its plan may have.
@@ -238,9 +250,9 @@ impl Controller {
         };
         edit!(self, amendments).proposed = None;
         self.amend(amendment);
-        let graph = self.running().graph.clone();
+        let graph = self.observed().running().graph.clone();
         // A best-effort reader that returns must still learn what it has missed.
-        let floor = self.running().floor.clone();
+        let floor = self.observed().running().floor.clone();
         edit!(self, subscriptions).retain(|it| {
             let has_missed = it.is_best_effort && it.confirmed < graph.output_before(&floor, it.output);
             has_missed || !graph.outputs[it.output].life.is_retired()
@@ -276,25 +288,6 @@ impl Controller {
         self.hold_tuner();
     }
 
-    /// Expires the tables of retired stages, once the last plan that has those stages has gone.
-    fn expire_unused_tables(&mut self) {
-        let mut unused = self.unused_tables();
-        unused.retain(|&index| !self.is_kept_for_followers(&self.view().tables[index]));
-        unused.into_iter().for_each(|index| edit!(self, tables)[index].expired = true);
-    }
-
-    /// The indices of the versions that the nodes keep for retired stages.
-    pub(in crate::controller) fn unused_tables(&self) -> Vec<usize> {
-        if self.view().amendments.log.is_empty() {
-            return Vec::new();
-        }
-        let (view, run) = (self.view(), self.running());
-        let stages = run.plans.values().flat_map(|plan| &plan.graph.stages).chain(&run.graph.stages);
-        let used: BTreeSet<usize> = stages.flat_map(|stage| &stage.tables).map(|table| table.0).collect();
-        let is_unused = |entry: &TableEntry| entry.is_kept() && !used.contains(&entry.table);
-        (0..view.tables.len()).filter(|&index| is_unused(&view.tables[index])).collect()
-    }
-
     pub(in crate::controller) fn remove(
         &mut self,
         name: &str,
@@ -302,7 +295,7 @@ impl Controller {
         discard_unread: bool,
         pending: &mut Pending,
     ) -> Outcome {
-        let graph = self.current(None)?.graph.clone();
+        let graph = self.observed().current(None)?.graph.clone();
         let outputs = graph.outputs_called(name);
         if outputs.is_empty() {
             return Err(format!("the program has no output or guest `{name}`; `retune status` lists them"));
@@ -311,11 +304,13 @@ impl Controller {
         let finished = if discard_unread {
             floor
         } else {
-            let Some(stored) = self.stored_since(since) else { return self.await_inventory_poll(since) };
-            self.end_of_finished(&outputs, &stored)
+            let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
+                return self.ingest.await_inventory_poll(self.observed(), since);
+            };
+            end_of_finished(self.observed(), &outputs, &stored)
         };
         let reached = finished.max(self.view().marks.ingested);
-        let soonest = Position(reached.0 + self.flow.ingress.over(END_LEAD));
+        let soonest = Position(reached.0 + self.progress.flow().ingress.over(END_LEAD));
         let earliest = if discard_unread { floor } else { Position(soonest.0.next_multiple_of(graph.frame)) };
         let ends = outputs.iter().map(|&output| graph.outputs[output].life.removal.map(|it| it.at));
         let handover = |at| outputs.iter().map(|&output| graph.handover(output, at)).fold(at, Position::max);
@@ -357,7 +352,7 @@ impl Controller {
     pub(in crate::controller) fn notice_faults(&mut self) {
         let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return };
         // Nodes forget their faults with each amendment, and report again any that it did not cure.
-        let reports = view.roster.alive().filter_map(|node| self.report(node));
+        let reports = view.roster.alive().filter_map(|node| self.observed().report(node));
         let fault =
             reports.filter(|it| it.version >= view.amendments.changed).find_map(|it| it.fault.clone());
         let Some(fault) = fault.filter(|_| view.marks.fault.is_none()) else { return };
@@ -384,7 +379,7 @@ impl Controller {
         }
         self.expire_unused_tables();
         let floor = self.view().marks.floor;
-        let is_due = self.running().graph.can_retire(floor);
+        let is_due = self.observed().running().graph.can_retire(floor);
         if !is_due
             || self.now < self.next_retirement
             || !self.can_amend()

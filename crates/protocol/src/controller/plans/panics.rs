@@ -93,7 +93,7 @@ impl Controller {
     fn failure_to_build(&self, epoch: u64) -> Option<(String, Fault)> {
         let roster = &self.view().roster;
         roster.alive().find_map(|node| {
-            let (_, fault) = self.report(node)?.unbuildable.as_ref().filter(|it| it.0 == epoch)?;
+            let (_, fault) = self.observed().report(node)?.unbuildable.as_ref().filter(|it| it.0 == epoch)?;
             let why = format!("{} could not prepare `{}`, as {}", roster.name(node), fault.stage, fault.what);
             Some((why, fault.clone()))
         })

@@ -50,7 +50,7 @@ fn stated_machines(
 }
 
 /// For a run that is yet to begin.
-pub(in crate::controller) fn first_planner(view: View, run: ResolvedRun, nodes: Vec<NodeId>) -> Planner {
+pub fn first_planner(view: View, run: ResolvedRun, nodes: Vec<NodeId>) -> Planner {
     let machines = stated_machines(&view, &run, &nodes, |_| false);
     Planner {
         view,
@@ -66,10 +66,6 @@ pub(in crate::controller) fn first_planner(view: View, run: ResolvedRun, nodes: 
 }
 
 impl Controller {
-    pub(in crate::controller) fn running(&self) -> &ResolvedRun {
-        self.log.draft.run.as_ref().expect("plans are made only for a run")
-    }
-
     /// The nodes that may be given work.
     pub(in crate::controller) fn eligible(&self) -> Vec<NodeId> {
         let view = self.view();
@@ -82,8 +78,10 @@ impl Controller {
 
     /// What is known of the nodes without measuring.
     pub(in crate::controller) fn known_machines(&self, nodes: &[NodeId]) -> Machines {
-        let stated = stated_machines(self.view(), self.running(), nodes, |it| self.consumer_of(it).is_some());
-        Machines { pace: self.flow.ingress.rate(), floor: self.view().marks.floor, ..stated }
+        let stated = stated_machines(self.view(), self.observed().running(), nodes, |it| {
+            self.observed().consumer_of(it).is_some()
+        });
+        Machines { pace: self.progress.flow().ingress.rate(), floor: self.view().marks.floor, ..stated }
     }
 
     fn measured_machines(&self, nodes: &[NodeId]) -> Machines {
@@ -95,16 +93,16 @@ impl Controller {
     pub(in crate::controller) fn planner(&self, nodes: Vec<NodeId>) -> Planner {
         let (view, measured) = (self.view().clone(), self.measured_machines(&nodes));
         let traffic = Traffic {
-            ingress: self.flow.ingress.clone(),
-            delivery: self.flow.delivery.clone(),
-            frontier: self.flow.frontier.clone(),
-            consumers: self.connected_consumers().map(|(consumer, _)| consumer.clone()).collect(),
-            has_delivered: self.consumers().any(|(consumer, _)| consumer.delivered > 0),
+            ingress: self.progress.flow().ingress.clone(),
+            delivery: self.progress.flow().delivery.clone(),
+            frontier: self.progress.flow().frontier.clone(),
+            consumers: self.observed().connected_consumers().map(|(consumer, _)| consumer.clone()).collect(),
+            has_delivered: self.observed().consumers().any(|(consumer, _)| consumer.delivered > 0),
             awaits_timings: self.awaits_timings(),
             is_oldest_plan_needed: self.is_oldest_plan_needed(),
         };
         Planner {
-            run: self.running().clone(),
+            run: self.observed().running().clone(),
             traffic,
             machines: if view.plans.tune { measured.clone() } else { self.known_machines(&nodes) },
             measured,
@@ -119,7 +117,8 @@ impl Controller {
     /// The nodes of the present plan that may still be given work, and any others that are ready for it.
     pub(in crate::controller) fn usable(&self, present: &PlanEntry) -> Vec<NodeId> {
         let is_ready = |node| {
-            !self.is_quiet(node) && self.report(node).is_some_and(|report| report.prepared >= present.epoch)
+            !self.observed().is_quiet(node)
+                && self.observed().report(node).is_some_and(|report| report.prepared >= present.epoch)
         };
         let basis = &self.view().plans.basis;
         self.eligible()
@@ -167,7 +166,7 @@ impl Controller {
         // Stand-ins do the work of a paused node, which costs less than one switch to drop it and one to take it back.
         let may_return = come.is_empty()
             && shrunk.is_empty()
-            && absent.all(|&node| self.detector.may_be_paused(self.now, node));
+            && absent.all(|&node| self.membership.detector().may_be_paused(self.now, node));
         let (planner, overlap) = (self.planner(nodes), self.needed_overlap());
         self.jobs.start(Purpose::Membership, &self.log.draft.view, move || {
             Finished::Replanned(planner.replan(overlap, may_return, reason))
@@ -229,7 +228,7 @@ impl Controller {
 
     /// A drain waits for a better moment as long as an operator's switch would.
     pub(in crate::controller) fn obstruct_drains(&mut self, why: &str, is_temporary: bool) {
-        let can_wait = is_temporary && self.now < self.drain_began + STALL_TIMEOUT;
+        let can_wait = is_temporary && self.now < self.membership.drain_began() + STALL_TIMEOUT;
         if !can_wait && self.needed_overlap() == Overlap::Required {
             self.refuse_drains(why);
         }

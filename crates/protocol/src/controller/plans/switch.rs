@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{Circuit, NodeId};
-use retune_graph::{Position, StreamId, Writer};
+use retune_graph::{Position, Writer};
 
 use super::amending::Baggage;
+use super::cut::{cut_grid, scaled_lead, usual_cut};
 use super::planner::Approved;
 use super::preparation::{Preparation, Readiness, Step, Unprepared};
 use super::retirement::Usage;
@@ -18,31 +19,21 @@ use crate::controller::Controller;
 use crate::controller::background_jobs::{Finished, Purpose};
 use crate::controller::callers::leases::Asker;
 use crate::controller::log::edit;
-use crate::controller::progress::flow::Flow;
+use crate::controller::progress::reports::Reader;
 use crate::machine::ms;
 use crate::model::view::{Placement, PlanEntry};
-use crate::wire::report::ConsumerReport;
 use crate::wire::request::Target;
 
-/// Covers the age of the reports, the commit, and the news of it. Work begun beyond the cut is wasted.
-const CUT_LEAD: Duration = ms(500);
-/// With state, a cut leaves the quickest shard this much work. That is several leads, since its pace may change.
-const STATE_LEAD: Duration = ms(3000);
 /// A source that hears of a placement too late only leaves a few blocks for repair to move.
 const PLACEMENT_LEAD: Duration = ms(250);
-/// In a large cluster news takes longer, and the first units of a plan need links that have never been used.
-const LEAD_PER_NODE: Duration = ms(2);
 /// A plan without state goes after this long even if no consumer has passed the cut: the one that set the cut may
 /// have left, or lied.
 const OVERLAP_TIMEOUT: Duration = ms(7000);
-pub(in crate::controller) const MAX_PLANS: usize = 3;
-
-/// A consumer's last report, and the stream that it reads.
-pub(in crate::controller) type Reader<'a> = (&'a ConsumerReport, StreamId);
+pub const MAX_PLANS: usize = 3;
 
 /// Whether a new plan runs beside the old one, which is what keeps output flowing through a switch.
 #[derive(Clone, Copy, PartialEq)]
-pub(in crate::controller) enum Overlap {
+pub enum Overlap {
     /// The switch is refused if both plans do not fit in memory, or if output would stall.
     Required,
     /// The old plan has lost a node and must go. If both do not fit, the new one waits for it to finish.
@@ -53,7 +44,7 @@ pub(in crate::controller) enum Overlap {
 
 /// What an operator asked of the switch that is under way. It enters the view only with the plan, so a switch that
 /// is dropped leaves no trace.
-pub(in crate::controller) struct SwitchRequest {
+pub struct SwitchRequest {
     pub without: Vec<NodeId>,
     pub target: Target,
     pub baggage: Option<Baggage>,
@@ -68,7 +59,7 @@ impl SwitchRequest {
     }
 }
 
-pub(in crate::controller) struct Switching {
+pub struct Switching {
     nodes: Vec<NodeId>,
     reason: String,
     preparation: Preparation,
@@ -120,13 +111,14 @@ impl Controller {
         };
         let (epoch, is_first) = (proposed.epoch, self.view().plans.log.is_empty());
         let is_ready = |&node: &NodeId| {
-            self.view().roster.serves(node) && self.report(node).is_some_and(|it| it.prepared >= epoch)
+            self.view().roster.serves(node)
+                && self.observed().report(node).is_some_and(|it| it.prepared >= epoch)
         };
         let (ready, unready): (Vec<NodeId>, Vec<NodeId>) =
             switching.nodes.iter().copied().partition(is_ready);
         let mut readiness = Readiness { ready: ready.len(), ..Readiness::default() };
         for node in unready {
-            match (self.is_expected(node), self.is_quiet(node)) {
+            match (self.observed().is_expected(node), self.observed().is_quiet(node)) {
                 (true, false) => readiness.late += 1,
                 (true, true) => readiness.undecided += 1,
                 (false, _) => readiness.gone += 1,
@@ -149,7 +141,12 @@ impl Controller {
 
     /// A reader may have fallen behind while the nodes prepared. Only a lost node is worth that stall.
     fn commit_unless_state_lags(&mut self, epoch: u64, ready: Vec<NodeId>) {
-        let plan = self.running().plans.get(&epoch).filter(|_| self.needed_overlap() == Overlap::Required);
+        let plan = self
+            .observed()
+            .running()
+            .plans
+            .get(&epoch)
+            .filter(|_| self.needed_overlap() == Overlap::Required);
         match plan.and_then(|plan| self.planner(ready).lagging_state(plan)) {
             Some(why) => self.drop_switch(&why),
             None => self.commit_plan(),
@@ -196,7 +193,9 @@ impl Controller {
                 if all_serve {
                     self.unprepared = Some(Unprepared { attempt, at: self.now, why });
                 }
-                if !is_ordered && let Err(why) = self.check_attempts(Some(attempt), self.drain_began) {
+                if !is_ordered
+                    && let Err(why) = self.check_attempts(Some(attempt), self.membership.drain_began())
+                {
                     self.obstruct_drains(&why, false);
                 }
             }
@@ -225,14 +224,12 @@ impl Controller {
         self.decide(None, format!("a switch was dropped, because {why}"));
     }
 
-    pub(in crate::controller) fn has_lost_none(&self) -> bool {
-        let view = self.view();
-        view.plans.basis.iter().all(|&node| view.roster.serves(node)) && view.shrunk_nodes().next().is_none()
-    }
-
     fn commit_plan(&mut self) {
-        let (usual, grid, is_amending) =
-            (self.usual_cut(), self.grid(), self.view().amendments.proposed.is_some());
+        let (usual, grid, is_amending) = (
+            usual_cut(self.observed()),
+            cut_grid(self.observed()),
+            self.view().amendments.proposed.is_some(),
+        );
         let cut = match self.commit_amendment() {
             Ok(latest) => usual.min(Position(latest.0 - latest.0 % grid)),
             Err(why) => return self.drop_switch(&why),
@@ -262,124 +259,6 @@ impl Controller {
         self.decide(Some(epoch), reason);
     }
 
-    /// The readers whose outputs wait for state under the newest plan.
-    pub(in crate::controller) fn readers_of_state(&self) -> Vec<Reader<'_>> {
-        let newest = self.log.draft.run.as_ref().zip(self.view().plans.log.last());
-        let Some(plan) = newest.and_then(|(run, entry)| run.plans.get(&entry.epoch)) else {
-            return Vec::new();
-        };
-        let needs_state =
-            |&(_, stream): &Reader| plan.piece_of(stream).is_some_and(|piece| plan.follows_state(piece));
-        self.consumers().filter(needs_state).collect()
-    }
-
-    /// How far the present plan has got, if anybody reads it.
-    ///
-    /// Outputs without state run ahead of those with. So while a reader waits for state, only what has come in order
-    /// from state counts.
-    fn front_of_work(&self) -> Option<Position> {
-        let plan = self.log.draft.run.as_ref()?.plans.get(&self.view().plans.log.last()?.epoch)?;
-        let on_state = self.readers_of_state();
-        let front = match on_state.iter().any(|(reader, _)| reader.waiting.is_some()) {
-            true => on_state
-                .iter()
-                .map(|&(reader, stream)| plan.graph.position_of(stream, reader.delivered))
-                .max(),
-            false => self.consumers().map(|(reader, _)| reader.answered).max(),
-        };
-        // A consumer tells where its next output lies, which after a long integration is far beyond any work.
-        Some(front?.min(self.flow.frontier.position()))
-    }
-
-    /// No shard's state can have gone further by the time that a commit is known, for want of input, a request or time.
-    ///
-    /// Shards go each at their own pace, so an earlier cut may lie behind a quick one. Its carry at the cut may then be
-    /// gone, and its heir must redo all that it has answered, while the reader gets nothing. But a plan that has lost a
-    /// node is better left at once, so there is no such bound then.
-    pub(in crate::controller) fn reach_of_state(&self) -> Option<Position> {
-        if !self.has_lost_none() {
-            return None;
-        }
-        let (graph, window) = (&self.log.draft.run.as_ref()?.graph, self.view().marks.window);
-        let asked = self.readers_of_state().into_iter().map(|(reader, stream)| {
-            // The window may have been longer when the newest answer was asked for.
-            graph.position_of(stream, reader.delivered).0.saturating_add(window).max(reader.answered.0)
-        });
-        let asked = asked.max()?.saturating_add(self.flow.delivery.over(self.lead(CUT_LEAD)));
-        let reach = Position(asked).min(self.earliest_live_cut()).min(self.flow.frontier.position());
-        Some(self.reach_at_pace().map_or(reach, |at_pace| reach.min(at_pace)))
-    }
-
-    /// How far the quickest shard with state has time to get, if it is moving. After a burst of input, readers have
-    /// asked for far more than that.
-    fn reach_at_pace(&self) -> Option<Position> {
-        let (Flow { state, delivery, .. }, lead) = (&self.flow, self.lead(STATE_LEAD));
-        let ahead = state.at_pace(lead).max(delivery.over(lead)).saturating_add(self.in_flight());
-        (state.rate() > 0.0).then(|| Position(state.position().0.saturating_add(ahead)))
-    }
-
-    fn lead(&self, least: Duration) -> Duration {
-        least.max(LEAD_PER_NODE * self.view().roster.0.len() as u32)
-    }
-
-    /// How many positions the newest plan has in hand when every node is busy.
-    fn in_flight(&self) -> u64 {
-        let view = self.view();
-        let pieces = view.plans.log.last().into_iter().flat_map(|entry| &entry.plan.pieces);
-        let spans = pieces.map(|piece| {
-            let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
-            piece.span.saturating_mul(view.plans.basis.len().div_ceil(shards) as u64)
-        });
-        spans.max().unwrap_or(0).min(view.marks.window)
-    }
-
-    /// Where a plan that was committed now would take over.
-    pub(in crate::controller) fn usual_cut(&self) -> Position {
-        let reach = self.reach_of_state().unwrap_or_default();
-        Position(self.cut_past_the_work().max(reach).0.next_multiple_of(self.grid()))
-    }
-
-    /// The same, but for what state may yet do with input that is still to come. A guest may start there.
-    pub(in crate::controller) fn earliest_cut(&self) -> Position {
-        let reach = self.reach_of_state().unwrap_or_default().min(self.view().marks.ingested);
-        self.cut_past_the_work().max(reach)
-    }
-
-    /// No work can have begun beyond this by the time that a commit is known.
-    pub(in crate::controller) fn earliest_live_cut(&self) -> Position {
-        Position(self.view().marks.ingested.0 + self.flow.ingress.over(self.lead(CUT_LEAD)))
-    }
-
-    /// A cut is a multiple of this, so that it suits every plan.
-    fn grid(&self) -> u64 {
-        let Some(run) = &self.log.draft.run else { return 1 };
-        let pieces = || {
-            run.plans.values().flat_map(|plan| {
-                plan.plan
-                    .pieces
-                    .iter()
-                    .enumerate()
-                    .map(move |(index, piece)| (piece.span, plan.is_sequential(index)))
-            })
-        };
-        // State is handed over at the cut, so every sequential unit must end there.
-        let sequential = pieces()
-            .filter(|&(_, is_sequential)| is_sequential)
-            .map(|(span, _)| span)
-            .reduce(num_integer::lcm);
-        sequential.or(pieces().map(|(span, _)| span).max()).unwrap_or(1)
-    }
-
-    /// Just past the work in flight, however deep the backlog, and on the grid of both plans.
-    fn cut_past_the_work(&self) -> Position {
-        let Some(answered) = self.front_of_work() else { return Position(0) };
-        let begun = (answered.0 + self.in_flight()).min(self.view().marks.ingested.0).max(answered.0);
-        let earliest = begun + self.flow.delivery.over(self.lead(CUT_LEAD));
-        // A consumer that joins at the end of a backlog makes the rate of delivery look far higher than it is.
-        let earliest = earliest.min(answered.max(self.flow.frontier.position()).0);
-        Position(earliest.next_multiple_of(self.grid()))
-    }
-
     /// `basis` is the nodes that the plan now counts on.
     pub(in crate::controller) fn set_basis(&mut self, basis: Vec<NodeId>) {
         if self.view().plans.basis != basis {
@@ -400,9 +279,14 @@ impl Controller {
         if self.view().placements.0.last().is_none_or(|last| last.shares != shares || last.circuit != circuit)
         {
             let acknowledged = marks.ingested.0.div_ceil(run.graph.frame);
-            let sent = self.flow.next_frame.max(acknowledged);
+            let sent = self.progress.flow().next_frame.max(acknowledged);
             let (from, first) = (
-                sent + self.flow.ingress.over(self.lead(PLACEMENT_LEAD)).div_ceil(run.graph.frame),
+                sent + self
+                    .progress
+                    .flow()
+                    .ingress
+                    .over(scaled_lead(self.observed(), PLACEMENT_LEAD))
+                    .div_ceil(run.graph.frame),
                 marks.first_frame,
             );
             let mut placements = (*self.view().placements).clone();
@@ -472,17 +356,19 @@ impl Controller {
         };
         let has_asked = |reader: Reader| index == 0 || position(reader).0 + view.marks.window >= entry.cut.0;
         let users = self
+            .observed()
             .consumers()
             .filter(|&reader| has_asked(reader) && !is_done(reader) && (index == 0 || !has_gone_by(reader)));
-        let has_unsaved_state =
-            run.graph.is_sequential() && (run.bounds.floor < next.cut || self.consumers().any(is_bridged));
-        let is_overdue =
-            !has_unsaved_state && self.flow.is_moving() && self.now > self.switched + OVERLAP_TIMEOUT;
+        let has_unsaved_state = run.graph.is_sequential()
+            && (run.bounds.floor < next.cut || self.observed().consumers().any(is_bridged));
+        let is_overdue = !has_unsaved_state
+            && self.progress.flow().is_moving()
+            && self.now > self.switched + OVERLAP_TIMEOUT;
         let teams = entry.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
         let mut owners = teams.flat_map(|team| &team.shards).filter_map(|shard| shard.nodes.first());
         let stages = |entry: &PlanEntry| run.plans.get(&entry.epoch).map(|plan| plan.graph.stages.len());
         Usage {
-            is_superseded: is_overdue || has_saved || self.consumers().any(is_done),
+            is_superseded: is_overdue || has_saved || self.observed().consumers().any(is_done),
             is_standing_by: self.stands_by(entry),
             progress: users.map(|(reader, _)| reader.delivered).reduce(u64::wrapping_add),
             has_unsaved_state,
@@ -496,7 +382,7 @@ impl Controller {
     /// Whether one more plan would push the oldest out of the view, while a reader still lives on it.
     pub(in crate::controller) fn is_oldest_plan_needed(&self) -> bool {
         let is_full = self.view().plans.log.len() >= MAX_PLANS;
-        is_full && self.flow.delivery.rate() > 0.0 && self.usage(0).progress.is_some()
+        is_full && self.progress.flow().delivery.rate() > 0.0 && self.usage(0).progress.is_some()
     }
 
     fn retire(&mut self) {

@@ -12,9 +12,10 @@ use std::time::Duration;
 use retune_compiler::{Compiled, NodeId};
 
 use super::planner::Approved;
-use super::switch::{MAX_PLANS, Reader, SwitchRequest};
+use super::switch::{MAX_PLANS, SwitchRequest};
 use crate::Time;
 use crate::controller::Controller;
+use crate::controller::progress::reports::Reader;
 use crate::machine::ms;
 use crate::model::awaited::makers;
 use crate::model::view::{PlanEntry, Plans, State, Subscription};
@@ -27,7 +28,7 @@ const BAN_TIME: Duration = ms(60_000);
 
 /// The last switch while it can still be called off, and the last that was. A new leader knows neither.
 #[derive(Default)]
-pub(in crate::controller) struct Trials {
+pub struct Trials {
     way_back: Option<WayBack>,
     called_off: Option<(Time, Failed)>,
     /// The epoch of the old plan that stays for readers whose complaint was contradicted. There is room for only one.
@@ -47,7 +48,7 @@ struct WayBack {
 
 /// A plan that has failed its trial.
 #[derive(Clone)]
-pub(in crate::controller) struct Failed {
+pub struct Failed {
     epoch: u64,
     summary: String,
     nodes: Vec<NodeId>,
@@ -112,8 +113,8 @@ impl Controller {
 
     fn readers_trying(&self, epoch: u64) -> impl Iterator<Item = &ConsumerReport> {
         let epoch = Some(epoch).filter(|_| self.now < self.switched + TRIAL_TIMEOUT);
-        self.consumers().filter_map(move |(reader, stream)| {
-            let is_unfinished = reader.delivered < self.running().length(stream);
+        self.observed().consumers().filter_map(move |(reader, stream)| {
+            let is_unfinished = reader.delivered < self.observed().running().length(stream);
             reader.trial.is_some_and(|trial| Some(trial.epoch) == epoch && is_unfinished).then_some(reader)
         })
     }
@@ -169,10 +170,10 @@ impl Controller {
         let relies_on_it = |(reader, stream): Reader| {
             reader.epoch == kept
                 && reader.trial.is_some()
-                && reader.delivered < self.running().length(stream)
+                && reader.delivered < self.observed().running().length(stream)
                 && self.subscription_of(reader).is_some()
         };
-        self.consumers().any(relies_on_it).then_some(kept)
+        self.observed().consumers().any(relies_on_it).then_some(kept)
     }
 
     /// The subscription of a reader whose complaint stands: some shard works for it, and for no reader that has no
@@ -181,7 +182,7 @@ impl Controller {
     fn upheld_complaint(&self) -> Option<&Subscription> {
         let mut complaining = self.trying_readers().filter(|reader| self.complains(reader)).peekable();
         complaining.peek()?;
-        let (view, run) = (self.view(), self.running());
+        let (view, run) = (self.view(), self.observed().running());
         let plan = run.plans.get(&view.plans.log.last()?.epoch)?;
         let reading = |reader: &ConsumerReport| {
             let (subscription, stream) =
@@ -191,7 +192,8 @@ impl Controller {
         };
         // For each shard, how far its foremost reader without a complaint has got.
         let mut witnessed = HashMap::new();
-        let content = self.consumers().map(|(reader, _)| reader).filter(|reader| !self.complains(reader));
+        let content =
+            self.observed().consumers().map(|(reader, _)| reader).filter(|reader| !self.complains(reader));
         for (_, shards, at) in content.filter_map(reading) {
             shards.for_each(|shard| {
                 _ = witnessed.entry(shard).and_modify(|far| *far = at.max(*far)).or_insert(at)
@@ -211,7 +213,8 @@ impl Controller {
     pub(in crate::controller) fn is_on_trial(&self) -> bool {
         let is_tried =
             self.trying_readers().any(|it| !self.complains(it)) || self.upheld_complaint().is_some();
-        (is_tried && self.flow.is_moving()) || self.order.as_ref().is_some_and(|order| order.undoes.is_some())
+        (is_tried && self.progress.flow().is_moving())
+            || self.order.as_ref().is_some_and(|order| order.undoes.is_some())
     }
 
     pub(in crate::controller) fn judge_trial(&mut self) {
@@ -223,7 +226,7 @@ impl Controller {
                 .nodes
                 .iter()
                 .all(|&node| view.roster.serves(node) && !view.roster.has_shrunk(node, old));
-        if !can_return || !self.flow.is_moving() || self.switching.is_some() {
+        if !can_return || !self.progress.flow().is_moving() || self.switching.is_some() {
             return;
         }
         let Some(subscription) = self.upheld_complaint() else {
@@ -234,7 +237,7 @@ impl Controller {
              says a reader of the subscription `{}`",
             subscription.name
         );
-        let plans = &self.running().plans;
+        let plans = &self.observed().running().plans;
         let (Some(plan), Some(tried)) = (plans.get(&old.epoch).cloned(), plans.get(&new.epoch)) else {
             return;
         };

@@ -6,24 +6,26 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 use retune_tuner::{Action, Decision, Estimate, Situation, Slowness, Tuner, Usage};
 
+use super::cut::has_lost_none;
 use super::planner::Approved;
 use super::switch::Overlap;
 use crate::Time;
+use crate::controller::Controller;
 use crate::controller::background_jobs::{Finished, Purpose};
 use crate::controller::decisions::MAX_DECISIONS;
 use crate::controller::log::edit;
-use crate::controller::{Controller, Dealer};
 use crate::machine::ms;
 use crate::model::view::Standing;
 use crate::wire::report::NodeReport;
 use crate::wire::request::Target;
-use crate::wire::status::{self, DecisionKind};
+use crate::wire::status;
+use crate::wire::status::DecisionKind;
 
 /// A switch waits for the first timings of work for this long after the stream has begun to move. Perhaps none is done.
 const TIMINGS_TIMEOUT: Duration = ms(8000);
 
 /// A copy of the tuner is deciding, on another thread.
-pub(in crate::controller) struct Deliberation {
+pub struct Deliberation {
     /// The epoch and the nodes that it was told of. `None` once its decision is unwanted whatever they are now.
     premise: Option<(u64, Vec<NodeId>)>,
     /// The reports that the copy has missed.
@@ -31,7 +33,7 @@ pub(in crate::controller) struct Deliberation {
 }
 
 /// The tuner's decision, once the plan that it wants has been checked.
-pub(in crate::controller) enum Verdict {
+pub enum Verdict {
     Stay(String),
     SwitchSeen(String),
     Switch(Approved),
@@ -41,7 +43,7 @@ impl Controller {
     /// A tuner for the run in the view, if there is one.
     pub(in crate::controller) fn start_tuner(&mut self) {
         self.tuner = self.log.draft.run.as_ref().map(|run| Tuner::new(&run.graph));
-        self.flow.read_since = None;
+        self.read_since = None;
         self.overrule_tuner();
     }
 
@@ -76,7 +78,7 @@ impl Controller {
 
     /// Whether there is work to time, and it is too early for the timings to be in.
     pub(in crate::controller) fn awaits_timings(&self) -> bool {
-        !self.has_timings() && self.flow.read_since.is_some_and(|since| self.now < since + TIMINGS_TIMEOUT)
+        !self.has_timings() && self.read_since.is_some_and(|since| self.now < since + TIMINGS_TIMEOUT)
     }
 
     pub(in crate::controller) fn speed(&self, node: NodeId) -> Option<f64> {
@@ -89,8 +91,7 @@ impl Controller {
 
     /// An entry of `retune why` for each node that is slow now, with when it became so.
     pub(in crate::controller) fn slow_nodes(&self) -> impl Iterator<Item = (Time, status::Decision)> {
-        let (roster, shares) =
-            (&self.view().roster, self.dealer.as_ref().map(Dealer::shares).unwrap_or_default());
+        let (roster, shares) = (&self.view().roster, self.ingest.dealt_shares());
         let even = 100.0 / roster.serving().count().max(1) as f64;
         let members = roster.iter().filter(|(_, member)| member.standing == Standing::Member);
         let slow = members.filter_map(move |(node, _)| {
@@ -109,14 +110,17 @@ impl Controller {
     /// What a decision would be about, if one can be carried out now. A node that has gone is dealt with first.
     fn premise(&self) -> Option<(u64, Vec<NodeId>)> {
         let plans = &self.view().plans;
-        (self.has_lost_none() && self.switching.is_none())
+        (has_lost_none(self.observed()) && self.switching.is_none())
             .then_some((plans.log.last()?.epoch, plans.basis.clone()))
     }
 
     /// Sends a copy of the tuner off to decide, when that is due.
     pub(in crate::controller) fn tune(&mut self) {
-        if self.flow.read_since.is_none() && self.flow.is_moving() && self.consumers().next().is_some() {
-            self.flow.read_since = Some(self.now);
+        if self.read_since.is_none()
+            && self.progress.flow().is_moving()
+            && self.observed().consumers().next().is_some()
+        {
+            self.read_since = Some(self.now);
         }
         let Some(tuner) =
             self.tuner.as_ref().filter(|it| it.is_due(self.now) && !self.jobs.is_running(Purpose::Tuning))
@@ -131,8 +135,8 @@ impl Controller {
         let names: BTreeMap<NodeId, String> =
             view.roster.iter().map(|(node, _)| (node, view.roster.name(node).to_string())).collect();
         let (now, machines, paused) = (self.now, self.known_machines(&nodes), !view.plans.tune);
-        let (ingested, delivered) = (view.marks.ingested.0, self.flow.delivery.position().0);
-        let wanted = self.consumers().any(|(consumer, _)| consumer.waiting.is_some());
+        let (ingested, delivered) = (view.marks.ingested.0, self.progress.flow().delivery.position().0);
+        let wanted = self.observed().consumers().any(|(consumer, _)| consumer.waiting.is_some());
         let planner = self.planner(nodes.clone());
         self.jobs.start(Purpose::Tuning, &self.log.draft.view, move || {
             let name = &|node| names.get(&node).cloned().unwrap_or_default();

@@ -8,16 +8,14 @@ use retune_graph::Position;
 use super::frontier::Frontier;
 use super::trail::Trail;
 use crate::Time;
-use crate::controller::ingest::absence::Absences;
-use crate::controller::ingest::inventory_poll::InventoryPolls;
-use crate::controller::ingest::probes::Notices;
 use crate::model::block::SourceId;
 use crate::settings::THROUGHPUT_WINDOW;
 
 const MAX_ARRIVALS: usize = 4096;
 
+/// The positions and rates of one run. Other parts can only read it.
 #[derive(Default)]
-pub(in crate::controller) struct Flow {
+pub struct Flow {
     pub acknowledged: BTreeMap<SourceId, u64>,
     /// The first frame that no source has begun to send.
     pub next_frame: u64,
@@ -26,13 +24,8 @@ pub(in crate::controller) struct Flow {
     pub delivery: Gauge,
     /// How far the quickest shard with state has got.
     pub state: Gauge,
-    /// When the stream first moved with a reader, since the tuner started.
-    pub read_since: Option<Time>,
     pub trail: Trail,
     pub arrivals: Arrivals,
-    pub absences: Absences,
-    pub inventory_polls: InventoryPolls,
-    pub notices: Notices,
 }
 
 impl Flow {
@@ -43,7 +36,7 @@ impl Flow {
 
 /// When input was acknowledged, from the floor on.
 #[derive(Default)]
-pub(in crate::controller) struct Arrivals(VecDeque<(Time, Position)>);
+pub struct Arrivals(VecDeque<(Time, Position)>);
 
 impl Arrivals {
     pub fn record(&mut self, now: Time, ingested: Position, floor: Position) {
@@ -74,7 +67,7 @@ impl Arrivals {
 
 /// A position that rises, and its recent rate.
 #[derive(Clone, Default)]
-pub(in crate::controller) struct Gauge {
+pub struct Gauge {
     samples: VecDeque<(Time, Position)>,
 }
 

@@ -8,24 +8,24 @@ use std::time::Duration;
 
 use retune_graph::Position;
 
+use super::StreamProgress;
 use crate::Time;
-use crate::controller::log::edit;
-use crate::controller::requests::{DONE, Outcome};
-use crate::controller::{Controller, Pending};
+use crate::controller::Pending;
+use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::model::view::{Following, TableEntry};
 
 /// How long a follower has to save a version, and how long one that is silent still counts.
 const FOLLOWER_TIMEOUT: Duration = ms(60_000);
 /// How long a request waits for the followers, if it would take versions away from them.
-pub(in crate::controller) const REQUEST_TIMEOUT: Duration = ms(5000);
+pub const REQUEST_TIMEOUT: Duration = ms(5000);
 /// Any beyond these count as having saved nothing.
 const MAX_FOLLOWERS: usize = 64;
 /// What a follower says that it has saved when it leaves.
 const ALL: u64 = u64::MAX;
 
 #[derive(Default)]
-pub(in crate::controller) struct Followers {
+pub struct Followers {
     /// By client: the version of the view that it has saved, and when it said so.
     known: BTreeMap<u64, (u64, Time)>,
     /// When there last may have been others.
@@ -33,7 +33,7 @@ pub(in crate::controller) struct Followers {
     /// By update: a version of the view that has it with a position, and since when.
     updates: BTreeMap<u64, (u64, Time)>,
     /// The furthest that the earliest position for an update has been, while it allowed for a wait for them.
-    pub earliest_update: Position,
+    pub(super) earliest_update: Position,
 }
 
 impl Followers {
@@ -82,66 +82,57 @@ impl Followers {
     }
 }
 
-impl Controller {
-    pub(in crate::controller) fn hear_follower(&mut self, pending: &Pending, saved: u64) -> Outcome {
-        self.current(pending.origin.run)?;
-        self.followers.hear(self.now, pending.origin.client, saved);
-        self.record_followers();
-        DONE
+impl StreamProgress {
+    /// Records that a follower has saved the tables of this version of the view.
+    pub fn hear_follower(&mut self, now: Time, client: u64, saved: u64) {
+        self.followers.hear(now, client, saved);
     }
 
-    fn record_followers(&mut self) {
-        let following = self.followers.following();
-        if *self.view().following != following {
-            *edit!(self, following) = following;
-            // Nobody is sent that section, and the version must show in one that is sent.
-            edit!(self, marks);
-        }
+    pub fn has_followers(&self) -> bool {
+        self.followers.saved().is_some()
     }
 
-    pub(in crate::controller) fn is_followed(&self) -> bool {
-        *self.view().following != Following::default()
+    /// Who the followers are, as the view should have it.
+    pub fn following(&self) -> Following {
+        self.followers.following()
     }
 
-    /// Lets go of the versions that were kept only for followers, as those save them or run out of time.
-    pub(in crate::controller) fn review_followers(&mut self) {
-        if self.followers.saved().is_none() && !self.is_followed() {
-            return;
-        }
-        let kept = self.log.draft.view.tables.iter().filter(|entry| entry.is_kept());
-        self.followers.tick(self.now, self.log.next(), kept.map(|entry| entry.update));
-        self.record_followers();
-        if self.log.draft.run.is_some() {
-            if self.may_update_wait() {
-                self.followers.earliest_update = self.earliest_update().unwrap_or_default();
-            }
-            self.expire_tables(self.view().marks.floor);
-        }
+    /// Drops the silent followers. `updates` are those that the nodes keep in this `version` of the view.
+    pub fn tick_followers(&mut self, now: Time, version: u64, updates: impl Iterator<Item = u64>) {
+        self.followers.tick(now, version, updates);
     }
 
-    /// Whether a follower has yet to save this version, or an earlier one of its table. Those must expire in order,
-    /// or the nodes would take the earlier one to hold in the place of both.
-    pub(in crate::controller) fn is_kept_for_followers(&self, entry: &TableEntry) -> bool {
-        let is_no_later =
-            |old: &&TableEntry| old.is_kept() && old.table == entry.table && old.from <= entry.from;
-        self.is_followed()
-            && self
-                .view()
-                .tables
-                .iter()
-                .filter(is_no_later)
-                .any(|old| self.followers.awaits(self.now, old.update))
+    /// Keeps the position that is named for an update from falling back below `position`.
+    pub fn keep_earliest_update(&mut self, position: Position) {
+        self.followers.earliest_update = position;
     }
+}
 
-    pub(in crate::controller) fn may_wait_for_followers(&self, pending: &Pending) -> bool {
-        self.now < pending.arrived + REQUEST_TIMEOUT
-    }
+pub fn is_followed(seen: Observed) -> bool {
+    *seen.view().following != Following::default()
+}
 
-    /// Whether a `stop` should wait, since a follower has yet to save the history as its caller knew it.
-    pub(in crate::controller) fn is_history_being_saved(&self, stop: &Pending) -> bool {
-        self.followers.saved().is_some_and(|saved| saved < stop.origin.version)
-            && self.may_wait_for_followers(stop)
-    }
+/// Whether a follower has yet to save this version, or an earlier one of its table. Those must expire in order,
+/// or the nodes would take the earlier one to hold in the place of both.
+pub fn is_kept_for_followers(seen: Observed, entry: &TableEntry) -> bool {
+    let is_no_later = |old: &&TableEntry| old.is_kept() && old.table == entry.table && old.from <= entry.from;
+    is_followed(seen)
+        && seen
+            .view()
+            .tables
+            .iter()
+            .filter(is_no_later)
+            .any(|old| seen.progress.followers.awaits(seen.now, old.update))
+}
+
+pub fn may_wait_for_followers(seen: Observed, pending: &Pending) -> bool {
+    seen.now < pending.arrived + REQUEST_TIMEOUT
+}
+
+/// Whether a `stop` should wait, since a follower has yet to save the history as its caller knew it.
+pub fn is_history_being_saved(seen: Observed, stop: &Pending) -> bool {
+    seen.progress.followers.saved().is_some_and(|saved| saved < stop.origin.version)
+        && may_wait_for_followers(seen, stop)
 }
 
 #[cfg(test)]

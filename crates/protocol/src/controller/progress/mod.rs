@@ -1,9 +1,117 @@
 //! How far the stream has got, and the watermarks and table versions that follow from that.
+//!
+//! Sources report what has been acknowledged, and consumers what they have read. [`StreamProgress`] keeps those reports
+//! and turns them into positions and rates. From these, the modules here decide how far each watermark may move, where
+//! a subscription starts, and which versions of a table are still needed. `steps/progress.rs` writes those decisions
+//! into the view.
 
-pub(super) mod flow;
-pub(super) mod followers;
-pub(super) mod frontier;
-pub(super) mod reports;
-pub(super) mod tables;
-pub(super) mod trail;
-pub(super) mod watermarks;
+pub mod flow;
+pub mod followers;
+pub mod frontier;
+mod input;
+mod readers;
+pub mod reports;
+pub mod subscriptions;
+pub mod tables;
+mod trail;
+pub mod watermarks;
+
+use std::time::Duration;
+
+use retune_graph::{Graph, Position};
+
+use self::flow::Flow;
+use self::followers::Followers;
+use self::frontier::Frontier;
+use self::reports::{Client, ClientReports};
+use self::tables::Unawaited;
+use crate::model::block::SourceId;
+use crate::model::view::{Following, Watermarks};
+use crate::wire::report::ClientReport;
+use crate::{Link, Time};
+
+/// What this leader has heard from clients, and what it has measured of the stream.
+pub struct StreamProgress {
+    flow: Flow,
+    clients: ClientReports,
+    followers: Followers,
+    unawaited_tables: Unawaited,
+}
+
+impl StreamProgress {
+    /// For a new leader, which knows only who was following the tables.
+    pub fn new(now: Time, following: &Following) -> StreamProgress {
+        StreamProgress {
+            flow: Flow::default(),
+            clients: ClientReports::default(),
+            followers: Followers::of_new_leader(following, now),
+            unawaited_tables: Unawaited::default(),
+        }
+    }
+
+    pub fn flow(&self) -> &Flow {
+        &self.flow
+    }
+
+    /// Every client's last report, however old. See also `Observed::clients`.
+    pub fn clients(&self) -> &ClientReports {
+        &self.clients
+    }
+
+    /// Forgets what belongs to the run that has been stopped. Clients stay connected, so their reports stay too.
+    pub fn end_run(&mut self) {
+        (self.flow, self.followers) = Default::default();
+    }
+
+    /// `version` is that of the view which the client had when it made the report.
+    pub fn keep_report(
+        &mut self,
+        now: Time,
+        link: Link,
+        version: u64,
+        is_checking: bool,
+        report: ClientReport,
+    ) {
+        let has_advanced = self.clients.get(&link).is_some_and(|old| {
+            old.has_advanced || old.report.answered().is_some_and(|it| Some(it) < report.answered())
+        });
+        self.clients.insert(link, Client { heard: now, version, is_checking, report, has_advanced });
+    }
+
+    pub fn lost(&mut self, link: Link) {
+        self.clients.remove(&link);
+    }
+
+    /// Records that so many tokens of a source are on two nodes. Returns whether that is more than was known.
+    pub fn acknowledge(&mut self, source: SourceId, tokens: u64) -> bool {
+        let known = self.flow.acknowledged.entry(source).or_default();
+        let is_more = tokens > *known;
+        *known = tokens.max(*known);
+        is_more
+    }
+
+    /// Records the first frame that a source has not begun to send, as far as that can be true.
+    pub fn note_next_frame(&mut self, next_frame: u64, positions_per_frame: u64) {
+        let credible = next_frame.min(self.flow.frontier.position().0 / positions_per_frame);
+        self.flow.next_frame = self.flow.next_frame.max(credible);
+    }
+
+    /// Records when ingress got to `marks.ingested`, which turns the run's `lead` and `keep` into positions.
+    pub fn record_ingested(&mut self, now: Time, marks: &Watermarks, lead: Duration, keep: Duration) {
+        self.flow.trail.record(now, marks, lead, keep);
+    }
+
+    /// `stored` is the end of the newest input that is known to be on a node.
+    pub fn move_frontier(&mut self, graph: &Graph, stored: Position) {
+        self.flow.frontier = Frontier::new(graph, stored, &self.flow.ingress);
+    }
+
+    /// Gives each gauge a reading. `delivered` is how far the foremost reader has got, and `state` how far the quickest
+    /// shard with state has.
+    pub fn measure(&mut self, now: Time, marks: &Watermarks, delivered: Option<Position>, state: Position) {
+        self.flow.state.record(now, state.min(self.flow.frontier.position()));
+        self.flow.ingress.record(now, marks.ingested);
+        self.flow.arrivals.record(now, marks.ingested, marks.floor);
+        self.flow.delivery.record(now, delivered.unwrap_or(marks.floor).min(marks.ingested));
+    }
+}

@@ -5,12 +5,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Link;
-use crate::controller::Client;
-use crate::wire::report::ClientReport;
+use retune_graph::StreamId;
+
+use crate::wire::report::{ClientReport, ConsumerReport};
+use crate::{Link, Time};
+
+/// A consumer's last report, and the stream that it reads.
+pub type Reader<'a> = (&'a ConsumerReport, StreamId);
+
+/// The last report of one client.
+pub struct Client {
+    pub heard: Time,
+    /// Of the view that it had then.
+    pub version: u64,
+    /// Whether it was checking a program.
+    pub is_checking: bool,
+    pub report: ClientReport,
+    /// Whether it is a consumer whose reports have shown it getting answers.
+    pub has_advanced: bool,
+}
 
 #[derive(Default)]
-pub(in crate::controller) struct ClientReports {
+pub struct ClientReports {
     by_link: BTreeMap<Link, Client>,
     by_subscription: BTreeMap<String, BTreeSet<Link>>,
 }

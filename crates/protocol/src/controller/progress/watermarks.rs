@@ -6,17 +6,14 @@ use std::time::Duration;
 use retune_compiler::{Compiled, NodeId, SNAPSHOT_FRAMES};
 use retune_graph::{Graph, Position, StageId, StreamId};
 
-use super::frontier::Frontier;
-use crate::controller::Controller;
-use crate::controller::log::edit;
+use crate::controller::observed::Observed;
+use crate::controller::plans::cut::reach_of_state;
 use crate::machine::ms;
-use crate::model::block::SourceId;
-use crate::model::frames::{first_frame_needed, input_position, input_width, snapshot_interval};
+use crate::model::frames::{first_frame_needed, snapshot_interval};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::storage::{StorageNeeds, Unopened};
 use crate::model::view::{Subscription, Watermarks};
 use crate::settings::{DISK_TIMEOUT, WINDOW_MEMORY_PARTS};
-use crate::wire::report::NodeReport;
 
 /// Consumers ask this far ahead, which is also how long a straggler can trail without idling the rest.
 const WINDOW: Duration = ms(2500);
@@ -32,7 +29,7 @@ const ROOM_TO_WAIT: u64 = 4;
 const IDLE_UNITS: u64 = 256;
 
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
-pub(in crate::controller) fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
+pub fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
     let first = graph.first_needed(&graph.front(floor, &graph.open_ends()));
     let uses = graph
         .stages
@@ -71,345 +68,274 @@ fn bytes_from_state(plan: &Compiled) -> BTreeMap<NodeId, f64> {
     sums
 }
 
-impl Controller {
-    pub(in crate::controller) fn move_marks(&mut self) {
-        let (Some(run), Some(settings)) = (&self.log.draft.run, self.view().run.as_ref()) else { return };
-        let (lead, keep) = (settings.lead.unwrap_or_default(), settings.keep);
-        let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
-        marks.ingested = marks.ingested.max(self.ingested(run));
-        self.flow.trail.record(self.now, &marks, lead, keep);
-        let confirmed = self.confirmed(run, &marks);
-        // The limit never falls, so it must leave room for whichever sources may still come.
-        let needs = StorageNeeds::new(&graph, self.view(), None, Unopened::SourcePerIndex);
-        if graph.is_sequential() {
-            self.move_floor_with_state(run, &mut marks, confirmed, self.room_left(run, &needs));
-        } else {
-            marks.floor = marks.floor.max(confirmed);
-            // The last stage with state may just have been retired.
-            (marks.snapshot, marks.saving) = (Vec::new(), None);
-        }
-        self.move_limit(run, &needs, &mut marks);
-        self.move_horizon(run, &mut marks);
-        marks.live_frame = self.live_frame(run);
-        marks.window = self.window(run, &marks);
-
-        let stored = Position((self.newest_frame(run) + 1) * graph.frame).max(marks.ingested);
-        self.flow.frontier = Frontier::new(&graph, stored, &self.flow.ingress);
-        // The gauge never falls, so a start that was only asked for would hide the backlog for good.
-        let delivered = self
-            .consumers()
-            .filter(|(consumer, _)| !self.starts_beyond_state(consumer))
-            .map(|(consumer, stream)| progress(&graph, stream, consumer.delivered, marks.floor));
-        let delivered = delivered.max();
-        let reports = self.reports.values().filter(|report| report.run == Some(run.id));
-        let state_reached = reports.map(|report| report.state_reached).max().unwrap_or_default();
-        self.flow.state.record(self.now, state_reached.min(self.flow.frontier.position()));
-        self.flow.ingress.record(self.now, marks.ingested);
-        self.flow.arrivals.record(self.now, marks.ingested, marks.floor);
-        self.flow.delivery.record(self.now, delivered.unwrap_or(marks.floor).min(marks.ingested));
-        marks.delivered = self.flow.delivery.position();
-        self.move_live(&graph, &mut marks);
-        if marks != *self.view().marks {
-            self.expire_tables(marks.floor);
-            *edit!(self, marks) = marks;
-            self.log.draft.refresh();
-        }
+/// Moves the marks that bound the work: the floor, the limit, the horizon and the window.
+pub fn move_bounds(seen: Observed, run: &ResolvedRun, marks: &mut Watermarks) {
+    let confirmed = highest_floor(seen, run, marks);
+    // The limit never falls, so it must leave room for whichever sources may still come.
+    let needs = StorageNeeds::new(&run.graph, seen.view(), None, Unopened::SourcePerIndex);
+    if run.graph.is_sequential() {
+        move_floor_with_state(seen, run, marks, confirmed, room_left(seen, run, &needs));
+    } else {
+        marks.floor = marks.floor.max(confirmed);
+        // The last stage with state may just have been retired.
+        (marks.snapshot, marks.saving) = (Vec::new(), None);
     }
+    move_limit(seen, run, &needs, marks);
+    move_horizon(seen, run, marks);
+    marks.window = next_window(seen, run, marks);
+}
 
-    /// A punctual reader of state stays live for as long as it is the cluster that keeps it waiting. As replay it would
-    /// get a quarter of a core, and share no work with the readers ahead of it, so it would never catch up.
-    fn move_live(&self, graph: &Graph, marks: &mut Watermarks) {
-        let readers = self.readers_of_state().into_iter().map(|(reader, stream)| {
-            (progress(graph, stream, reader.delivered, marks.floor), reader.waiting.is_some())
-        });
-        let readers: Vec<_> = readers.collect();
-        let (from_state, is_waiting) = readers.iter().copied().max().unwrap_or((marks.floor, false));
-        let near =
-            readers.iter().map(|&(at, _)| at).filter(|at| at.0 + NEAR_WINDOWS * marks.window >= from_state.0);
-        marks.trailing_from_state = near.min().unwrap_or(from_state);
-        let stays_live = is_waiting && from_state.0 + marks.window / 2 >= marks.live.0;
-        marks.delivered_from_state = from_state;
-        marks.live = if stays_live { from_state.min(marks.delivered) } else { marks.delivered };
+/// How far the floor may rise. With no subscription at all it stays, so that input waits for the first.
+fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Position {
+    let view = seen.view();
+    if !run.has_subscribers(view) {
+        return Position(0);
     }
+    let position = |subscription: &Subscription| {
+        let stream = run.graph.outputs[subscription.output].stream;
+        let is_finished = subscription.confirmed >= run.length(stream);
+        if is_finished { Position(u64::MAX) } else { run.graph.position_of(stream, subscription.confirmed) }
+    };
+    // A guest's fault can leave no output at all. The input from there on is kept for another guest.
+    let usable = run.graph.last_removal().map_or(marks.ingested, |last| last.min(marks.ingested));
+    let held = view.holding_subscriptions().map(position).fold(usable, Position::min);
+    // A best-effort consumer that is a moment behind the others should miss nothing. It is lent only room that
+    // the run can spare, so it can never keep the floor from rising.
+    let spare = marks.limit.0.saturating_sub(run.least_limit(marks.floor));
+    let grace = (BEST_EFFORT_WINDOWS * marks.window).min(spare / 4);
+    let connected =
+        view.subscriptions.iter().filter(|it| it.is_best_effort && seen.consumer_of(it).is_some());
+    connected.map(position).fold(held, Position::min).max(Position(held.0.saturating_sub(grace)))
+}
 
-    /// Reports are forgotten with each leader, and a source that was refused beyond its input's end makes no more.
-    /// But the committed mark still shows that every source got that far, or to the end.
-    pub(in crate::controller) fn acknowledged(&self, run: &ResolvedRun, source: SourceId) -> u64 {
-        let entry = &self.view().sources[source];
-        let reported = self.flow.acknowledged.get(&source).copied().unwrap_or(0);
-        let passed = run.graph.input_before(entry.input, self.view().marks.ingested);
-        entry.acknowledged.max(reported).max(passed.min(run.bounds.ends[entry.input]))
-    }
+fn next_window(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> u64 {
+    let (graph, roster, old) = (&run.graph, &seen.view().roster, marks.window);
+    let Some(plan) = run.plans.values().next_back() else { return old };
+    let profiles = || roster.serving().filter_map(|node| Some(&roster.get(node)?.profile));
+    let span = plan.plan.pieces.iter().map(|piece| piece.span).max().unwrap_or(graph.frame);
+    let wanted = seen.flow().ingress.over(WINDOW).max(seen.flow().delivery.over(WINDOW));
+    // Enough to keep every core busy, but not far beyond the input: a switch must make every standing request again.
+    let busy = 4 * span * profiles().map(|profile| profile.cores as u64).sum::<u64>();
+    let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted;
+    let wanted = wanted.max(busy.min(near.max(IDLE_UNITS * span)));
+    // What is asked for is computed, and must wait in memory for its slowest reader.
+    let exports =
+        (0..plan.plan.pieces.len()).flat_map(|piece| plan.exports(piece)).map(|&stream| &plan.graph[stream]);
+    let bytes: f64 = exports
+        .map(|stream| stream.shape.bytes() as f64 * stream.rate.count as f64 / stream.rate.per as f64)
+        .sum();
+    let positions_in = |memory: f64, bytes: f64| (memory / WINDOW_MEMORY_PARTS as f64 / bytes) as u64;
+    let fits = positions_in(profiles().map(|profile| profile.memory_bytes as f64).sum(), bytes);
+    // What comes from state is pinned, and it all lies on the few nodes that have that state.
+    let fits = bytes_from_state(plan)
+        .into_iter()
+        .filter_map(|(node, bytes)| Some(positions_in(roster.get(node)?.profile.memory_bytes as f64, bytes)))
+        .fold(fits, u64::min);
+    let window = wanted.min(fits).max(2 * span);
+    // A mark that never rests would mean a commit with every tick.
+    if window.abs_diff(old) * 8 > old { window } else { old }
+}
 
-    /// For each input, the tokens that all its sources have, given how many each source has.
-    pub(in crate::controller) fn input_tokens(
-        &self,
-        run: &ResolvedRun,
-        of_source: impl Fn(SourceId) -> u64,
-    ) -> Vec<u64> {
-        let inputs = run.bounds.ends.iter().enumerate().map(|(input, &end)| {
-            let sources = self.view().sources.iter().enumerate().filter(|(_, source)| source.input == input);
-            let is_covered = sources.clone().map(|(_, source)| source.range.len()).sum::<usize>()
-                == input_width(&run.graph, input);
-            sources.map(|(id, _)| of_source(id)).min().filter(|_| is_covered).unwrap_or(0).min(end)
-        });
-        inputs.collect()
-    }
+/// The nodes that get new input, each with its share.
+fn input_shares(seen: Observed<'_>) -> &[(NodeId, u32)] {
+    seen.view().placements.0.last().map_or(&[], |placement| &placement.shares)
+}
 
-    /// For each input, the tokens that this leader knows to be acknowledged. There may be more.
-    pub(in crate::controller) fn acknowledged_inputs(&self, run: &ResolvedRun) -> Vec<u64> {
-        self.input_tokens(run, |source| self.acknowledged(run, source))
-    }
+/// A punctual reader of state stays live for as long as it is the cluster that keeps it waiting. As replay it would
+/// get a quarter of a core, and share no work with the readers ahead of it, so it would never catch up.
+pub fn move_live(seen: Observed, graph: &Graph, marks: &mut Watermarks) {
+    let readers = seen.readers_of_state().into_iter().map(|(reader, stream)| {
+        (progress(graph, stream, reader.delivered, marks.floor), reader.waiting.is_some())
+    });
+    let readers: Vec<_> = readers.collect();
+    let (from_state, is_waiting) = readers.iter().copied().max().unwrap_or((marks.floor, false));
+    let near =
+        readers.iter().map(|&(at, _)| at).filter(|at| at.0 + NEAR_WINDOWS * marks.window >= from_state.0);
+    marks.trailing_from_state = near.min().unwrap_or(from_state);
+    let stays_live = is_waiting && from_state.0 + marks.window / 2 >= marks.live.0;
+    marks.delivered_from_state = from_state;
+    marks.live = if stays_live { from_state.min(marks.delivered) } else { marks.delivered };
+}
 
-    pub(in crate::controller) fn ingested(&self, run: &ResolvedRun) -> Position {
-        let (mut open, mut ended) = (None::<Position>, Position(0));
-        for (input, tokens) in self.acknowledged_inputs(run).into_iter().enumerate() {
-            let (position, end) = (input_position(&run.graph, input, tokens), run.bounds.ends[input]);
-            match tokens >= end {
-                true => ended = ended.max(position).max(Position(1)),
-                false => open = Some(open.map_or(position, |open| open.min(position))),
-            }
-        }
-        open.unwrap_or(ended)
-    }
+/// Chooses where snapshots lie, while the disks have `room` for so many more positions.
+///
+/// A chain keeps only the carry that it is told to, and runs ahead of its readers. So the next snapshot is announced
+/// before any chain gets there, and is then waited for. But if the room may be needed, or the readers have come to
+/// rest, it goes as far on as they allow, although that may take a replay.
+fn move_floor_with_state(
+    seen: Observed,
+    run: &ResolvedRun,
+    marks: &mut Watermarks,
+    confirmed: Position,
+    room: u64,
+) {
+    let (graph, interval) = (&run.graph, snapshot_interval(&run.graph, room));
+    let on_grid = |position: Position| Position(position.0 / interval * interval);
+    let confirmations = seen.view().subscriptions.iter().map(|subscription| {
+        progress(graph, graph.outputs[subscription.output].stream, subscription.confirmed, marks.floor)
+    });
+    let furthest = confirmations.fold(marks.floor, Position::max);
+    marks.passed = confirmed.min(furthest);
+    // Between rare outputs, `confirmed` runs ahead of the work. A snapshot that far on would free no input
+    // until the work had got there, so the floor follows in steps.
+    let step = Position(marks.floor.0 + interval.max(marks.window / 2));
+    let can_wait = (seen.flow().delivery.rate() > 0.0 || seen.flow().state.rate() > 0.0)
+        && (run.has_ended() || room > ROOM_TO_WAIT * (marks.window + interval));
+    let due = match can_wait {
+        true if marks.next_snapshot <= confirmed => marks.next_snapshot,
+        true => marks.floor,
+        false => on_grid(confirmed.min(furthest.max(step))),
+    };
+    move_snapshot(seen, marks, confirmed, due);
 
-    /// How far the floor may rise. With no subscription at all it stays, so that input waits for the first.
-    fn confirmed(&self, run: &ResolvedRun, marks: &Watermarks) -> Position {
-        let view = self.view();
-        if !run.has_subscribers(view) {
-            return Position(0);
-        }
-        let position = |subscription: &Subscription| {
-            let stream = run.graph.outputs[subscription.output].stream;
-            let is_finished = subscription.confirmed >= run.length(stream);
-            if is_finished {
-                Position(u64::MAX)
-            } else {
-                run.graph.position_of(stream, subscription.confirmed)
-            }
-        };
-        // A guest's fault can leave no output at all. The input from there on is kept for another guest.
-        let usable = run.graph.last_removal().map_or(marks.ingested, |last| last.min(marks.ingested));
-        let held = view.holding_subscriptions().map(position).fold(usable, Position::min);
-        // A best-effort consumer that is a moment behind the others should miss nothing. It is lent only room that
-        // the run can spare, so it can never keep the floor from rising.
-        let spare = marks.limit.0.saturating_sub(run.least_limit(marks.floor));
-        let grace = (BEST_EFFORT_WINDOWS * marks.window).min(spare / 4);
-        let connected =
-            view.subscriptions.iter().filter(|it| it.is_best_effort && self.consumer_of(it).is_some());
-        connected.map(position).fold(held, Position::min).max(Position(held.0.saturating_sub(grace)))
-    }
+    let after = |position: Position| Position((position.0 + 1).next_multiple_of(interval));
+    let next = match &marks.saving {
+        &Some((position, _)) if position > marks.floor => position,
+        _ if !can_wait => after(marks.floor),
+        _ if marks.next_snapshot > marks.floor => marks.next_snapshot,
+        _ => after(reach_of_last_reader(seen, graph, marks).max(marks.floor)),
+    };
+    // No chain will get beyond the end of the stream.
+    let last = Some(on_grid(marks.ingested)).filter(|&last| run.has_ended() && last > marks.floor);
+    marks.next_snapshot = if marks.saving.is_none() { next.min(last.unwrap_or(next)) } else { next };
+}
 
-    /// Chooses where snapshots lie, while the disks have `room` for so many more positions.
-    ///
-    /// A chain keeps only the carry that it is told to, and runs ahead of its readers. So the next snapshot is announced
-    /// before any chain gets there, and is then waited for. But if the room may be needed, or the readers have come to
-    /// rest, it goes as far on as they allow, although that may take a replay.
-    fn move_floor_with_state(
-        &self,
-        run: &ResolvedRun,
-        marks: &mut Watermarks,
-        confirmed: Position,
-        room: u64,
-    ) {
-        let (graph, interval) = (&run.graph, snapshot_interval(&run.graph, room));
-        let on_grid = |position: Position| Position(position.0 / interval * interval);
-        let confirmations = self.view().subscriptions.iter().map(|subscription| {
-            progress(graph, graph.outputs[subscription.output].stream, subscription.confirmed, marks.floor)
-        });
-        let furthest = confirmations.fold(marks.floor, Position::max);
-        marks.passed = confirmed.min(furthest);
-        // Between rare outputs, `confirmed` runs ahead of the work. A snapshot that far on would free no input
-        // until the work had got there, so the floor follows in steps.
-        let step = Position(marks.floor.0 + interval.max(marks.window / 2));
-        let can_wait = (self.flow.delivery.rate() > 0.0 || self.flow.state.rate() > 0.0)
-            && (run.has_ended() || room > ROOM_TO_WAIT * (marks.window + interval));
-        let due = match can_wait {
-            true if marks.next_snapshot <= confirmed => marks.next_snapshot,
-            true => marks.floor,
-            false => on_grid(confirmed.min(furthest.max(step))),
-        };
-        self.move_snapshot(marks, confirmed, due);
+/// How far the chains can have gone for the last of their readers, by the time that a commit is known.
+fn reach_of_last_reader(seen: Observed, graph: &Graph, marks: &Watermarks) -> Position {
+    let readers = seen.readers_of_state().into_iter();
+    let last = readers.map(|(reader, stream)| progress(graph, stream, reader.delivered, marks.floor)).min();
+    let asked = Position(last.unwrap_or(marks.floor).0.saturating_add(2 * marks.window));
+    reach_of_state(seen).unwrap_or_default().min(asked).max(marks.passed)
+}
 
-        let after = |position: Position| Position((position.0 + 1).next_multiple_of(interval));
-        let next = match &marks.saving {
-            &Some((position, _)) if position > marks.floor => position,
-            _ if !can_wait => after(marks.floor),
-            _ if marks.next_snapshot > marks.floor => marks.next_snapshot,
-            _ => after(self.reach_of_last_reader(graph, marks).max(marks.floor)),
-        };
-        // No chain will get beyond the end of the stream.
-        let last = Some(on_grid(marks.ingested)).filter(|&last| run.has_ended() && last > marks.floor);
-        marks.next_snapshot = if marks.saving.is_none() { next.min(last.unwrap_or(next)) } else { next };
-    }
-
-    /// How far the chains can have gone for the last of their readers, by the time that a commit is known.
-    fn reach_of_last_reader(&self, graph: &Graph, marks: &Watermarks) -> Position {
-        let readers = self.readers_of_state().into_iter();
-        let last =
-            readers.map(|(reader, stream)| progress(graph, stream, reader.delivered, marks.floor)).min();
-        let asked = Position(last.unwrap_or(marks.floor).0.saturating_add(2 * marks.window));
-        self.reach_of_state().unwrap_or_default().min(asked).max(marks.passed)
-    }
-
-    /// State cannot run backwards, so the floor moves only to a snapshot that is whole on two nodes. A new one lies at `due`.
-    fn move_snapshot(&self, marks: &mut Watermarks, confirmed: Position, due: Position) {
-        let roster = &self.view().roster;
-        let holders = |position| -> Vec<NodeId> {
-            roster
-                .alive()
-                .filter(|&node| self.report(node).is_some_and(|report| self.has_snapshot(report, position)))
-                .collect()
-        };
-        let have = if marks.floor.0 > 0 { holders(marks.floor) } else { Vec::new() };
-        // Nodes are asked in this order, and one that has lost the snapshot would only keep the asker waiting.
-        marks.snapshot.sort_by_key(|node| !have.contains(node));
-        // A saver keeps what it has of a snapshot until the floor has passed that, and has room for no third one.
-        let begun = marks.saving.as_ref().map(|&(position, _)| position);
-        let begun = begun.filter(|&position| marks.floor < position && position <= confirmed);
-        if let Some((position, nodes)) = marks.saving.take().filter(|&(position, _)| position >= marks.floor)
+/// State cannot run backwards, so the floor moves only to a snapshot that is whole on two nodes. A new one lies at `due`.
+fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, due: Position) {
+    let roster = &seen.view().roster;
+    let holders = |position| -> Vec<NodeId> {
+        roster
+            .alive()
+            .filter(|&node| seen.report(node).is_some_and(|report| seen.has_snapshot(report, position)))
+            .collect()
+    };
+    let have = if marks.floor.0 > 0 { holders(marks.floor) } else { Vec::new() };
+    // Nodes are asked in this order, and one that has lost the snapshot would only keep the asker waiting.
+    marks.snapshot.sort_by_key(|node| !have.contains(node));
+    // A saver keeps what it has of a snapshot until the floor has passed that, and has room for no third one.
+    let begun = marks.saving.as_ref().map(|&(position, _)| position);
+    let begun = begun.filter(|&position| marks.floor < position && position <= confirmed);
+    if let Some((position, nodes)) = marks.saving.take().filter(|&(position, _)| position >= marks.floor) {
+        let have = holders(position);
+        let is_fit = |node: &NodeId| have.contains(node) || can_save(seen, *node);
+        if position > confirmed.max(marks.floor)
+            || !nodes.iter().all(|node| roster.serves(*node) && is_fit(node))
         {
-            let have = holders(position);
-            let is_fit = |node: &NodeId| have.contains(node) || self.can_save(*node);
-            if position > confirmed.max(marks.floor)
-                || !nodes.iter().all(|node| roster.serves(*node) && is_fit(node))
-            {
-                // A consumer has gone back, or a saver has failed. Another is chosen below.
-            } else if nodes.iter().all(|node| have.contains(node)) {
-                (marks.floor, marks.snapshot) = (position, nodes);
-                return;
-            } else {
-                marks.saving = Some((position, nodes));
-                return;
-            }
-        }
-        for &node in have.iter().filter(|node| !marks.snapshot.contains(node)).collect::<Vec<_>>() {
-            marks.snapshot.insert(0, node);
-        }
-        let is_sound =
-            |node: NodeId| roster.serves(node) && (have.contains(&node) || self.report(node).is_none());
-        let sound: Vec<NodeId> = marks.snapshot.iter().copied().filter(|&node| is_sound(node)).collect();
-        let is_apart = |node: NodeId| !roster.share_a_host(sound[0], node);
-        let is_safe = marks.floor.0 == 0
-            || (sound.len() >= 2
-                && (sound.iter().any(|&node| is_apart(node))
-                    || !roster.serving().any(|node| is_apart(node) && self.can_save(node))));
-        let position = begun.unwrap_or(due.max(marks.floor));
-        if position > marks.floor || !is_safe {
-            let frame = position.0 / self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
-            let kept = have.iter().copied().filter(|&node| position == marks.floor && roster.serves(node));
-            let others = self
-                .log
-                .draft
-                .candidates(frame)
-                .into_iter()
-                .chain(roster.serving())
-                .filter(|&node| self.can_save(node));
-            // A disk that is too full for a block may still take a snapshot, and only a snapshot can empty it.
-            let mut troubled: Vec<_> = roster
-                .serving()
-                .filter(|&node| !self.is_quiet(node) && self.report(node).is_some())
-                .collect();
-            // Nodes with failing disks take turns, when no others are left.
-            let turn = self.now.div_duration_f64(DISK_TIMEOUT) as usize % troubled.len().max(1);
-            troubled.rotate_left(turn);
-            let fit: Vec<NodeId> = kept.chain(others).collect();
-            let mut all = fit.iter().chain(&troubled).copied();
-            marks.saving = all.next().and_then(|first| {
-                let apart = fit.iter().copied().find(|&node| !roster.share_a_host(first, node));
-                Some((position, vec![first, apart.or_else(|| all.find(|&node| node != first))?]))
-            });
+            // A consumer has gone back, or a saver has failed. Another is chosen below.
+        } else if nodes.iter().all(|node| have.contains(node)) {
+            (marks.floor, marks.snapshot) = (position, nodes);
+            return;
+        } else {
+            marks.saving = Some((position, nodes));
+            return;
         }
     }
-
-    /// A report from before an amendment speaks of another snapshot, if the amendment lies before its position.
-    pub(in crate::controller) fn has_snapshot(&self, report: &NodeReport, position: Position) -> bool {
-        report.snapshots.contains(&position) && report.version >= self.view().amendments.version_at(position)
+    for &node in have.iter().filter(|node| !marks.snapshot.contains(node)).collect::<Vec<_>>() {
+        marks.snapshot.insert(0, node);
     }
-
-    fn can_save(&self, node: NodeId) -> bool {
-        !self.is_quiet(node) && self.report(node).is_some_and(|report| report.disk_trouble.is_none())
-    }
-
-    /// The nodes that get new input, each with its share.
-    fn shares(&self) -> &[(NodeId, u32)] {
-        self.view().placements.0.last().map_or(&[], |placement| &placement.shares)
-    }
-
-    /// How many positions those nodes can hold.
-    fn capacity(&self, needs: &StorageNeeds, saved_bytes: f64) -> u64 {
-        let roster = &self.view().roster;
-        let nodes =
-            self.shares().iter().filter_map(|&(node, share)| Some((&roster.get(node)?.profile, share)));
-        needs.window(nodes, saved_bytes).min(1 << 50)
-    }
-
-    /// How many more positions can surely be taken in before the floor must rise.
-    fn room_left(&self, run: &ResolvedRun, needs: &StorageNeeds) -> u64 {
-        if self.flow.arrivals.lull(self.now) > LULL {
-            return 0;
-        }
-        let frames = (self.newest_frame(run) + 1).saturating_sub(self.view().marks.first_frame);
-        self.capacity(needs, 0.0).saturating_sub(frames * run.graph.frame)
-    }
-
-    /// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
-    fn move_limit(&self, run: &ResolvedRun, needs: &StorageNeeds, marks: &mut Watermarks) {
-        let (graph, view, shares) = (&run.graph, self.view(), self.shares());
-        let window = |saved_bytes| self.capacity(needs, saved_bytes);
-        let reports =
-            shares.iter().filter_map(|&(node, _)| self.report(node)).filter(|it| it.saved_bytes > 0);
-        let fits = window(reports.clone().map(|report| report.saved_bytes as f64).sum());
-
-        let wanted_from = self.flow.trail.kept_from(view.run.as_ref().map_or(Duration::ZERO, |run| run.keep));
-        // Input that is only kept for its own sake gives way to what the floor needs.
-        let least_limit = run.least_limit(marks.floor);
-        let fits_from = marks.ingested.0.saturating_sub(fits / 2).max(least_limit.saturating_sub(fits));
-        let kept_from = wanted_from.max(fits_from) / graph.frame;
-        marks.first_frame = marks.first_frame.max(first_frame_needed(graph, marks.floor).min(kept_from));
-
-        // What packing had saved goes with the input that is freed, so it counts from where the reports begin.
-        let saved_from = reports.map(|report| report.first_frame).fold(marks.first_frame, u64::min);
-        let room = (saved_from * graph.frame + fits).max(marks.first_frame * graph.frame + window(0.0));
-        marks.limit = marks.limit.max(Position(room.max(least_limit)));
-    }
-
-    fn move_horizon(&self, run: &ResolvedRun, marks: &mut Watermarks) {
-        let Some(lead) = self.view().run.as_ref().and_then(|run| run.lead) else { return };
-        // What a guest makes of its initial tokens lies just after its start, which may be the very end of the input.
-        let ahead = self.flow.trail.ahead(lead).max(u64::from(run.has_ended()));
-        let front = run.graph.front(Position(marks.ingested.0 + ahead), &run.bounds.ends);
-        marks.horizon = marks.horizon.max(run.graph.tables_needed(&front));
-    }
-
-    fn window(&self, run: &ResolvedRun, marks: &Watermarks) -> u64 {
-        let (graph, roster, old) = (&run.graph, &self.view().roster, marks.window);
-        let Some(plan) = run.plans.values().next_back() else { return old };
-        let profiles = || roster.serving().filter_map(|node| Some(&roster.get(node)?.profile));
-        let span = plan.plan.pieces.iter().map(|piece| piece.span).max().unwrap_or(graph.frame);
-        let wanted = self.flow.ingress.over(WINDOW).max(self.flow.delivery.over(WINDOW));
-        // Enough to keep every core busy, but not far beyond the input: a switch must make every standing request again.
-        let busy = 4 * span * profiles().map(|profile| profile.cores as u64).sum::<u64>();
-        let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted;
-        let wanted = wanted.max(busy.min(near.max(IDLE_UNITS * span)));
-        // What is asked for is computed, and must wait in memory for its slowest reader.
-        let exports = (0..plan.plan.pieces.len())
-            .flat_map(|piece| plan.exports(piece))
-            .map(|&stream| &plan.graph[stream]);
-        let bytes: f64 = exports
-            .map(|stream| stream.shape.bytes() as f64 * stream.rate.count as f64 / stream.rate.per as f64)
-            .sum();
-        let positions_in = |memory: f64, bytes: f64| (memory / WINDOW_MEMORY_PARTS as f64 / bytes) as u64;
-        let fits = positions_in(profiles().map(|profile| profile.memory_bytes as f64).sum(), bytes);
-        // What comes from state is pinned, and it all lies on the few nodes that have that state.
-        let fits = bytes_from_state(plan)
+    let is_sound =
+        |node: NodeId| roster.serves(node) && (have.contains(&node) || seen.report(node).is_none());
+    let sound: Vec<NodeId> = marks.snapshot.iter().copied().filter(|&node| is_sound(node)).collect();
+    let is_apart = |node: NodeId| !roster.share_a_host(sound[0], node);
+    let is_safe = marks.floor.0 == 0
+        || (sound.len() >= 2
+            && (sound.iter().any(|&node| is_apart(node))
+                || !roster.serving().any(|node| is_apart(node) && can_save(seen, node))));
+    let position = begun.unwrap_or(due.max(marks.floor));
+    if position > marks.floor || !is_safe {
+        let frame = position.0 / seen.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
+        let kept = have.iter().copied().filter(|&node| position == marks.floor && roster.serves(node));
+        let others = seen
+            .log
+            .draft
+            .candidates(frame)
             .into_iter()
-            .filter_map(|(node, bytes)| {
-                Some(positions_in(roster.get(node)?.profile.memory_bytes as f64, bytes))
-            })
-            .fold(fits, u64::min);
-        let window = wanted.min(fits).max(2 * span);
-        // A mark that never rests would mean a commit with every tick.
-        if window.abs_diff(old) * 8 > old { window } else { old }
+            .chain(roster.serving())
+            .filter(|&node| can_save(seen, node));
+        // A disk that is too full for a block may still take a snapshot, and only a snapshot can empty it.
+        let mut troubled: Vec<_> =
+            roster.serving().filter(|&node| !seen.is_quiet(node) && seen.report(node).is_some()).collect();
+        // Nodes with failing disks take turns, when no others are left.
+        let turn = seen.now.div_duration_f64(DISK_TIMEOUT) as usize % troubled.len().max(1);
+        troubled.rotate_left(turn);
+        let fit: Vec<NodeId> = kept.chain(others).collect();
+        let mut all = fit.iter().chain(&troubled).copied();
+        marks.saving = all.next().and_then(|first| {
+            let apart = fit.iter().copied().find(|&node| !roster.share_a_host(first, node));
+            Some((position, vec![first, apart.or_else(|| all.find(|&node| node != first))?]))
+        });
     }
+}
+
+fn can_save(seen: Observed, node: NodeId) -> bool {
+    !seen.is_quiet(node) && seen.report(node).is_some_and(|report| report.disk_trouble.is_none())
+}
+
+/// How many positions those nodes can hold.
+fn capacity(seen: Observed, needs: &StorageNeeds, saved_bytes: f64) -> u64 {
+    let roster = &seen.view().roster;
+    let nodes =
+        input_shares(seen).iter().filter_map(|&(node, share)| Some((&roster.get(node)?.profile, share)));
+    needs.window(nodes, saved_bytes).min(1 << 50)
+}
+
+/// How many more positions can surely be taken in before the floor must rise.
+fn room_left(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds) -> u64 {
+    if seen.flow().arrivals.lull(seen.now) > LULL {
+        return 0;
+    }
+    let frames = (seen.newest_frame(run) + 1).saturating_sub(seen.view().marks.first_frame);
+    capacity(seen, needs, 0.0).saturating_sub(frames * run.graph.frame)
+}
+
+/// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
+fn move_limit(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds, marks: &mut Watermarks) {
+    let (graph, view, shares) = (&run.graph, seen.view(), input_shares(seen));
+    let window = |saved_bytes| capacity(seen, needs, saved_bytes);
+    let reports = shares.iter().filter_map(|&(node, _)| seen.report(node)).filter(|it| it.saved_bytes > 0);
+    let fits = window(reports.clone().map(|report| report.saved_bytes as f64).sum());
+
+    let wanted_from = seen.flow().trail.kept_from(view.run.as_ref().map_or(Duration::ZERO, |run| run.keep));
+    // Input that is only kept for its own sake gives way to what the floor needs.
+    let least_limit = run.least_limit(marks.floor);
+    let fits_from = marks.ingested.0.saturating_sub(fits / 2).max(least_limit.saturating_sub(fits));
+    let kept_from = wanted_from.max(fits_from) / graph.frame;
+    marks.first_frame = marks.first_frame.max(first_frame_needed(graph, marks.floor).min(kept_from));
+
+    // What packing had saved goes with the input that is freed, so it counts from where the reports begin.
+    let saved_from = reports.map(|report| report.first_frame).fold(marks.first_frame, u64::min);
+    let room = (saved_from * graph.frame + fits).max(marks.first_frame * graph.frame + window(0.0));
+    marks.limit = marks.limit.max(Position(room.max(least_limit)));
+}
+
+fn move_horizon(seen: Observed, run: &ResolvedRun, marks: &mut Watermarks) {
+    let Some(lead) = seen.view().run.as_ref().and_then(|run| run.lead) else { return };
+    // What a guest makes of its initial tokens lies just after its start, which may be the very end of the input.
+    let ahead = seen.flow().trail.ahead(lead).max(u64::from(run.has_ended()));
+    let front = run.graph.front(Position(marks.ingested.0 + ahead), &run.bounds.ends);
+    marks.horizon = marks.horizon.max(run.graph.tables_needed(&front));
+}
+
+/// How far the foremost reader has got, if there is a reader.
+pub fn furthest_delivered(seen: Observed, graph: &Graph, floor: Position) -> Option<Position> {
+    // The gauge never falls, so a start that was only asked for would hide the backlog for good.
+    let delivered = seen
+        .consumers()
+        .filter(|(consumer, _)| !seen.starts_beyond_state(consumer))
+        .map(|(consumer, stream)| progress(graph, stream, consumer.delivered, floor));
+    delivered.max()
+}
+
+/// How far the quickest shard with state says that it has got.
+pub fn furthest_state(seen: Observed, run: &ResolvedRun) -> Position {
+    let reports = seen.membership.reports().values().filter(|report| report.run == Some(run.id));
+    reports.map(|report| report.state_reached).max().unwrap_or_default()
 }

@@ -1,0 +1,102 @@
+//! Checks what a source asks for, and what it says of itself, against the view.
+
+use std::ops::Range;
+
+use retune_graph::overlap;
+
+use crate::Failure;
+use crate::controller::observed::Observed;
+use crate::model::block::SourceId;
+use crate::model::frames::{frame_tokens, input_width};
+use crate::model::view::{OPEN_END, RunId, SourceEntry};
+use crate::settings::MAX_UNSEEN_FRAMES;
+use crate::wire::request::Request;
+
+/// How far a source may be ahead of the nodes' last reports, and still be believed at once.
+const UNREPORTED_FRAMES: u64 = 2 * MAX_UNSEEN_FRAMES;
+
+/// The source of exactly this range, if there is one. A range that overlaps another source's is refused.
+pub fn find_source(seen: Observed, input: usize, range: &Range<usize>) -> Result<Option<SourceId>, String> {
+    let graph = &seen.current(None)?.graph;
+    let (name, width) = graph
+        .inputs
+        .get(input)
+        .map(|endpoint| (&endpoint.name, input_width(graph, input)))
+        .ok_or("no such input")?;
+    if range.is_empty() || range.end > width {
+        return Err(format!("cannot feed {range:?} of `{name}`, whose first axis is 0..{width}"));
+    }
+    let sources = &seen.view().sources;
+    let old =
+        sources.iter().position(|source| source.input == input && overlap(&source.range, range).is_some());
+    match old.map(|old| &sources[old].range).filter(|&theirs| theirs != range) {
+        Some(theirs) => Err(format!(
+            "`{name}` already has a source for {theirs:?}; a later one must take exactly that, or none of it"
+        )),
+        None => Ok(old),
+    }
+}
+
+/// Refuses a request in the name of an incarnation, unless that is the newest and its sender opened it.
+pub fn check_opener(seen: Observed, request: &Request) -> Result<(), String> {
+    let (Request::Adopt { run, source, incarnation, secret, .. }
+    | Request::Fill { run, source, incarnation, secret, .. }
+    | Request::Rejoin { run, source, incarnation, secret, .. }
+    | Request::Mark { run, source, incarnation, secret, .. }) = *request
+    else {
+        return Ok(());
+    };
+    let is_opener = source_entry(seen, run, source, incarnation)?.is_opened_by(incarnation, secret);
+    is_opener.then_some(()).ok_or_else(|| "another client has opened this source".into())
+}
+
+fn source_entry(
+    seen: Observed<'_>,
+    run: RunId,
+    source: SourceId,
+    incarnation: u32,
+) -> Result<&SourceEntry, String> {
+    seen.current(Some(run))?;
+    let entry = seen.view().sources.get(source).filter(|entry| entry.incarnation == incarnation);
+    entry.ok_or_else(|| Failure::Fenced.to_string())
+}
+
+/// No source is let beyond the limit, and to believe one that says so would set the nodes endless work.
+pub fn vouched(
+    seen: Observed,
+    run: RunId,
+    source: SourceId,
+    incarnation: u32,
+    acknowledged: u64,
+) -> Result<(), String> {
+    let (input, graph) =
+        (source_entry(seen, run, source, incarnation)?.input, &seen.current(Some(run))?.graph);
+    let last_frame = seen.view().marks.limit.0.div_ceil(graph.frame);
+    let is_possible = acknowledged <= frame_tokens(graph, input, last_frame).end;
+    is_possible.then_some(()).ok_or_else(|| format!("{acknowledged} tokens cannot have been stored yet"))
+}
+
+/// The most tokens that a source can have stored, going by what the nodes last said they hold.
+pub fn credible(seen: Observed, source: SourceId) -> u64 {
+    let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return 0 };
+    frame_tokens(&run.graph, view.sources[source].input, seen.newest_frame(run) + UNREPORTED_FRAMES).end
+}
+
+/// Refuses gaps that a filler may not fill with zeros.
+pub fn check_gaps(
+    seen: Observed,
+    run: RunId,
+    source: SourceId,
+    incarnation: u32,
+    gaps: &[Range<u64>],
+) -> Result<(), String> {
+    let (entry, running) = (source_entry(seen, run, source, incarnation)?, seen.current(Some(run))?);
+    let mut fills = entry.fills.clone();
+    let stored = seen.acknowledged(running, source).max(entry.adoptions.inherited());
+    let is_unacknowledged = entry.is_decided() && gaps.first().is_some_and(|gap| gap.start >= stored);
+    let is_open_ended = gaps.last().is_some_and(|gap| gap.end == OPEN_END);
+    if !(entry.is_absent && is_unacknowledged && is_open_ended && fills.extend(gaps)) {
+        return Err("only the tokens of an absent source that were never acknowledged can be filled".into());
+    }
+    Ok(())
+}

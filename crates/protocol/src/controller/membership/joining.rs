@@ -1,0 +1,54 @@
+//! Decides whether a node that calls may join, and under which number.
+
+use retune_compiler::NodeId;
+
+use super::doubts::new_doubt;
+use crate::Link;
+use crate::controller::observed::Observed;
+use crate::model::view::{Member, Profile, Standing};
+
+/// A node that may join.
+pub struct Joining {
+    pub node: NodeId,
+    /// Its new entry in the roster, unless the process is the one that is listed already.
+    pub new_process: Option<Member>,
+}
+
+/// Returns `None` if the node is refused. `is_fresh` says that the process has had no view yet.
+pub fn judge_join(
+    seen: Observed,
+    link: Link,
+    profile: Profile,
+    boot: u64,
+    is_fresh: bool,
+) -> Option<Joining> {
+    let roster = &seen.view().roster;
+    let node = roster.number_for(&profile.name);
+    let old = roster.get(node).cloned();
+    let is_taken =
+        seen.membership.detector().link(node).is_some_and(|other| other != link) && !seen.is_quiet(node);
+    // A process that has just locked the same folder has outlived the old one. But two machines may give the
+    // same host and path, so one that has been displaced must not take the name back in that way.
+    let is_rival = |old: &Member| {
+        (&old.profile.host, &old.profile.dir) != (&profile.host, &profile.dir)
+            || (old.boot != boot && !is_fresh)
+    };
+    if is_taken && old.as_ref().is_some_and(is_rival) {
+        tracing::warn!(name = profile.name, "a second node wants a name that is in use");
+        return None;
+    }
+    match &old {
+        Some(old) if old.boot == boot => return Some(Joining { node, new_process: None }),
+        Some(old) if old.standing == Standing::Expelled => return None,
+        _ => {}
+    }
+    tracing::info!(node = profile.name, address = profile.address, restarted = old.is_some(), "joined");
+    // It may have come back with an old or empty disk, and there is no telling.
+    let doubt = old.as_ref().filter(|old| old.is_relied_on()).and_then(|_| new_doubt(seen, true));
+    let shrunk = match old {
+        Some(old) if profile.memory_bytes < old.profile.memory_bytes => seen.log.next(),
+        old => old.map_or(0, |old| old.shrunk),
+    };
+    let member = Member { doubt, shrunk, ..Member::new(profile, boot, seen.log.next()) };
+    Some(Joining { node, new_process: Some(member) })
+}

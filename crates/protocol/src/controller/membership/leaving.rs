@@ -1,0 +1,160 @@
+//! Decides when a node may leave: a live one by `retune drain`, and a dead one by `retune forget`.
+
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use super::Membership;
+use super::doubts::{is_all_input_freed, is_repaired};
+use crate::Time;
+use crate::controller::observed::Observed;
+use crate::model::view::{PlanEntry, Standing, State};
+use crate::wire::report::NodeReport;
+
+/// How long `forget` waits for a lost node's blocks to be copied again.
+const FORGET_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The next step in draining a node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DrainStep {
+    Begin,
+    /// The node still has work, or blocks that are not yet safe without it.
+    Wait,
+    /// It has handed everything over. A new version of the roster makes every node confirm that.
+    AskAgain,
+    Finish,
+    AlreadyDone,
+}
+
+impl Membership {
+    /// Records a step that is being taken in this `version` of the view.
+    pub fn note_drain(&mut self, now: Time, version: u64, step: DrainStep) {
+        match step {
+            DrainStep::Begin => self.drain_began = now,
+            DrainStep::AskAgain => self.handed_over = version,
+            DrainStep::Wait | DrainStep::Finish | DrainStep::AlreadyDone => {}
+        }
+    }
+}
+
+/// What the drain of this node is to do now, or why it is refused.
+pub fn next_drain_step(seen: Observed, node: NodeId) -> Result<DrainStep, String> {
+    let view = seen.view();
+    let (name, state) = (view.roster.name(node), view.roster[node].state);
+    let step = match state {
+        State::Down => return Err(format!("{name} is down; its copies are being restored without it")),
+        State::Drained => DrainStep::AlreadyDone,
+        State::Up if view.roster.serving().count() <= 2 => {
+            return Err(format!(
+                "{name} is one of the last two nodes, and input needs two; add a node first"
+            ));
+        }
+        State::Up => DrainStep::Begin,
+        State::Draining => {
+            // An older plan gives it work for as long as some consumer reads from before the cut. Those that were
+            // made without it do not, or switches beside a reader that trails would put the drain off for ever.
+            let counts_on_it = |old: &PlanEntry| {
+                let teams = old.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
+                old.since <= view.roster[node].changed
+                    || teams.flat_map(|team| &team.shards).any(|shard| shard.nodes.contains(&node))
+            };
+            let has_work = view.plans.basis.contains(&node)
+                || (view.plans.log.iter().rev().skip(1).any(counts_on_it) && seen.flow().is_moving())
+                || seen.report(node).is_some_and(|report| report.usage.queue > 0);
+            let is_needed = has_work || scarce(seen, view.roster.serving(), |_, _| true) > 0;
+            if is_needed || !is_repaired(seen, view.roster.changed) {
+                return Ok(DrainStep::Wait);
+            }
+            // Every block is now on a node in service. But one that got it as a copy may have reported before
+            // that, so all are asked once more, under a new roster, whether their blocks are on two such nodes.
+            // That roster must change nothing else, or there are new blocks to hand over under it.
+            let has_news = view.roster.0.iter().any(|member| member.changed == view.roster.changed);
+            if seen.membership.handed_over != view.roster.changed || has_news {
+                DrainStep::AskAgain
+            } else {
+                DrainStep::Finish
+            }
+        }
+    };
+    Ok(step)
+}
+
+/// The standing that `forget` gives a node, or why it is refused.
+pub fn standing_once_forgotten(seen: Observed, node: NodeId, accept_loss: bool) -> Result<Standing, String> {
+    let roster = &seen.view().roster;
+    let (name, member) = (roster.name(node), &roster[node]);
+    if roster.is_alive(node) {
+        return Err(format!("{name} is not down; to take it out of service, drain it"));
+    }
+    let is_needed = member.is_awaited() && member.standing < Standing::WrittenOff;
+    if !accept_loss && member.standing == Standing::Member {
+        check_dispensable(seen, node)?;
+    }
+    let asked = if accept_loss && is_needed { Standing::WrittenOff } else { Standing::Forgotten };
+    Ok(asked.max(member.standing))
+}
+
+/// Whether a `forget` that came at that time should wait, since this node alone is lost and repair is under way.
+pub fn may_wait_for_repair(seen: Observed, node: NodeId, arrived: Time) -> bool {
+    let roster = &seen.view().roster;
+    roster[node].is_awaited() && roster.in_doubt().eq([node]) && seen.now < arrived + FORGET_TIMEOUT
+}
+
+/// An operator may scrap the disk of a node that is forgotten, so it takes the others' word that they have all
+/// its blocks twice. That no second loss is known is not enough: it may not have been noticed yet.
+fn check_dispensable(seen: Observed, node: NodeId) -> Result<(), String> {
+    let roster = &seen.view().roster;
+    let (what, why) = if roster[node].is_awaited() && !is_all_input_freed(seen) {
+        let is_unreadable = |&it: &NodeId| seen.report(it).is_some_and(|it| it.unreadable_copies > 0);
+        let why = if let Some(other) = roster.in_doubt().find(|&other| other != node) {
+            format!("{} also went down or restarted", roster.name(other))
+        } else if let Some(other) = roster.alive().find(|&other| seen.is_quiet(other)) {
+            format!("{} is silent too", roster.name(other))
+        } else if let Some(other) = roster.alive().find(is_unreadable) {
+            format!("{} has copies that cannot be read", roster.name(other))
+        } else {
+            "its blocks are still being copied again".into()
+        };
+        ("acknowledged input", why)
+    } else if lacks_table_or_snapshot(seen) {
+        ("a table or a snapshot", "no other node reports one".into())
+    } else {
+        return Ok(());
+    };
+    Err(format!(
+        "{} may have the last copy of {what}, since {why}; bring it back with its disk, or give that up \
+             with --accept-loss",
+        roster.name(node)
+    ))
+}
+
+/// How many of the tables in force, and of the snapshot at the floor, are not on two of `nodes` that
+/// together are enough.
+pub fn scarce(
+    seen: Observed,
+    nodes: impl Iterator<Item = NodeId> + Clone,
+    is_enough: impl Fn(NodeId, NodeId) -> bool,
+) -> u64 {
+    count_tables_and_snapshot(seen, |has| {
+        let mut holders = nodes.clone().filter(|&node| seen.report(node).is_some_and(has));
+        holders.next().is_none_or(|first| !holders.any(|node| is_enough(first, node)))
+    })
+}
+
+/// Whether a table in force, or the snapshot at the floor, is not known to be on any node that answers.
+fn lacks_table_or_snapshot(seen: Observed) -> bool {
+    let heard = seen.view().roster.alive().filter(|&node| !seen.is_quiet(node));
+    let reports = heard.filter_map(|node| seen.report(node));
+    // Before the first plan, the tables are still on their way to the nodes.
+    !seen.view().plans.log.is_empty() && count_tables_and_snapshot(seen, |has| !reports.clone().any(has)) > 0
+}
+
+/// For each table in force, and the snapshot at the floor, `counts` is given a test of whether a node has it.
+fn count_tables_and_snapshot(seen: Observed, counts: impl Fn(&dyn Fn(&NodeReport) -> bool) -> bool) -> u64 {
+    let view = seen.view();
+    let in_force = view.tables.iter().filter(|entry| entry.from.is_some() && !entry.expired);
+    let tables = in_force.filter(|entry| counts(&|report| report.tables.contains(&entry.hash))).count();
+    let snapshot =
+        !view.marks.snapshot.is_empty() && counts(&|report| seen.has_snapshot(report, view.marks.floor));
+    tables as u64 + u64::from(snapshot)
+}

@@ -1,0 +1,317 @@
+//! Edits the view's list of sources, and sends inventory polls and deals. The decisions are made in `ingest/`.
+
+use std::ops::Range;
+
+use retune_compiler::NodeId;
+
+use crate::controller::callers::admission::check_sources;
+use crate::controller::ingest::disks::check_new_source;
+use crate::controller::ingest::sources::{check_gaps, credible, find_source, vouched};
+use crate::controller::log::edit;
+use crate::controller::observed::observed;
+use crate::controller::requests::{DONE, Outcome};
+use crate::controller::{Controller, Pending};
+use crate::limits::MAX_FILLS;
+use crate::model::block::SourceId;
+use crate::model::deals::DealCursor;
+use crate::model::frames::frame_tokens;
+use crate::model::view::{Jury, Roster, RunId, SourceEntry};
+use crate::wire::inventory_poll::Answer;
+use crate::wire::report::Load;
+use crate::wire::request::{Adoption, Reply, Request};
+use crate::{Link, Message, Secret, Time};
+
+impl Controller {
+    pub(in crate::controller) fn open(
+        &mut self,
+        run: RunId,
+        input: usize,
+        range: Range<usize>,
+        is_filler: bool,
+        secret: Secret,
+    ) -> Outcome {
+        self.observed().current(Some(run))?;
+        let old = find_source(self.observed(), input, &range)?;
+        if is_filler && !old.is_some_and(|old| self.view().sources[old].is_absent) {
+            return Err("the source is not absent".into());
+        }
+        // A first incarnation scans nobody. Only a node's joining shows that our store has not forgotten others.
+        if self.membership.reports().is_empty() {
+            return Ok(None);
+        }
+        let source = old.map_or_else(|| self.add_source(input, range), Ok)?;
+        let entry = &mut edit!(self, sources)[source];
+        (entry.incarnation, entry.last_mark, entry.is_absent) = (entry.incarnation + 1, 0, is_filler);
+        entry.opener = secret.hash();
+        self.ingest.opened(self.now, source);
+        // Now, so that the adoption which follows finds room in the view as soon as input has been freed.
+        let (first_frame, graph) =
+            (self.view().marks.first_frame, self.observed().current(Some(run))?.graph.clone());
+        for entry in edit!(self, sources) {
+            entry.adoptions.forget_before(frame_tokens(&graph, entry.input, first_frame).start);
+        }
+        Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
+    }
+
+    fn add_source(&mut self, input: usize, range: Range<usize>) -> Result<SourceId, String> {
+        check_new_source(self.observed(), input, range.len())?;
+        edit!(self, sources).push(SourceEntry::new(input, range));
+        Ok(self.view().sources.len() - 1)
+    }
+
+    /// Replies with [`Reply::Done`] if it does nothing. The view that comes with that says why.
+    pub(in crate::controller) fn renew(
+        &mut self,
+        run: RunId,
+        (source, incarnation): (SourceId, u32),
+        is_stuck: bool,
+        secret: Secret,
+    ) -> Outcome {
+        self.observed().current(Some(run))?;
+        let view = self.view();
+        let is_worth_it = |jury: &Jury| jury.is_worth_renewing(&view.roster, source);
+        match view.sources.get(source).filter(|entry| entry.is_opened_by(incarnation, secret)) {
+            // The request may have waited for a leader, while other nodes went.
+            Some(entry) if is_stuck || entry.jury.as_ref().is_some_and(is_worth_it) => {
+                self.open(run, entry.input, entry.range.clone(), entry.is_absent, secret)
+            }
+            _ => DONE,
+        }
+    }
+
+    pub(in crate::controller) fn adopt(
+        &mut self,
+        run: RunId,
+        source: SourceId,
+        adoption: Adoption,
+        since: &mut Option<Time>,
+    ) -> Outcome {
+        if self.view().sources[source].is_decided() {
+            return DONE;
+        }
+        match self.ingest.judge_scan(observed!(self), run, source, &adoption, since)? {
+            None => return Ok(None),
+            Some(false) => return Ok(Some(Reply::ScanAgain)),
+            Some(true) => {}
+        }
+        let Adoption { found, write_offs, needs_jury, .. } = adoption;
+        let jury_bytes =
+            if needs_jury && self.view().sources[source].jury.is_none() { Jury::MAX_BYTES } else { 0 };
+        check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes)
+            .map_err(|error| error.to_string())?;
+        if write_offs.is_some() {
+            self.expel_written_off();
+        }
+        let jury = needs_jury.then(|| Jury::appoint(&self.view().roster, source));
+        let entry = &mut edit!(self, sources)[source];
+        entry.adoptions.push(entry.incarnation, found);
+        entry.jury = jury;
+        DONE
+    }
+
+    pub(in crate::controller) fn mark(
+        &mut self,
+        pending: &mut Pending,
+        run: RunId,
+        (source, incarnation): (SourceId, u32),
+        acknowledged: u64,
+        note: String,
+        end: bool,
+    ) -> Outcome {
+        vouched(self.observed(), run, source, incarnation, acknowledged)?;
+        // A late copy must not bring back an older note. The numbers of an incarnation's requests rise.
+        if pending.id <= self.view().sources[source].last_mark {
+            return DONE;
+        }
+        let since = *pending.since.get_or_insert(self.now);
+        if acknowledged > credible(self.observed(), source)
+            || (end && !self.ingest.may_end_stream(observed!(self), source, acknowledged, since)?)
+        {
+            return Ok(None);
+        }
+        let added = note.len().saturating_sub(self.view().sources[source].note.len());
+        check_sources(self.view(), added).map_err(|error| error.to_string())?;
+        let entry = &mut edit!(self, sources)[source];
+        (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
+        entry.last_mark = pending.id;
+        entry.end = entry.end.or(end.then_some(entry.acknowledged));
+        entry.is_absent &= entry.end.is_none();
+        DONE
+    }
+
+    /// A new process must not vote, since it does not know how the last one did.
+    pub(super) fn unseat(&mut self, node: NodeId) {
+        self.change_juries(|jury, _| {
+            let mut jury = jury.has_seat(node).then(|| jury.clone())?;
+            jury.unseat(node);
+            Some(jury)
+        });
+        self.name_chairs();
+    }
+
+    pub(super) fn name_chairs(&mut self) {
+        self.change_juries(Jury::with_chair);
+    }
+
+    /// `change` returns `None` for a jury that stays as it is.
+    fn change_juries(&mut self, change: impl Fn(&Jury, &Roster) -> Option<Jury>) {
+        for source in 0..self.view().sources.len() {
+            let view = self.view();
+            if let Some(jury) = view.sources[source].jury.as_ref().and_then(|it| change(it, &view.roster)) {
+                edit!(self, sources)[source].jury = Some(jury);
+            }
+        }
+    }
+
+    /// Marks the sources that have trailed the others, with nothing on its way, for as long as the program allows.
+    pub(in crate::controller) fn notice_absences(&mut self) {
+        if self.view().run.as_ref().is_none_or(|run| run.fill_after.iter().all(Option::is_none)) {
+            return;
+        }
+        let (asked, replicated) = self.ingest.learn_from_inventory_poll(observed!(self)).unzip();
+        // The source may never say so itself, and output must not wait for that.
+        for (source, tokens) in replicated.into_iter().flatten() {
+            self.progress.acknowledge(source, tokens);
+        }
+        for (source, away) in self.ingest.find_absent(observed!(self), asked) {
+            self.mark_absent(source, &format!("it was away for {:.1} s", away.as_secs_f64()));
+        }
+    }
+
+    fn mark_absent(&mut self, source: SourceId, why: &str) {
+        let (entry, Some(run)) = (&self.view().sources[source], &self.log.draft.run) else { return };
+        if !entry.is_absent && entry.end.is_none() {
+            let (input, range) = (&run.graph.inputs[entry.input].name, &entry.range);
+            self.decide(None, format!("zeros stand in for the source of `{input}` {range:?}, because {why}"));
+            edit!(self, sources)[source].is_absent = true;
+        }
+    }
+
+    /// `range` is made up of whole sources, or else becomes a new one.
+    pub(in crate::controller) fn declare_absent(&mut self, input: usize, range: Range<usize>) -> Outcome {
+        let within = self.view().sources.iter().enumerate().filter(|(_, entry)| {
+            entry.input == input && range.start <= entry.range.start && entry.range.end <= range.end
+        });
+        let covered: usize = within.clone().map(|(_, entry)| entry.range.len()).sum();
+        let mut sources: Vec<SourceId> = within.map(|(source, _)| source).collect();
+        if sources.is_empty() || covered < range.len() {
+            find_source(self.observed(), input, &range)?;
+            sources = vec![self.add_source(input, range)?];
+        }
+        sources.into_iter().for_each(|source| self.mark_absent(source, "the operator said so"));
+        DONE
+    }
+
+    pub(in crate::controller) fn fill(
+        &mut self,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        gaps: &[Range<u64>],
+    ) -> Outcome {
+        check_gaps(self.observed(), run, source, incarnation, gaps)?;
+        let graph = self.observed().running().graph.clone();
+        let is_full = |controller: &Controller| {
+            controller.view().sources.iter().map(|entry| entry.fills.count()).sum::<usize>() + gaps.len()
+                > MAX_FILLS
+        };
+        if is_full(self) {
+            let first_frame = self.view().marks.first_frame;
+            for entry in edit!(self, sources) {
+                entry.fills.forget_before(frame_tokens(&graph, entry.input, first_frame).start);
+            }
+        }
+        if is_full(self) {
+            return Err(format!("the input that is still held has {MAX_FILLS} fills already"));
+        }
+        edit!(self, sources)[source].fills.extend(gaps);
+        DONE
+    }
+
+    pub(in crate::controller) fn rejoin(
+        &mut self,
+        run: RunId,
+        source: SourceId,
+        incarnation: u32,
+        at: u64,
+    ) -> Outcome {
+        vouched(self.observed(), run, source, incarnation, at)?;
+        if at < self.observed().acknowledged(self.observed().current(Some(run))?, source) {
+            return Err("a source cannot rejoin among zeros that were acknowledged".into());
+        }
+        edit!(self, sources)[source].fills.close(at);
+        DONE
+    }
+
+    /// Begins an inventory poll if one is wanted, and asks the nodes that have yet to answer.
+    pub(in crate::controller) fn take_inventory_poll(&mut self) {
+        self.ingest.begin_wanted_poll(observed!(self));
+        // Only commits lift a seal, and a stream that is held up by one moves no mark.
+        if !self.is_stopping() && self.ingest.lift_seal(self.log.next()) {
+            edit!(self, marks);
+        }
+        self.ask_nodes();
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.pending.iter().any(|pending| matches!(pending.request, Request::Stop { .. }))
+    }
+
+    fn ask_nodes(&mut self) {
+        let Some((question, links)) = self.ingest.due_questions(observed!(self)) else { return };
+        for link in links {
+            if self.callers.get(&link).is_some_and(|caller| caller.have.version < question.version) {
+                self.tell(link);
+            }
+            self.send(link, Message::Count(question.clone()));
+        }
+    }
+
+    pub(in crate::controller) fn hear_inventory_poll(&mut self, link: Link, answer: Answer) {
+        let node = self.callers.get(&link).and_then(|caller| caller.node);
+        let node = node.filter(|&node| self.membership.detector().link(node) == Some(link));
+        if node.is_some_and(|node| self.ingest.hear_answer(node, answer)) {
+            self.end_leases();
+            self.retry_pending();
+            self.release_for_inventory_poll();
+        }
+    }
+
+    pub(in crate::controller) fn follow(&mut self, link: Link, run: RunId, have: DealCursor, sent: Time) {
+        let dealer = self.ingest.dealer().filter(|dealer| dealer.run() == run && self.log.has_term_begun());
+        let (Some(dealer), Some(caller)) = (dealer, self.callers.get_mut(&link)) else { return };
+        caller.dealt = Some(dealer.cursor());
+        let message =
+            Message::Dealt { batch: dealer.batch_for(have), echo: dealer.is_dealing().then_some(sent) };
+        self.send(link, message);
+    }
+
+    pub(in crate::controller) fn hear_load(&mut self, link: Link, load: Load) {
+        let node = self.callers.get(&link).and_then(|caller| caller.node);
+        if let Some(needs_deals) = node.and_then(|node| self.ingest.hear_load(self.now, node, load)) {
+            if needs_deals && self.log.has_term_begun() {
+                self.tell_deals(link);
+            }
+            self.deal();
+        }
+    }
+
+    /// Holds a round, if one is due.
+    pub(in crate::controller) fn deal(&mut self) {
+        let Some(audience) = self.ingest.hold_round(observed!(self)) else { return };
+        for link in self.nodes_first(|caller| caller.node.is_none_or(|node| audience.contains(&node))) {
+            self.tell_deals(link);
+        }
+    }
+
+    /// Sends a follower the deals that it has not been sent.
+    fn tell_deals(&mut self, link: Link) {
+        let (Some(dealer), Some(caller)) = (self.ingest.dealer(), self.callers.get_mut(&link)) else {
+            return;
+        };
+        if let Some(have) = caller.dealt.filter(|&have| have < dealer.cursor()) {
+            caller.dealt = Some(dealer.cursor());
+            self.send(link, Message::Dealt { batch: dealer.batch_for(have), echo: None });
+        }
+    }
+}

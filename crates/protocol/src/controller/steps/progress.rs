@@ -1,0 +1,266 @@
+//! Edits the watermarks, the subscriptions and the versions of tables. The decisions are made in `progress/`.
+
+use retune_graph::{Position, Slice};
+
+use crate::Time;
+use crate::controller::ingest::sources::{credible, vouched};
+use crate::controller::log::edit;
+use crate::controller::progress::followers::{is_followed, is_kept_for_followers, may_wait_for_followers};
+use crate::controller::progress::subscriptions::{Start, find_start};
+use crate::controller::progress::tables::{
+    check_is_live, earliest_update, is_ready_to_set, may_update_wait, passed_tables, spare_tables,
+    tables_with, too_late, unused_tables,
+};
+use crate::controller::progress::watermarks::{furthest_delivered, furthest_state, move_bounds, move_live};
+use crate::controller::requests::{DONE, Outcome};
+use crate::controller::{Controller, Pending};
+use crate::limits::MAX_GUEST_TABLES;
+use crate::model::view::{RunId, Subscription, TableEntry};
+use crate::wire::report::ClientReport;
+use crate::wire::request::{Reply, Request};
+
+impl Controller {
+    pub(in crate::controller) fn watch(&mut self, report: &ClientReport, version: u64) {
+        match report {
+            ClientReport::Source(source)
+                if vouched(
+                    self.observed(),
+                    source.run,
+                    source.source,
+                    source.incarnation,
+                    source.acknowledged,
+                )
+                .is_ok()
+                    && self.view().sources[source.source].is_opened_by(source.incarnation, source.secret) =>
+            {
+                let believed = source.acknowledged.min(credible(self.observed(), source.source));
+                let has_advanced = self.progress.acknowledge(source.source, believed);
+                self.ingest.hear_source(self.now, source, has_advanced);
+                let frame = self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
+                self.progress.note_next_frame(source.next_frame, frame);
+            }
+            ClientReport::Consumer(consumer) if self.view().run_id() == Some(consumer.run) => {
+                self.confirm(&consumer.subscription, consumer.output, consumer.confirmed, version);
+            }
+            _ => {}
+        }
+    }
+
+    pub(in crate::controller) fn move_marks(&mut self) {
+        let (Some(run), Some(settings)) = (&self.log.draft.run, self.view().run.as_ref()) else { return };
+        let (lead, keep) = (settings.lead.unwrap_or_default(), settings.keep);
+        let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
+        marks.ingested = marks.ingested.max(self.observed().ingested(run));
+        self.progress.record_ingested(self.now, &marks, lead, keep);
+        move_bounds(self.observed(), run, &mut marks);
+        marks.live_frame = self.ingest.live_frame(self.observed(), run);
+
+        let stored = Position((self.observed().newest_frame(run) + 1) * graph.frame).max(marks.ingested);
+        self.progress.move_frontier(&graph, stored);
+        let delivered = furthest_delivered(self.observed(), &graph, marks.floor);
+        let state = furthest_state(self.observed(), run);
+        self.progress.measure(self.now, &marks, delivered, state);
+        marks.delivered = self.progress.flow().delivery.position();
+        move_live(self.observed(), &graph, &mut marks);
+        if marks != *self.view().marks {
+            self.expire_tables(marks.floor);
+            *edit!(self, marks) = marks;
+            self.log.draft.refresh();
+        }
+    }
+
+    pub(in crate::controller) fn subscribe(
+        &mut self,
+        run: RunId,
+        name: String,
+        output: usize,
+        slice: Slice,
+        from: Option<u64>,
+        is_best_effort: bool,
+    ) -> Outcome {
+        let run = self.observed().current(Some(run))?;
+        let stream = run.graph.outputs.get(output).ok_or("no such output")?.stream;
+        // The cost model goes by the slices, also after their readers have gone.
+        run.graph[stream].shape.check_slice(&slice)?;
+        let Start { old, from, confirmed } =
+            find_start(self.observed(), run, &name, output, from, is_best_effort)?;
+        let since = self.log.next();
+        let subscription = Subscription { name, output, slice, since, confirmed, is_best_effort };
+        let subscriptions = edit!(self, subscriptions);
+        match old {
+            Some(old) => subscriptions[old] = subscription,
+            None => subscriptions.push(subscription),
+        }
+        Ok(Some(Reply::Subscribed { from }))
+    }
+
+    /// `version` is that of the sender's view. Returns false if it is too old to be believed.
+    pub(in crate::controller) fn confirm(
+        &mut self,
+        name: &str,
+        output: usize,
+        confirmed: u64,
+        version: u64,
+    ) -> bool {
+        let mut subscriptions = self.view().subscriptions.iter().enumerate();
+        let Some((index, old)) = subscriptions.find(|(_, it)| it.name == name && it.output == output) else {
+            return true;
+        };
+        let is_believed = version >= old.since;
+        if is_believed && old.confirmed < confirmed {
+            edit!(self, subscriptions)[index].confirmed = confirmed;
+        }
+        is_believed
+    }
+
+    pub(in crate::controller) fn stage_table(
+        &mut self,
+        run: RunId,
+        entry: TableEntry,
+        pending: &Pending,
+    ) -> Outcome {
+        let graph = &self.observed().current(Some(run))?.graph;
+        if self.view().tables.iter().any(|old| old.update == entry.update) {
+            return DONE;
+        }
+        match graph.tables.get(entry.table) {
+            // It is for a guest that is yet to join, and must not displace the table of one that is about to.
+            None if entry.table < graph.tables.len() + MAX_GUEST_TABLES => {
+                if self.view().amendments.proposed.is_some() {
+                    return Ok(None);
+                }
+            }
+            Some(table) if table.shape.bytes() == entry.bytes => check_is_live(self.observed(), entry.table)?,
+            _ => return Err("that is not the size of any such table".into()),
+        }
+        let mut staged = tables_with(self.observed(), &entry);
+        if staged.is_err() && is_followed(self.observed()) {
+            let spare = spare_tables(self.observed());
+            if !spare.is_empty() && may_wait_for_followers(self.observed(), pending) {
+                return Ok(None);
+            }
+            self.expire(spare);
+            staged = tables_with(self.observed(), &entry);
+        }
+        let (tables, forgotten) = staged?;
+        *edit!(self, tables) = tables;
+        if forgotten > self.view().marks.last_forgotten {
+            edit!(self, marks).last_forgotten = forgotten;
+        }
+        DONE
+    }
+
+    /// Drops the versions of these updates, unless they have been given a position.
+    pub(in crate::controller) fn unstage(&mut self, updates: &[u64]) {
+        let is_dropped = |entry: &TableEntry| entry.from.is_none() && updates.contains(&entry.update);
+        if self.view().tables.iter().any(is_dropped) {
+            edit!(self, tables).retain(|entry| !is_dropped(entry));
+        }
+    }
+
+    /// Drops the staged versions whose clients have gone. They take room, and nodes go on asking for their chunks.
+    pub(in crate::controller) fn drop_abandoned_tables(&mut self) {
+        let staged = self.log.draft.view.tables.iter().filter(|entry| entry.from.is_none());
+        let is_awaited = |update: u64| {
+            self.pending.iter().any(|pending| match &pending.request {
+                Request::SetTable { update: theirs, .. } => *theirs == update,
+                Request::Add(addition) => addition.tables.contains(&update),
+                _ => false,
+            })
+        };
+        let unawaited = staged.map(|entry| entry.update).filter(|&update| !is_awaited(update));
+        let abandoned = self.progress.abandoned_tables(self.now, unawaited);
+        self.unstage(&abandoned);
+    }
+
+    pub(in crate::controller) fn set_table(
+        &mut self,
+        run: RunId,
+        update: u64,
+        at: Option<Position>,
+        safe_since: &mut Option<Time>,
+    ) -> Outcome {
+        self.observed().current(Some(run))?;
+        let (view, horizon) = (self.view(), self.view().marks.horizon);
+        let from = at.unwrap_or(horizon);
+        let Some(index) = view.tables.iter().position(|entry| entry.update == update) else {
+            let displaced = || "another update of that table came in between; try again".into();
+            return Err(if from < horizon { too_late(self.observed()) } else { displaced() });
+        };
+        let TableEntry { table, hash, from: settled, .. } = view.tables[index];
+        if let Some(from) = settled {
+            return Ok(Some(Reply::TableSet { from }));
+        }
+        check_is_live(self.observed(), table)?;
+        if from < horizon {
+            // Whoever never heard the outcome of an update can simply ask for it again.
+            let is_there = view.tables.iter().any(|old| (old.table, old.hash, old.from) == (table, hash, at));
+            let outcome =
+                if is_there { Ok(Some(Reply::TableSet { from })) } else { Err(too_late(self.observed())) };
+            edit!(self, tables).remove(index);
+            return outcome;
+        }
+        if !is_ready_to_set(self.observed(), hash, at, safe_since) {
+            return Ok(None);
+        }
+        let tables = edit!(self, tables);
+        let entry = TableEntry { from: Some(from), ..tables.remove(index) };
+        // Beyond the horizon nothing has been computed, so a version at the same position can be replaced.
+        tables.retain(|old| old.table != table || old.from != Some(from));
+        tables.push(entry);
+        Ok(Some(Reply::TableSet { from }))
+    }
+
+    fn expire_tables(&mut self, floor: Position) {
+        let mut passed = passed_tables(self.observed(), floor);
+        passed.retain(|&index| !is_kept_for_followers(self.observed(), &self.view().tables[index]));
+        self.expire(passed);
+    }
+
+    /// Expires the tables of retired stages, once the last plan that has those stages has gone.
+    pub(in crate::controller) fn expire_unused_tables(&mut self) {
+        let mut unused = unused_tables(self.observed());
+        unused.retain(|&index| !is_kept_for_followers(self.observed(), &self.view().tables[index]));
+        unused.into_iter().for_each(|index| edit!(self, tables)[index].expired = true);
+    }
+
+    fn expire(&mut self, indices: Vec<usize>) {
+        for index in indices {
+            let entry = &mut edit!(self, tables)[index];
+            (entry.expired, entry.chunk_hashes) = (true, Vec::new());
+        }
+    }
+
+    pub(in crate::controller) fn hear_follower(&mut self, pending: &Pending, saved: u64) -> Outcome {
+        self.observed().current(pending.origin.run)?;
+        self.progress.hear_follower(self.now, pending.origin.client, saved);
+        self.record_followers();
+        DONE
+    }
+
+    fn record_followers(&mut self) {
+        let following = self.progress.following();
+        if *self.view().following != following {
+            *edit!(self, following) = following;
+            // Nobody is sent that section, and the version must show in one that is sent.
+            edit!(self, marks);
+        }
+    }
+
+    /// Lets go of the versions that were kept only for followers, as those save them or run out of time.
+    pub(in crate::controller) fn review_followers(&mut self) {
+        if !self.progress.has_followers() && !is_followed(self.observed()) {
+            return;
+        }
+        let kept = self.log.draft.view.tables.iter().filter(|entry| entry.is_kept());
+        self.progress.tick_followers(self.now, self.log.next(), kept.map(|entry| entry.update));
+        self.record_followers();
+        if self.log.draft.run.is_some() {
+            if may_update_wait(self.observed()) {
+                let earliest = earliest_update(self.observed()).unwrap_or_default();
+                self.progress.keep_earliest_update(earliest);
+            }
+            self.expire_tables(self.view().marks.floor);
+        }
+    }
+}
