@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
+use crate::Right;
 use crate::machine::ms;
 use crate::token_bucket::TokenBucket;
-use crate::{Right, Time};
 
 /// A bucket saves up for this long, which bounds the work of one turn of the event loop.
 pub(super) const BURST: Duration = ms(100);

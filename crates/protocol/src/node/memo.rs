@@ -8,7 +8,7 @@ use std::time::Duration;
 use retune_graph::Position;
 
 use super::Memo;
-use super::storage::block_index::BlockIndex;
+use super::storage::BlockIndex;
 use crate::Time;
 use crate::agent::Agent;
 use crate::machine::ms;

@@ -20,7 +20,7 @@ use crate::node::{Effect, TableIndex};
 const TURN: Duration = ms(2);
 
 #[derive(Default)]
-pub(in crate::node) struct Kernels {
+pub(super) struct Kernels {
     /// The epoch that was last proposed, and when it is our turn to build for it.
     turn: (u64, Time),
     building: Option<Order>,

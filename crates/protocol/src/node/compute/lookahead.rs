@@ -19,7 +19,7 @@ use crate::model::route::Origin;
 const MAX_PENDING: usize = 8;
 
 #[derive(Default)]
-pub(in crate::node) struct Lookahead {
+pub(super) struct Lookahead {
     /// The positions at which totals are being asked for.
     pending: BTreeSet<Position>,
 }

@@ -12,7 +12,7 @@ use crate::model::resolved_view::ResolvedView;
 
 /// Why a result is pinned. If even these do not fit, the least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::node) enum Pin {
+pub(super) enum Pin {
     /// It came from state in a unit that ends there. The foremost reader of state has passed it, but one that is just
     /// behind has not, or a later output looks back at it.
     Passed(Position),
@@ -28,7 +28,7 @@ pub(in crate::node) enum Pin {
 }
 
 #[derive(Default)]
-pub(in crate::node) struct Pins {
+pub(super) struct Pins {
     /// How far the foremost reader of state has got.
     delivered: Position,
     /// For each stream, the first token that the readers just behind it may yet need.

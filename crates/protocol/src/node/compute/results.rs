@@ -20,13 +20,13 @@ use crate::model::resolved_view::ResolvedView;
 use crate::{Footprint, Job, PackedValue};
 
 /// Results of one stream that end together, or nearly, are few: one for each local shard and plan.
-pub(in crate::node) const NEIGHBOURS: usize = 64;
+pub(super) const NEIGHBOURS: usize = 64;
 
 /// A stream, an end and a number of its own.
-pub(in crate::node) type Place = (StreamId, u64, u64);
+pub(super) type Place = (StreamId, u64, u64);
 
 #[derive(Default)]
-pub(in crate::node) struct Results {
+pub(super) struct Results {
     footprint: Footprint,
     by_name: BTreeMap<Place, Kept>,
     /// Those that are not pinned: for each worth, in the order in which they go.
@@ -45,7 +45,7 @@ pub(in crate::node) struct Results {
 
 /// What a result is to the task that made it.
 #[derive(Clone, Copy, PartialEq)]
-pub(in crate::node) enum Role {
+pub(super) enum Role {
     Stateless,
     /// It was made by a task with state, which ended there.
     FromState(Position),
@@ -53,7 +53,7 @@ pub(in crate::node) enum Role {
 }
 
 /// How much the results may take. Each limit is in bytes.
-pub(in crate::node) struct Limits {
+pub(super) struct Limits {
     /// For those that are not pinned.
     pub unpinned: usize,
     /// Pinned outputs may take this much on top of that, and pinned carry what it needs.

@@ -11,21 +11,21 @@ use super::work::Tag;
 use crate::Urgency;
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
-use crate::model::block::{Item, Key, Label};
+use crate::model::block::{Key, Label};
 use crate::model::frames::{SNAPSHOT_CHUNK, snapshot_names};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::route::Origin;
-use crate::node::storage::block_index::BlockIndex;
+use crate::node::storage::{BlockIndex, Storage};
 
 /// The chunks that are being pulled or written may fill one of so many parts of the memory, or else two of the largest.
 const MEMORY_PARTS: usize = 16;
 
-pub(in crate::node) fn chunk_name(run: &ResolvedRun, position: Position, chunk: usize) -> Option<Name> {
+pub(super) fn chunk_name(run: &ResolvedRun, position: Position, chunk: usize) -> Option<Name> {
     snapshot_names(&run.graph, position, &run.bounds.ends).into_iter().nth(chunk)
 }
 
 #[derive(Default)]
-pub(in crate::node) struct Snapshots {
+pub(super) struct Snapshots {
     /// The chunks that are being pulled, and their parts so far.
     pulling: BTreeMap<Key, (Name, Vec<Part>)>,
     /// The first chunk of the snapshot whose makers have been prompted.
@@ -82,7 +82,7 @@ impl Snapshots {
         &mut self,
         agent: &Agent,
         puller: &Puller<Tag>,
-        block_index: &mut BlockIndex,
+        storage: &mut Storage,
         key: Key,
         part: Part,
     ) {
@@ -94,14 +94,14 @@ impl Snapshots {
             let mut buffer = Buffer::new(run.graph.bytes(&name));
             gather(&parts, &name, &mut buffer);
             let label = Label::new(run.id, key, 0, &buffer);
-            let outcome = block_index.put(Item { label, replicated: label.len }, buffer.freeze(), None);
+            let outcome = storage.save_snapshot(label, buffer.freeze());
             assert!(outcome.is_ok(), "two computations of {name:?} differ");
         }
     }
 }
 
 /// Which of the snapshots that matter are whole on this disk.
-pub(in crate::node) fn whole(agent: &Agent, block_index: &BlockIndex) -> Vec<Position> {
+pub(super) fn whole(agent: &Agent, block_index: &BlockIndex) -> Vec<Position> {
     let (Some(run), marks) = (&agent.resolved.run, &agent.view().marks) else { return Vec::new() };
     let is_whole = |&position: &Position| {
         let chunks = snapshot_names(&run.graph, position, &run.bounds.ends).len();

@@ -34,7 +34,7 @@ const INDEX_MEMORY_PARTS: usize = 32;
 const FIRST_ASKER: Asker = (Link::Node(NodeId(0)), 0);
 
 #[derive(Default)]
-pub(in crate::node) struct Spill {
+pub(super) struct Spill {
     footprint: Footprint,
     allowed_disk_bytes: u64,
     max_values: usize,

@@ -16,7 +16,7 @@ use crate::agent::keep_alive::neighbours;
 use crate::machine::ms;
 use crate::model::block::{Hash, Key, Label};
 use crate::node::TableIndex;
-use crate::node::storage::block_index::BlockIndex;
+use crate::node::storage::{BlockIndex, Storage};
 use crate::settings::FETCHES_IN_FLIGHT;
 use crate::{Link, Message, Time};
 
@@ -28,7 +28,7 @@ const PARENT_TIMEOUT: Duration = ms(400);
 const WARM_TIME: Duration = ms(200);
 
 #[derive(Default)]
-pub(in crate::node) struct Tables {
+pub(super) struct Tables {
     /// The versions that are whole on disk.
     pub index: Arc<TableIndex>,
     /// From here on some version in force is missing.
@@ -49,7 +49,7 @@ pub(in crate::node) struct Tables {
 impl TableIndex {
     /// Whether none of a task's firings comes before the first version that is listed. One that the floor has passed
     /// may need a version that has expired, and would be given a later one in its place.
-    pub(in crate::node) fn reaches_back_to(&self, plan: &Compiled, task: &Task) -> bool {
+    pub(super) fn reaches_back_to(&self, plan: &Compiled, task: &Task) -> bool {
         let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
         let mut working = stages.iter().zip(&task.firings).filter(|(_, firings)| !firings.is_empty());
         task.table_positions.is_none()
@@ -72,8 +72,8 @@ impl Tables {
         self.warm.insert(key, now + WARM_TIME);
     }
 
-    pub fn cool(&mut self, now: Time, block_index: &mut BlockIndex) {
-        self.warm.extract_if(.., |_, until| now >= *until).for_each(|(key, _)| block_index.uncache(key));
+    pub fn cool(&mut self, now: Time, storage: &mut Storage) {
+        self.warm.extract_if(.., |_, until| now >= *until).for_each(|(key, _)| storage.uncache(key));
     }
 
     pub fn hashes(&self) -> Vec<Hash> {

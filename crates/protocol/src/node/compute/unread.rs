@@ -15,7 +15,7 @@ use crate::model::route::Origin;
 use crate::{Job, Urgency};
 
 #[derive(Default)]
-pub(in crate::node) struct UnreadState {
+pub(super) struct UnreadState {
     /// The plan under which carry is being asked for, and the earliest position at which it is.
     asked: Option<(u64, Position)>,
 }

@@ -419,7 +419,7 @@ impl BlockIndex {
     }
 }
 
-pub(in crate::node) fn keys(frames: Range<u64>) -> Range<Key> {
+pub(super) fn keys(frames: Range<u64>) -> Range<Key> {
     Key::Input { frame: frames.start, source: 0 }..Key::Input { frame: frames.end, source: 0 }
 }
 

@@ -39,7 +39,7 @@ const SNAPSHOTS: Range<Key> = Key::Snapshot { position: Position(0), revision: 0
 };
 
 #[derive(Default)]
-pub(in crate::node) struct DiskReserve {
+pub(super) struct DiskReserve {
     footprint: Footprint,
     disk_bytes: u64,
     /// The most that snapshots take.

@@ -38,7 +38,7 @@ const MAX_RELEASES: usize = 256;
 
 /// A node as the holder of copies that may be needless.
 #[derive(Default)]
-pub(in crate::node) struct ExcessReplicas {
+pub(super) struct ExcessReplicas {
     suspects: BTreeMap<Key, Suspect>,
     due: BTreeSet<(Time, Key)>,
     attempts: BTreeMap<Key, Attempt>,
@@ -212,13 +212,13 @@ impl ExcessReplicas {
 
 /// A node as a keeper: the requests to let go that it has yet to agree to.
 #[derive(Default)]
-pub(in crate::node) struct Keeper {
+pub(super) struct Keeper {
     requests: Vec<Request>,
     /// Who has asked to let go of which block, under the present roster. What they say of it may be out of date.
     leavers: BTreeMap<(Key, NodeId), Label>,
 }
 
-pub(in crate::node) struct Request {
+pub(super) struct Request {
     pub from: Link,
     pub release: Release,
     /// Our copy, which may be a later block.

@@ -7,18 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
+use super::Storage;
 use super::block_index::BlockIndex;
 use crate::limits::{MAX_FETCHES, MAX_MEMBER_FETCHES};
 use crate::model::block::{Key, Label};
 use crate::model::view::RunId;
-use crate::node::Node;
+use crate::node::Context;
 use crate::settings::FETCHES_IN_FLIGHT;
 use crate::wire::report::DiskCondition;
 use crate::{Footprint, Link, Message, Right};
 
 /// By the right of those who ask. `None` is for the tables that members need, which are not held back.
 #[derive(Default)]
-pub(in crate::node) struct Fetches(BTreeMap<Option<Right>, Queue>);
+pub(super) struct Fetches(BTreeMap<Option<Right>, Queue>);
 
 #[derive(Default)]
 struct Queue {
@@ -44,51 +45,57 @@ impl Fetches {
     }
 }
 
-impl Node {
+impl Storage {
     /// Whoever is told that a block is missing asks again.
-    pub(in crate::node) fn fetch(&mut self, from: Link, run: RunId, key: Key) {
+    pub(super) fn fetch(&mut self, cx: &mut Context, from: Link, run: RunId, key: Key) {
         let is_input = matches!(key, Key::Input { .. });
-        let right = self.clients.right(from).or(is_input.then_some(Right::Member));
+        let right = cx.clients.right(from).or(is_input.then_some(Right::Member));
         // A source must adopt every block that its recovery scan found, even one whose sync will never end.
         let is_stuck = self.disk.condition() != DiskCondition::Sound && is_input;
-        if let Some((item, body)) =
-            self.block_index.unsynced(key).filter(|_| is_stuck && self.is_current(run))
-            && self.can_answer(from)
+        if let Some((item, body)) = self.block_index.unsynced(key).filter(|_| is_stuck && cx.is_current(run))
+            && cx.can_answer(from)
         {
-            self.send_block(right, from, Message::Fetched(item), body);
+            self.send_block(cx, right, from, Message::Fetched(item), body);
         }
         let max_waiting = match right {
             None => usize::MAX,
             Some(Right::Member) => MAX_MEMBER_FETCHES,
             Some(_) => MAX_FETCHES,
         };
-        let is_held = self.is_current(run) && self.block_index.held.contains_key(&key);
+        let is_held = cx.is_current(run) && self.block_index.held.contains_key(&key);
         let waiting = &mut self.fetches.0.entry(right).or_default().waiting;
         // A node that restores a backlog, or is paused, must not keep out a source that has a few blocks to adopt.
         let asks_little = || waiting.iter().filter(|it| it.1 == from).nth(FETCHES_IN_FLIGHT - 1).is_none();
         if is_held && (waiting.len() < max_waiting || (right == Some(Right::Member) && asks_little())) {
             waiting.insert((key, from));
         } else {
-            self.agent.send(from, Message::Missing { key });
+            cx.agent.send(from, Message::Missing { key });
         }
     }
 
-    pub(in crate::node) fn serve_fetches(&mut self) {
+    pub fn serve_fetches(&mut self, cx: &mut Context) {
         let mut fetches = std::mem::take(&mut self.fetches);
         for (&right, Queue { waiting, read }) in &mut fetches.0 {
             read.take_if(|label| !self.block_index.is_being_read(*label));
-            waiting.retain(|&(key, link)| !self.serve_fetch(right, key, link, read));
+            waiting.retain(|&(key, link)| !self.serve_fetch(cx, right, key, link, read));
         }
         self.fetches = fetches;
     }
 
     /// Returns whether it is done with.
-    fn serve_fetch(&mut self, right: Option<Right>, key: Key, link: Link, read: &mut Option<Label>) -> bool {
+    fn serve_fetch(
+        &mut self,
+        cx: &mut Context,
+        right: Option<Right>,
+        key: Key,
+        link: Link,
+        read: &mut Option<Label>,
+    ) -> bool {
         let Some(item) = self.block_index.held.get(&key).map(|held| held.item) else {
-            self.agent.send(link, Message::Missing { key });
+            cx.agent.send(link, Message::Missing { key });
             return true;
         };
-        if right.is_some() && !self.can_answer(link) {
+        if right.is_some() && !cx.can_answer(link) {
             // A client that gets no reply asks again, and one that reads nothing must not keep its places.
             return right != Some(Right::Member);
         }
@@ -102,16 +109,23 @@ impl Node {
             *read = Some(item.label);
         }
         let Some(body) = self.block_index.body(key) else { return false };
-        self.send_block(right, link, Message::Fetched(item), body);
+        self.send_block(cx, right, link, Message::Fetched(item), body);
         true
     }
 
-    fn send_block(&mut self, right: Option<Right>, link: Link, message: Message, body: Bytes) {
+    fn send_block(
+        &mut self,
+        cx: &mut Context,
+        right: Option<Right>,
+        link: Link,
+        message: Message,
+        body: Bytes,
+    ) {
         let body = match right {
             None => body,
-            Some(Right::Member) => self.answer_budget.charge(link, body),
-            Some(_) => self.clients.charge(self.agent.now, link, body),
+            Some(Right::Member) => cx.answer_budget.charge(link, body),
+            Some(_) => cx.clients.charge(cx.agent.now, link, body),
         };
-        self.agent.send_with(link, message, body);
+        cx.agent.send_with(link, message, body);
     }
 }

@@ -22,7 +22,7 @@ const GRANT_TIMEOUT: Duration = ms(1000);
 /// A sender's pings queue behind its block, so while that arrives it is told this often that we are there.
 const KEEP_ALIVE_INTERVAL: Duration = ms(40);
 
-pub(in crate::node) struct GrantQueue {
+pub(super) struct GrantQueue {
     senders: BTreeMap<Link, Sender>,
     /// The oldest offer of each sender that has room in its window.
     next: BTreeSet<(Key, Link)>,

@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use retune_graph::Position;
 
+use super::Storage;
 use super::block_index::{BlockIndex, keys};
-use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
+use crate::model::block::{Holder, Item, Key, Label, Refusal, SourceId};
 use crate::model::frames::{frame_tokens, source_token_bytes};
-use crate::model::view::{RunId, SourceEntry, Standing, TableEntry};
-use crate::node::{Node, WriteError};
+use crate::model::view::{RunId, SourceEntry, TableEntry};
+use crate::node::{Context, WriteError};
 use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::wire::inventory::{Condition, Page};
 use crate::{Link, Message, timeline};
@@ -18,23 +19,10 @@ const UNSEEN_INCARNATIONS: u32 = 16;
 /// Blocks that wait for a slow disk are better left at their sources, from where they can go elsewhere.
 const MAX_WRITE_QUEUE: usize = 128 << 20;
 
-impl Node {
-    /// `None` until the controller has let this process in, and while it is expelled.
-    pub(in crate::node) fn receipt(&self) -> Option<Receipt> {
-        let (node, roster) = (self.agent.me?, &self.agent.view().roster);
-        let member = roster
-            .get(node)
-            .filter(|member| member.boot == self.boot && member.standing != Standing::Expelled)?;
-        Some(Receipt { holder: Holder { node, since: member.since }, roster: roster.changed })
-    }
-
-    pub(in crate::node) fn is_current(&self, run: RunId) -> bool {
-        self.receipt().is_some() && self.agent.view().run_id() == Some(run)
-    }
-
+impl Storage {
     /// Whether the view has a use for blocks under this key.
-    pub(in crate::node) fn is_wanted(&self, label: Label) -> bool {
-        let view = self.agent.view();
+    pub(super) fn is_wanted(&self, cx: &Context, label: Label) -> bool {
+        let view = cx.agent.view();
         view.run_id() == Some(label.run)
             && match label.key {
                 Key::Input { frame, .. } => frame >= view.marks.first_frame,
@@ -49,8 +37,8 @@ impl Node {
     }
 
     /// Whether the run can have such a block yet. Any other would take room on the disk that nothing ever frees.
-    pub(in crate::node) fn is_within_run(&self, label: Label) -> bool {
-        let (view, Some(run)) = (self.agent.view(), &self.agent.resolved.run) else { return false };
+    pub(super) fn is_within_run(&self, cx: &Context, label: Label) -> bool {
+        let (view, Some(run)) = (cx.agent.view(), &cx.agent.resolved.run) else { return false };
         match label.key {
             Key::Input { frame, source } => {
                 // The sender's view may be newer than ours: by a whole window of input, and a few restarts.
@@ -69,41 +57,52 @@ impl Node {
     }
 
     /// A table's chunk must be part of the contents that its hash names.
-    fn is_authentic(&self, label: Label, body: &[u8]) -> bool {
+    fn is_authentic(&self, cx: &Context, label: Label, body: &[u8]) -> bool {
         let Key::Table { hash, chunk } = label.key else { return true };
-        self.agent
+        cx.agent
             .view()
             .tables
             .iter()
             .any(|entry| entry.hash == hash && !entry.expired && entry.has_chunk(chunk, body))
     }
 
-    pub(in crate::node) fn admit(&self, item: Item, body_len: usize, is_intact: bool) -> Result<(), Refusal> {
+    pub(super) fn admit(
+        &self,
+        cx: &Context,
+        room: usize,
+        item: Item,
+        body_len: usize,
+        is_intact: bool,
+    ) -> Result<(), Refusal> {
         let Item { label, replicated } = item;
         let is_roomy = self.block_index.writing_bytes == 0
             || body_len == 0
-            || self.block_index.writing_bytes.saturating_add(self.profile.footprint.in_memory(body_len))
-                <= self.room() / 2;
-        if !self.is_current(label.run) || !self.is_wanted(label) || !is_roomy || label.len == 0 || !is_intact
+            || self.block_index.writing_bytes.saturating_add(cx.profile.footprint.in_memory(body_len))
+                <= room / 2;
+        if !cx.is_current(label.run)
+            || !self.is_wanted(cx, label)
+            || !is_roomy
+            || label.len == 0
+            || !is_intact
         {
             return Err(Refusal::NotNow);
         }
-        if !self.is_within_run(label) {
+        if !self.is_within_run(cx, label) {
             return Err(Refusal::NotNow);
         }
         if let Key::Table { hash, .. } = label.key
-            && self.agent.view().tables.iter().all(|entry| entry.hash != hash || entry.from.is_none())
+            && cx.agent.view().tables.iter().all(|entry| entry.hash != hash || entry.from.is_none())
             && !self.disk_reserve.admits_staged(&self.block_index, label)
         {
             return Err(Refusal::NotNow);
         }
-        let (Key::Input { frame, source }, Some(run)) = (label.key, &self.agent.resolved.run) else {
+        let (Key::Input { frame, source }, Some(run)) = (label.key, &cx.agent.resolved.run) else {
             return Ok(());
         };
-        if replicated < label.len && self.respondent.is_sealed(self.agent.view().version()) {
+        if replicated < label.len && self.respondent.is_sealed(cx.agent.view().version()) {
             return Err(Refusal::NotNow);
         }
-        let entry = self.agent.view().sources.get(source).ok_or(Refusal::NotNow)?;
+        let entry = cx.agent.view().sources.get(source).ok_or(Refusal::NotNow)?;
         let (tokens, token_bytes) =
             (frame_tokens(&run.graph, entry.input, frame), source_token_bytes(&run.graph, entry));
         if !label.len.is_multiple_of(token_bytes)
@@ -111,7 +110,7 @@ impl Node {
         {
             return Err(Refusal::NotNow);
         }
-        if !self.disk_reserve.admits(self.agent.view(), run, &self.block_index, label) {
+        if !self.disk_reserve.admits(cx.agent.view(), run, &self.block_index, label) {
             return Err(Refusal::NoRoom);
         }
         // Until we know what a new incarnation found, we cannot tell how much of an older block it must repeat.
@@ -126,63 +125,66 @@ impl Node {
         // A recovery scan finds every replicated block, unless it passes over nodes that are written off. Even then no
         // source may begin before `ingested`.
         let is_ingested = || {
-            tokens.end <= run.graph.input_before(entry.input, self.agent.view().marks.ingested)
+            tokens.end <= run.graph.input_before(entry.input, cx.agent.view().marks.ingested)
                 && !entry.is_taken_over(label.incarnation, frame)
         };
         let is_found =
-            || replicated == label.len && (!self.agent.view().roster.has_write_offs() || is_ingested());
+            || replicated == label.len && (!cx.agent.view().roster.has_write_offs() || is_ingested());
         // Nor can a recovery scan overrule what is known to be acknowledged, or what it has found itself.
-        let is_final = || self.agent.resolved.acknowledged_bytes(item) == label.len;
-        let is_adopted = || entry.is_decided() && self.agent.resolved.standing_bytes(item) > 0;
+        let is_final = || cx.agent.resolved.acknowledged_bytes(item) == label.len;
+        let is_adopted = || entry.is_decided() && cx.agent.resolved.standing_bytes(item) > 0;
         let stands = || fence == entry.incarnation && (is_adopted() || is_final());
         if label.incarnation < fence && !is_found() && !stands() { Err(Refusal::Fenced) } else { Ok(()) }
     }
 
-    pub(in crate::node) fn grant(&mut self) {
-        let room = (self.room() / 2).min(MAX_WRITE_QUEUE).saturating_sub(self.block_index.writing_bytes);
+    pub fn grant(&mut self, cx: &mut Context, room: usize) {
+        let free = (room / 2).min(MAX_WRITE_QUEUE).saturating_sub(self.block_index.writing_bytes);
         loop {
             let is_empty = self.block_index.writing_bytes == 0 && !self.grant_queue.is_receiving();
-            let Some((link, label)) =
-                self.grant_queue.grant(self.agent.now, Some(room).filter(|_| !is_empty))
+            let Some((link, label)) = self.grant_queue.grant(cx.agent.now, Some(free).filter(|_| !is_empty))
             else {
                 break;
             };
             timeline::block(label, "granted");
-            self.load.begin(self.agent.now, label);
-            self.agent.send(link, Message::Grant { label });
+            cx.load.begin(cx.agent.now, label);
+            cx.agent.send(link, Message::Grant { label });
         }
-        self.load.set_busy(
-            self.agent.now,
-            self.grant_queue.is_receiving(),
-            self.block_index.writing_bytes > 0,
-        );
+        cx.load.set_busy(cx.agent.now, self.grant_queue.is_receiving(), self.block_index.writing_bytes > 0);
     }
 
-    pub(in crate::node) fn received(&mut self, from: Link, label: Label) {
+    pub(super) fn received(&mut self, cx: &mut Context, from: Link, label: Label) {
         timeline::block(label, "received");
         if let Some(granted) = self.grant_queue.close(from, label) {
-            self.load.received(granted..self.agent.now, label.len, self.frame_bytes());
-        } else if self.is_current(label.run) {
-            self.load.begin(self.agent.now, label);
+            cx.load.received(granted..cx.agent.now, label.len, cx.frame_bytes());
+        } else if cx.is_current(label.run) {
+            cx.load.begin(cx.agent.now, label);
         }
     }
 
-    pub(in crate::node) fn put(&mut self, from: Option<Link>, item: Item, is_intact: bool, body: Bytes) {
-        let is_sound = is_intact && item.label.fits(&body) && self.is_authentic(item.label, &body);
-        let outcome = self.admit(item, body.len(), is_sound).and_then(|()| {
-            self.block_index.put_over(item, body, from, |old| self.agent.resolved.standing_bytes(old))
+    pub(super) fn put(
+        &mut self,
+        cx: &mut Context,
+        room: usize,
+        from: Option<Link>,
+        item: Item,
+        is_intact: bool,
+        body: Bytes,
+    ) {
+        let is_sound = is_intact && item.label.fits(&body) && self.is_authentic(cx, item.label, &body);
+        let outcome = self.admit(cx, room, item, body.len(), is_sound).and_then(|()| {
+            self.block_index.put_over(item, body, from, |old| cx.agent.resolved.standing_bytes(old))
         });
-        match (from, outcome, self.receipt()) {
+        match (from, outcome, cx.receipt()) {
             (Some(link), Ok(Some(label)), Some(receipt)) => {
                 let receipt = self.receipt_key.sign(label, receipt);
-                self.agent.send(link, Message::Stored { label, receipt })
+                cx.agent.send(link, Message::Stored { label, receipt })
             }
-            (Some(link), Err(why), _) => self.agent.send(link, Message::Refused { label: item.label, why }),
+            (Some(link), Err(why), _) => cx.agent.send(link, Message::Refused { label: item.label, why }),
             _ => {}
         }
     }
 
-    pub(in crate::node) fn written(&mut self, label: Label, outcome: Result<(), WriteError>) {
+    pub fn written(&mut self, cx: &mut Context, label: Label, outcome: Result<(), WriteError>) {
         timeline::block(label, "synced");
         let is_synced = outcome.is_ok();
         match outcome {
@@ -193,14 +195,14 @@ impl Node {
             }
             Err(error) => self.disk.write_failed(error.to_string(), label.len),
         }
-        self.load.written(self.agent.now, label.len, self.frame_bytes());
-        let owed = self.block_index.written(label, is_synced, self.agent.view().roster.changed);
+        cx.load.written(cx.agent.now, label.len, cx.frame_bytes());
+        let owed = self.block_index.written(label, is_synced, cx.agent.view().roster.changed);
         // Only now, after the sync: the source forgets a block once two nodes have said this.
-        let receipt = self.receipt().filter(|_| is_synced && self.is_current(label.run));
+        let receipt = cx.receipt().filter(|_| is_synced && cx.is_current(label.run));
         let receipt = receipt.map(|receipt| self.receipt_key.sign(label, receipt));
         for link in owed {
             let refused = Message::Refused { label, why: Refusal::NotNow };
-            self.agent.send(link, receipt.map_or(refused, |receipt| Message::Stored { label, receipt }));
+            cx.agent.send(link, receipt.map_or(refused, |receipt| Message::Stored { label, receipt }));
         }
         let Some(held) =
             self.block_index.held.get(&label.key).copied().filter(|held| held.item.label == label)
@@ -208,44 +210,36 @@ impl Node {
             return;
         };
         self.disk.written_bytes += label.len as u64;
-        if !self.is_wanted(label) || self.agent.resolved.standing_bytes(held.item) == 0 {
+        if !self.is_wanted(cx, label) || cx.agent.resolved.standing_bytes(held.item) == 0 {
             self.block_index.free(label);
             return;
         }
-        self.repair.expect(self.agent.now, label.key);
-        self.excess_replicas.suspect(&self.agent, label.key);
+        self.repair.expect(cx.agent.now, label.key);
+        self.excess_replicas.suspect(&cx.agent, label.key);
         if let Some(partner) = held.partner {
-            self.repair.partner(&self.agent, &mut self.block_index, label, partner, false);
+            self.repair.partner(&cx.agent, &mut self.block_index, label, partner, false);
         }
         self.dirty.insert(label.key);
     }
 
-    pub(in crate::node) fn replicated(&mut self, label: Label, holders: [Holder; 2]) {
+    pub(super) fn replicated(&mut self, cx: &Context, label: Label, holders: [Holder; 2]) {
         timeline::block(label, "settled");
-        let is_other = |holder: &Holder| Some(holder.node) != self.agent.me;
+        let is_other = |holder: &Holder| Some(holder.node) != cx.agent.me;
         let Some(held) = self.block_index.record(label) else { return };
         // This may be old news, so it displaces no partner.
         let partner = held.partner.or(holders.into_iter().find(is_other));
         if holders[0] != holders[1] && holders.iter().all(is_other) {
-            self.excess_replicas.check(self.agent.now, label.key);
+            self.excess_replicas.check(cx.agent.now, label.key);
         }
         if let Some(partner) = partner {
-            self.repair.partner(&self.agent, &mut self.block_index, label, partner, true);
+            self.repair.partner(&cx.agent, &mut self.block_index, label, partner, true);
             self.dirty.insert(label.key);
         }
     }
 
-    /// How many bytes of a block of input may be computed from.
-    pub(in crate::node) fn final_bytes(&self, item: Item) -> usize {
-        match item.replicated == item.label.len {
-            true => item.replicated,
-            // A restart loses the word that a block is replicated, and there may be no room for another copy.
-            false => item.replicated.max(self.agent.resolved.acknowledged_bytes(item)),
-        }
-    }
-
-    pub(in crate::node) fn scan(
+    pub(super) fn scan(
         &mut self,
+        cx: &mut Context,
         from: Link,
         run: RunId,
         source: SourceId,
@@ -254,16 +248,16 @@ impl Node {
     ) {
         // An incarnation that the controller never gave out would fence every real one. A real one asks again.
         let is_known =
-            self.agent.view().sources.get(source).is_some_and(|entry| incarnation <= entry.incarnation);
-        let Some(receipt) = self.receipt().filter(|_| self.is_current(run) && is_known) else {
+            cx.agent.view().sources.get(source).is_some_and(|entry| incarnation <= entry.incarnation);
+        let Some(receipt) = cx.receipt().filter(|_| cx.is_current(run) && is_known) else {
             return;
         };
         let fence = self.fences.entry(source).or_default();
         if incarnation > *fence {
             *fence = incarnation;
-            self.repair.stop_awaiting(self.agent.now, source);
+            self.repair.stop_awaiting(cx.agent.now, source);
         }
-        if !self.clients.may_scan(self.agent.now, from) {
+        if !cx.clients.may_scan(cx.agent.now, from) {
             return;
         }
         let is_theirs = |item: &Item| {
@@ -277,28 +271,28 @@ impl Node {
             self.block_index.writing().chain(quarantine.undecided()).map(|it| (it, Condition::Pending));
         let others = pending.chain(quarantine.damaged().map(|it| (it, Condition::Damaged)));
         let page = Page::new(from_frame, synced, others.filter(|(item, _)| is_theirs(item)));
-        self.clients.note_scanned(self.agent.now, from, lookups);
-        let first_frame = self.agent.view().marks.first_frame;
-        self.agent.send(from, Message::Scanned { incarnation, page, first_frame, receipt });
+        cx.clients.note_scanned(cx.agent.now, from, lookups);
+        let first_frame = cx.agent.view().marks.first_frame;
+        cx.agent.send(from, Message::Scanned { incarnation, page, first_frame, receipt });
     }
 
     /// Frees the blocks that are overruled by adoptions which `old`, an earlier list of the sources, lacks.
-    pub(in crate::node) fn free_overruled(&mut self, old: &[SourceEntry]) {
+    pub(super) fn free_overruled(&mut self, cx: &Context, old: &[SourceEntry]) {
         let known =
             |source: SourceId| old.get(source).and_then(|entry| entry.adoptions.latest()).unwrap_or(1);
-        let sources = self.agent.view().sources.iter().enumerate();
+        let sources = cx.agent.view().sources.iter().enumerate();
         let changed = sources.filter_map(|(source, entry)| entry.adoptions.taken_over_from(known(source)));
         let Some(from) = changed.min() else { return };
         let held = self.block_index.held.range(keys(from..u64::MAX)).map(|(_, held)| held.item);
         let items = held.chain(self.block_index.quarantine().items());
-        for item in items.filter(|&item| self.agent.resolved.standing_bytes(item) == 0).collect::<Vec<_>>() {
+        for item in items.filter(|&item| cx.agent.resolved.standing_bytes(item) == 0).collect::<Vec<_>>() {
             self.block_index.free(item.label);
         }
     }
 
     /// Frees what the view has no more use for. Only when `all` is every block looked at.
-    pub(in crate::node) fn trim(&mut self, all: bool) {
-        let marks = &self.agent.view().marks;
+    pub(super) fn trim(&mut self, cx: &Context, all: bool) {
+        let marks = &cx.agent.view().marks;
         let old_input = ..Key::Input { frame: marks.first_frame, source: 0 };
         let other = Key::Snapshot { position: Position(0), revision: 0, chunk: 0 }..;
         let held = &self.block_index.held;
@@ -309,8 +303,11 @@ impl Node {
             }
         };
         let unreadable = self.block_index.quarantine().items().map(|item| item.label);
-        for label in
-            suspects.into_iter().chain(unreadable).filter(|&label| !self.is_wanted(label)).collect::<Vec<_>>()
+        for label in suspects
+            .into_iter()
+            .chain(unreadable)
+            .filter(|&label| !self.is_wanted(cx, label))
+            .collect::<Vec<_>>()
         {
             self.block_index.free(label);
             self.repair.forget(label.key);
@@ -337,7 +334,8 @@ mod tests {
     use crate::model::frames::block_name;
     use crate::model::resolved_view::ResolvedView;
     use crate::model::view::{Adopted, Member, Profile};
-    use crate::node::DiskReserve;
+    use crate::node::Node;
+    use crate::node::storage::DiskReserve;
     use crate::{Net, ValueRequest, Via};
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
@@ -351,11 +349,11 @@ mod tests {
         source.adoptions.push(2, Adopted { from: 0, extent: 3, strays: Vec::new() });
         let mut view = view();
         view.sources.edit(1).push(source);
-        view.roster.edit(1).0 = vec![Member::new(profile.clone(), node.boot, 1); 3];
+        view.roster.edit(1).0 = vec![Member::new(profile.clone(), node.cx.boot, 1); 3];
         view.marks.edit(1).limit = Position(80);
-        (node.agent.resolved, node.agent.me) = (ResolvedView::new(view, build), Some(NodeId(0)));
-        node.disk_reserve =
-            DiskReserve::new(&profile, node.agent.view(), node.agent.resolved.run.as_ref().unwrap());
+        (node.cx.agent.resolved, node.cx.agent.me) = (ResolvedView::new(view, build), Some(NodeId(0)));
+        node.storage.disk_reserve =
+            DiskReserve::new(&profile, node.cx.agent.view(), node.cx.agent.resolved.run.as_ref().unwrap());
         node
     }
 
@@ -366,7 +364,8 @@ mod tests {
     /// Returns the node's reply, if it has one at once.
     fn tell(node: &mut Node, message: Message, body: &'static [u8]) -> Option<Message> {
         node.dispatch(PEER, message, body.into(), None);
-        node.agent
+        node.cx
+            .agent
             .out
             .drain(..)
             .find_map(|it| if let Net::Send { message, .. } = it { Some(message) } else { None })
@@ -379,14 +378,14 @@ mod tests {
         {
             return Err(why);
         }
-        node.written(label, Ok(()));
-        node.agent.out.clear();
+        node.storage.written(&mut node.cx, label, Ok(()));
+        node.cx.agent.out.clear();
         Ok(())
     }
 
     fn serves(node: &mut Node, tokens: usize) -> bool {
-        let graph = &node.agent.resolved.run.as_ref().unwrap().graph;
-        let (name, via) = (block_name(graph, &node.agent.view().sources[0], 0, tokens), Via::Block(KEY));
+        let graph = &node.cx.agent.resolved.run.as_ref().unwrap().graph;
+        let (name, via) = (block_name(graph, &node.cx.agent.view().sources[0], 0, tokens), Via::Block(KEY));
         let request = ValueRequest {
             id: 0,
             run: RunId(1),

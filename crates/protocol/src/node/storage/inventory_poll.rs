@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use super::Storage;
 use super::block_index::keys;
 use crate::machine::ms;
 use crate::model::block::{Item, Key, Label, SourceId};
 use crate::model::frames::{block_name, frame_of};
-use crate::node::Node;
+use crate::node::Context;
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::report::SourceReport;
 use crate::{Link, Message, Time};
@@ -20,7 +21,7 @@ const WAITING_TIMEOUT: Duration = ms(1000);
 
 /// What a node remembers for inventory polls, and from them.
 #[derive(Default)]
-pub(in crate::node) struct Respondent {
+pub(super) struct Respondent {
     /// When each source last said that it waits for the cluster.
     waiting: BTreeMap<SourceId, Time>,
     sealed_until: u64,
@@ -33,19 +34,19 @@ impl Respondent {
     }
 }
 
-impl Node {
-    pub(in crate::node) fn hear_source(&mut self, report: &SourceReport) {
-        let entry = self.agent.view().sources.get(report.source);
+impl Storage {
+    pub(super) fn hear_source(&mut self, cx: &Context, report: &SourceReport) {
+        let entry = cx.agent.view().sources.get(report.source);
         let is_latest = entry.is_some_and(|entry| entry.is_opened_by(report.incarnation, report.secret));
-        if report.is_busy && is_latest && self.is_current(report.run) {
-            self.respondent.waiting.insert(report.source, self.agent.now);
+        if report.is_busy && is_latest && cx.is_current(report.run) {
+            self.respondent.waiting.insert(report.source, cx.agent.now);
         }
     }
 
     /// The leader asks again if it gets no answer.
-    pub(in crate::node) fn answer_inventory_poll(&mut self, question: Question) {
-        let (view, Some(run)) = (self.agent.view(), &self.agent.resolved.run) else { return };
-        if !self.is_current(question.run) || view.version() < question.version {
+    pub(super) fn answer_inventory_poll(&mut self, cx: &mut Context, question: Question) {
+        let (view, Some(run)) = (cx.agent.view(), &cx.agent.resolved.run) else { return };
+        if !cx.is_current(question.run) || view.version() < question.version {
             return;
         }
         let known = view.sources.iter().zip(&question.known);
@@ -60,7 +61,7 @@ impl Node {
             let is_news = !tokens.is_empty() && tokens.end > *question.known.get(source)?;
             (is_news && label.run == run.id).then_some((source, tokens))
         };
-        let standing = |item| self.agent.resolved.standing_bytes(item);
+        let standing = |item| cx.agent.resolved.standing_bytes(item);
         let held = stretches(all().filter_map(|item| unknown_tokens(item.label, standing(item))));
         let replicated =
             synced.clone().filter_map(|item| unknown_tokens(item.label, item.replicated.min(standing(item))));
@@ -90,11 +91,11 @@ impl Node {
         }
         let omitted = omitted.into_iter().collect();
 
-        let (now, respondent) = (self.agent.now, &mut self.respondent);
+        let (now, respondent) = (cx.agent.now, &mut self.respondent);
         respondent.sealed_until = respondent.sealed_until.max(question.sealed_until);
         respondent.waiting.retain(|_, heard| now < *heard + WAITING_TIMEOUT);
         let waiting = respondent.waiting.keys().copied().collect();
-        self.agent.send(
+        cx.agent.send(
             Link::Controller,
             Message::Counted(Answer { began: question.began, held, replicated, probed, omitted, waiting }),
         );

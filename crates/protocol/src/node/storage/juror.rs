@@ -7,15 +7,16 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use super::Storage;
 use crate::limits::max_standing_requests;
 use crate::model::block::{Key, Label, Refusal, SourceId};
-use crate::node::Node;
+use crate::node::Context;
 use crate::settings::MAX_OPEN_BALLOTS;
 use crate::{Link, Message, Secret};
 
 /// What this process has voted for.
 #[derive(Default)]
-pub(in crate::node) struct Juror {
+pub(super) struct Juror {
     records: BTreeMap<SourceId, Record>,
     /// Of all records together.
     blocks: usize,
@@ -67,42 +68,49 @@ impl Juror {
     }
 }
 
-impl Node {
+impl Storage {
     /// It says nothing if it will never vote for this block.
-    pub(in crate::node) fn vote(&mut self, from: Link, label: Label, secret: Secret, body: Option<Bytes>) {
+    pub(super) fn vote(
+        &mut self,
+        cx: &mut Context,
+        from: Link,
+        label: Label,
+        secret: Secret,
+        body: Option<Bytes>,
+    ) {
         let Key::Input { frame, source } = label.key else { return };
-        let is_ahead = self.is_ahead_of_view(label);
+        let is_ahead = self.is_ahead_of_view(cx, label);
         if is_ahead {
-            self.agent.need_view(from, self.agent.view().version() + 1);
+            cx.agent.need_view(from, cx.agent.view().version() + 1);
         }
-        let is_possible = self.is_current(label.run)
-            && self.is_wanted(label)
-            && self.is_within_run(label)
-            && self.has_room_to_vote(frame)
+        let is_possible = cx.is_current(label.run)
+            && self.is_wanted(cx, label)
+            && self.is_within_run(cx, label)
+            && self.has_room_to_vote(cx, frame)
             && label.len <= self.largest_block_bytes;
         let is_true = |body: &Bytes| label == label.with_digest(body) && label.fits(body);
         if is_ahead || !is_possible || label.digest.is_none() || !body.as_ref().is_none_or(is_true) {
-            return self.agent.send(from, Message::Voted { label, vote: None });
+            return cx.agent.send(from, Message::Voted { label, vote: None });
         }
-        let entry = &self.agent.view().sources[source];
+        let entry = &cx.agent.view().sources[source];
         if label.incarnation < entry.incarnation {
-            return self.agent.send(from, Message::Refused { label, why: Refusal::Fenced });
+            return cx.agent.send(from, Message::Refused { label, why: Refusal::Fenced });
         }
-        let (Some(me), Some(jury)) = (self.agent.me, &entry.jury) else { return };
+        let (Some(me), Some(jury)) = (cx.agent.me, &entry.jury) else { return };
         if jury.has_seat(me) && entry.is_opened_by(label.incarnation, secret) {
             let plain = body.map(|body| label.unpack(&body, 0..label.len));
             if self.juror.agrees(label, plain.as_deref()) {
-                self.agent.send(from, Message::Voted { label, vote: Some(self.receipt_key.vote(label, me)) });
+                cx.agent.send(from, Message::Voted { label, vote: Some(self.receipt_key.vote(label, me)) });
             }
         }
     }
 
     /// The limit of ingress leaves memory for every block before it. A source may know of a later limit than we do, and
     /// all sources together get a share of the memory for that.
-    fn has_room_to_vote(&self, frame: u64) -> bool {
-        let limit = self.agent.view().marks.limit.0;
-        self.juror.blocks < max_standing_requests(self.profile.memory_bytes)
-            || self.agent.resolved.run.as_ref().is_some_and(|run| frame < limit.div_ceil(run.graph.frame))
+    fn has_room_to_vote(&self, cx: &Context, frame: u64) -> bool {
+        let limit = cx.agent.view().marks.limit.0;
+        self.juror.blocks < max_standing_requests(cx.profile.memory_bytes)
+            || cx.agent.resolved.run.as_ref().is_some_and(|run| frame < limit.div_ceil(run.graph.frame))
     }
 }
 

@@ -36,7 +36,7 @@ const COPY_LOOKAHEAD: usize = 64;
 const BYTES_PER_SECOND: f64 = 150e6;
 
 #[derive(Default)]
-pub(in crate::node) struct Repair {
+pub(super) struct Repair {
     repair_tasks: BTreeMap<Key, RepairTask>,
     due: BTreeSet<(Time, Key)>,
     /// Blocks to copy and where to, those that hold up output first.

@@ -15,7 +15,7 @@ const BYTES_PER_SECOND: f64 = 8e6;
 const MIN_INTERVAL: Duration = ms(100);
 
 #[derive(Default)]
-pub(in crate::node) struct Scrub {
+pub(super) struct Scrub {
     last: Option<Key>,
     next: Time,
 }

@@ -14,10 +14,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use super::Storage;
 use crate::model::block::{Item, Key, Label, Refusal};
 use crate::model::frames::{found_bytes, frame_tokens, source_token_bytes};
 use crate::model::view::SourceEntry;
-use crate::node::Node;
+use crate::node::Context;
 use crate::settings::RETRY_INTERVAL;
 use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote, timeline};
 
@@ -26,7 +27,7 @@ const MAX_DEFERRED_OFFERS: usize = 1024;
 
 /// Offers that wait for a newer view or for a copy. A refusal would send the source on to node after node.
 #[derive(Default)]
-pub(in crate::node) struct DeferredOffers(BTreeMap<(Link, Key), Offer>);
+pub(super) struct DeferredOffers(BTreeMap<(Link, Key), Offer>);
 
 struct Offer {
     label: Label,
@@ -46,47 +47,58 @@ impl DeferredOffers {
     }
 }
 
-impl Node {
-    pub(in crate::node) fn offered(&mut self, from: Link, label: Label, found_on: Nodes, version: u64) {
+impl Storage {
+    pub(super) fn offered(
+        &mut self,
+        cx: &mut Context,
+        room: usize,
+        from: Link,
+        label: Label,
+        found_on: Nodes,
+        version: u64,
+    ) {
         timeline::block(label, "offered");
         self.deferred.0.remove(&(from, label.key));
-        let until = self.agent.now + RETRY_INTERVAL;
-        self.consider_offer(from, Offer { label, found_on, version, until, has_fetched: false });
+        let until = cx.agent.now + RETRY_INTERVAL;
+        self.consider_offer(cx, room, from, Offer { label, found_on, version, until, has_fetched: false });
     }
 
-    pub(in crate::node) fn resume_offers(&mut self) {
+    pub(super) fn resume_offers(&mut self, cx: &mut Context, room: usize) {
         for ((from, _), offer) in std::mem::take(&mut self.deferred.0) {
-            self.consider_offer(from, offer);
+            self.consider_offer(cx, room, from, offer);
         }
     }
 
     /// An offer is refused for all that its block would be, except want of memory, which a grant waits for.
-    fn consider_offer(&mut self, from: Link, mut offer: Offer) {
+    fn consider_offer(&mut self, cx: &mut Context, room: usize, from: Link, mut offer: Offer) {
         let label = offer.label;
-        let outcome =
-            self.admit(Item { label, replicated: 0 }, 0, true).and_then(|()| self.check_write(from, label));
+        let outcome = self
+            .admit(cx, room, Item { label, replicated: 0 }, 0, true)
+            .and_then(|()| self.check_write(cx, from, label));
         if outcome == Err(Refusal::NoCopy) && !std::mem::replace(&mut offer.has_fetched, true) {
-            self.fetch_to_compare(label, &offer.found_on);
+            self.fetch_to_compare(cx, label, &offer.found_on);
         }
-        let may_find_room = outcome == Err(Refusal::NoRoom) && offer.version > self.agent.view().version();
+        let may_find_room = outcome == Err(Refusal::NoRoom) && offer.version > cx.agent.view().version();
         if may_find_room {
-            self.agent.hurry();
+            cx.agent.hurry();
         }
         let may_mend = may_find_room
             || outcome == Err(Refusal::NoCopy)
-            || (outcome.is_err() && self.is_ahead_of_view(label));
-        if may_mend && self.agent.now < offer.until && self.deferred.0.len() < MAX_DEFERRED_OFFERS {
+            || (outcome.is_err() && self.is_ahead_of_view(cx, label));
+        if may_mend && cx.agent.now < offer.until && self.deferred.0.len() < MAX_DEFERRED_OFFERS {
             self.deferred.0.insert((from, label.key), offer);
             return;
         }
         let queue = |()| self.grant_queue.offer(from, label).then_some(()).ok_or(Refusal::NotNow);
         if let Err(why) = outcome.and_then(queue) {
-            self.agent.send(from, Message::Refused { label, why });
+            cx.agent.send(from, Message::Refused { label, why });
         }
     }
 
-    pub(in crate::node) fn write(
+    pub(super) fn write(
         &mut self,
+        cx: &mut Context,
+        room: usize,
         from: Link,
         label: Label,
         secret: Secret,
@@ -94,27 +106,33 @@ impl Node {
         is_intact: bool,
         body: Bytes,
     ) {
-        self.received(from, label);
-        let outcome = match self.check_write(from, label) {
-            Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(label, secret) => Err(Refusal::NotNow),
-            Ok(()) if is_intact && !self.is_true_label(from, label, &body) => Err(Refusal::NotNow),
-            Ok(()) if self.clients.contains(from) && !self.is_agreed(label, votes) => Err(Refusal::NotNow),
+        self.received(cx, from, label);
+        let outcome = match self.check_write(cx, from, label) {
+            Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(cx, label, secret) => Err(Refusal::NotNow),
+            Ok(()) if is_intact && !self.is_true_label(cx, from, label, &body) => Err(Refusal::NotNow),
+            Ok(()) if cx.clients.contains(from) && !self.is_agreed(cx, label, votes) => Err(Refusal::NotNow),
             outcome => outcome,
         };
         if outcome == Err(Refusal::NoCopy) {
-            self.fetch_to_compare(label, &Nodes::new());
+            self.fetch_to_compare(cx, label, &Nodes::new());
         }
         match outcome {
-            Ok(()) => self.put(Some(from), Item { label, replicated: 0 }, is_intact, body),
-            Err(why) => self.agent.send(from, Message::Refused { label, why }),
+            Ok(()) => self.put(cx, room, Some(from), Item { label, replicated: 0 }, is_intact, body),
+            Err(why) => cx.agent.send(from, Message::Refused { label, why }),
         }
     }
 
     /// The receipts count by the same rules as at an honest source. If they do not, the holders find out for themselves.
-    pub(in crate::node) fn acknowledged(&mut self, from: Link, label: Label, receipts: [SignedReceipt; 2]) {
+    pub(super) fn acknowledged(
+        &mut self,
+        cx: &mut Context,
+        from: Link,
+        label: Label,
+        receipts: [SignedReceipt; 2],
+    ) {
         self.grant_queue.close(from, label);
         self.deferred.0.remove(&(from, label.key));
-        let (holders, roster) = (receipts.map(|it| it.receipt.holder), &self.agent.view().roster);
+        let (holders, roster) = (receipts.map(|it| it.receipt.holder), &cx.agent.view().roster);
         if holders[0].node == holders[1].node
             || !receipts.iter().all(|&it| self.receipt_key.has_signed(label, it))
         {
@@ -124,82 +142,82 @@ impl Node {
         if newest <= roster.changed
             && holders.iter().all(|&it| roster.vouches_for(it) && roster.serves(it.node))
         {
-            self.replicated(label, holders);
+            self.replicated(cx, label, holders);
         } else if self.block_index.has(label) {
-            self.agent.need_view(from, newest);
-            self.repair.schedule(label.key, self.agent.now);
+            cx.agent.need_view(from, newest);
+            self.repair.schedule(label.key, cx.agent.now);
         }
     }
 
-    fn is_true_label(&self, from: Link, label: Label, body: &[u8]) -> bool {
+    fn is_true_label(&self, cx: &Context, from: Link, label: Label, body: &[u8]) -> bool {
         match label.digest {
             Some(_) => label == label.with_digest(body),
-            None => !self.clients.contains(from),
+            None => !cx.clients.contains(from),
         }
     }
 
     /// Whether a quorum of the jury has voted for a block, or it only repeats what the incarnation found.
-    fn is_agreed(&self, label: Label, votes: &[Vote]) -> bool {
-        let (Key::Input { frame, source }, Some(run)) = (label.key, &self.agent.resolved.run) else {
+    fn is_agreed(&self, cx: &Context, label: Label, votes: &[Vote]) -> bool {
+        let (Key::Input { frame, source }, Some(run)) = (label.key, &cx.agent.resolved.run) else {
             return false;
         };
-        let entry = &self.agent.view().sources[source];
+        let entry = &cx.agent.view().sources[source];
         let has_voted =
             |node| votes.iter().any(|&it| it.node == node && self.receipt_key.has_voted(label, it));
         label.len <= found_bytes(&run.graph, entry, frame)
             || entry.jury.as_ref().is_some_and(|jury| jury.is_quorum(has_voted))
     }
 
-    fn is_opener(&self, label: Label, secret: Secret) -> bool {
+    fn is_opener(&self, cx: &Context, label: Label, secret: Secret) -> bool {
         let Key::Input { source, .. } = label.key else { return false };
-        self.agent.view().sources.get(source).is_some_and(|it| it.is_opened_by(label.incarnation, secret))
+        cx.agent.view().sources.get(source).is_some_and(|it| it.is_opened_by(label.incarnation, secret))
     }
 
     /// Whether we have yet to hear that the block's incarnation may write.
-    pub(in crate::node) fn is_ahead_of_view(&self, label: Label) -> bool {
+    pub(super) fn is_ahead_of_view(&self, cx: &Context, label: Label) -> bool {
         let Key::Input { source, .. } = label.key else { return false };
         let is_ahead = |entry: &SourceEntry| {
             label.incarnation >= entry.incarnation && entry.adoptions.latest() < Some(label.incarnation)
         };
-        self.is_current(label.run) && self.agent.view().sources.get(source).is_none_or(is_ahead)
+        cx.is_current(label.run) && cx.agent.view().sources.get(source).is_none_or(is_ahead)
     }
 
     /// Whether the incarnation may write, and we have all that its block must repeat.
-    fn check_write(&mut self, from: Link, label: Label) -> Result<(), Refusal> {
-        if self.is_ahead_of_view(label) {
-            self.agent.need_view(from, self.agent.view().version() + 1);
+    fn check_write(&mut self, cx: &mut Context, from: Link, label: Label) -> Result<(), Refusal> {
+        if self.is_ahead_of_view(cx, label) {
+            cx.agent.need_view(from, cx.agent.view().version() + 1);
             return Err(Refusal::NotNow);
         }
         let (Key::Input { frame, source }, Some(run), true) =
-            (label.key, &self.agent.resolved.run, self.is_current(label.run) && self.is_wanted(label))
+            (label.key, &cx.agent.resolved.run, cx.is_current(label.run) && self.is_wanted(cx, label))
         else {
             return Err(Refusal::NotNow);
         };
-        let entry = &self.agent.view().sources[source];
+        let entry = &cx.agent.view().sources[source];
         if label.incarnation < entry.incarnation {
             return Err(Refusal::Fenced);
         }
         // Of its own tokens only whole frames count. Or it could not add to a flushed one while the holders are away.
         let tokens = frame_tokens(&run.graph, entry.input, frame);
-        let fixed_bytes = match tokens.end <= self.agent.resolved.acknowledged(source) {
+        let fixed_bytes = match tokens.end <= cx.agent.resolved.acknowledged(source) {
             true => (tokens.end - tokens.start) as usize * source_token_bytes(&run.graph, entry),
             false => found_bytes(&run.graph, entry, frame),
         };
         // A block that has yet to be compared itself proves nothing.
         let unsynced = self.block_index.unsynced(label.key).map(|(item, _)| item);
         let own = self.block_index.held.get(&label.key).map(|held| held.item).into_iter().chain(unsynced);
-        let own_bytes = own.map(|it| self.agent.resolved.standing_bytes(it)).max().unwrap_or(0);
-        if self.clients.contains(from) && own_bytes < fixed_bytes { Err(Refusal::NoCopy) } else { Ok(()) }
+        let own_bytes = own.map(|it| cx.agent.resolved.standing_bytes(it)).max().unwrap_or(0);
+        if cx.clients.contains(from) && own_bytes < fixed_bytes { Err(Refusal::NoCopy) } else { Ok(()) }
     }
 
-    fn fetch_to_compare(&mut self, Label { run, key, .. }: Label, found_on: &Nodes) {
+    fn fetch_to_compare(&mut self, cx: &mut Context, Label { run, key, .. }: Label, found_on: &Nodes) {
         let Key::Input { frame, .. } = key else { return };
-        let candidates = self.agent.resolved.candidates(frame);
+        let candidates = cx.agent.resolved.candidates(frame);
         for &node in found_on.iter().filter(|node| !candidates.contains(node)) {
-            if Some(node) != self.agent.me && self.agent.view().roster.is_readable(node) {
-                self.agent.send(Link::Node(node), Message::Fetch { run, key });
+            if Some(node) != cx.agent.me && cx.agent.view().roster.is_readable(node) {
+                cx.agent.send(Link::Node(node), Message::Fetch { run, key });
             }
         }
-        self.fetch_input(run, key);
+        self.fetch_input(cx, run, key);
     }
 }

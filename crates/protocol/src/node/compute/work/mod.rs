@@ -20,10 +20,10 @@ use retune_graph::{Name, Position};
 
 pub use self::priority::Priority;
 use self::priority::{Class, Deficit};
-pub(in crate::node) use self::replay::Chain;
+pub(super) use self::replay::Chain;
 use self::replay::Chains;
-pub(in crate::node) use self::running::{Made, Tally};
-pub(in crate::node) use self::takeover::Input;
+pub(super) use self::running::{Made, Tally};
+pub(super) use self::takeover::Input;
 use self::takeover::Speculation;
 use self::watching::Watching;
 use super::results::Results;
@@ -38,7 +38,7 @@ use crate::node::{Effect, TableIndex};
 use crate::{Job, PackedValue, Time, Urgency, timeline};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::node) enum Tag {
+pub(super) enum Tag {
     Needs(Job),
     Carry(Job),
     Snapshot(Key),
@@ -185,7 +185,7 @@ impl Lane {
     }
 }
 
-pub(in crate::node) struct Work {
+pub(super) struct Work {
     pub puller: Puller<Tag>,
     pub out: VecDeque<Effect>,
     pub tally: Tally,
@@ -566,7 +566,7 @@ impl Work {
     }
 }
 
-pub(in crate::node) fn task_of(agent: &Agent, job: Job) -> Option<(Arc<Compiled>, Task)> {
+pub(super) fn task_of(agent: &Agent, job: Job) -> Option<(Arc<Compiled>, Task)> {
     let run = agent.resolved.run.as_ref()?;
     // A guest that is only proposed may never join, and its names would then mean the next one's values.
     let plan = run.plans.get(&job.epoch).filter(|plan| plan.graph.stages.len() <= run.graph.stages.len())?;

@@ -24,7 +24,7 @@ const MIN_STRETCH: usize = 2;
 
 /// The tasks of one shard of a sequential piece, each of which passes its carry to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::node) struct Chain {
+pub(in crate::node::compute) struct Chain {
     pub epoch: u64,
     piece: usize,
     shard: usize,

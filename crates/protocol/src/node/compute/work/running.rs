@@ -25,7 +25,7 @@ pub(super) struct Started {
 }
 
 #[derive(Default)]
-pub(in crate::node) struct Tally {
+pub(in crate::node::compute) struct Tally {
     pub pieces: BTreeMap<(u64, usize), PieceUsage>,
     pub busy: Duration,
     pub wasted: Duration,
@@ -34,7 +34,7 @@ pub(in crate::node) struct Tally {
     pub state_reached: Position,
 }
 
-pub(in crate::node) struct Made {
+pub(in crate::node::compute) struct Made {
     pub job: Job,
     pub task: Arc<Task>,
     pub parts: Vec<Part>,

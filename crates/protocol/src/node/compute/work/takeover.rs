@@ -16,7 +16,7 @@ use crate::machine::ms;
 use crate::model::frames::frame_tokens;
 use crate::node::compute::serve::Demand;
 use crate::node::service::Throughput;
-use crate::node::storage::block_index::BlockIndex;
+use crate::node::storage::BlockIndex;
 use crate::{Bid, Job, Link, Message, Time, timeline};
 
 /// A bid is repeated after an eighth of the time that it names, but within these bounds.
@@ -322,7 +322,7 @@ fn tell_others(agent: &mut Agent, frame: u64, job: Job, left: Option<Duration>) 
 }
 
 /// The input that this node has, and how quickly it could get more.
-pub(in crate::node) struct Input<'a> {
+pub(in crate::node::compute) struct Input<'a> {
     pub block_index: &'a BlockIndex,
     pub link: &'a Throughput,
     /// What sources are sending already.

@@ -4,6 +4,8 @@ use super::*;
 use crate::fixture::{RUN, SECRET, build, view_with_sources as view};
 use crate::limits::max_standing_requests;
 use crate::model::view::{Head, Jury, Member, View};
+use crate::node::{Event, Node};
+use crate::{Net, ResolvedView, Right, StateMachine, Time};
 
 const MEMORY_BYTES: u64 = 64 << 20;
 const BLOCK_BYTES: usize = 1 << 20;
@@ -14,11 +16,11 @@ const MEMBER: Link = Link::Caller(2);
 fn node(mut view: View) -> Node {
     let profile = Profile { memory_bytes: MEMORY_BYTES, disk_bytes: 1 << 30, ..Profile::default() };
     let mut node = Node::new(profile.clone(), None, Vec::new(), build, 1);
-    view.roster.edit(1).0 = vec![Member::new(profile, node.boot, 1)];
+    view.roster.edit(1).0 = vec![Member::new(profile, node.cx.boot, 1)];
     let jury = Jury::appoint(&view.roster, 0);
     view.sources.edit(1).iter_mut().for_each(|source| source.jury = Some(jury.clone()));
-    (node.agent.resolved, node.agent.me) = (ResolvedView::new(view, build), Some(NodeId(0)));
-    node.largest_block_bytes = BLOCK_BYTES;
+    (node.cx.agent.resolved, node.cx.agent.me) = (ResolvedView::new(view, build), Some(NodeId(0)));
+    node.storage.largest_block_bytes = BLOCK_BYTES;
     node.accepted(WATCHER, Right::Watch);
     node.accepted(SOURCE, Right::Feed);
     node
@@ -47,7 +49,9 @@ fn label(frame: u64, source: SourceId, len: usize) -> Label {
 /// They are all on its disk, and none in memory.
 fn node_with_blocks(count: u64) -> Node {
     let mut node = node(view(1, count));
-    node.block_index.recover((0..count).map(|frame| (label(frame, 0, BLOCK_BYTES), BLOCK_BYTES)).collect());
+    node.storage
+        .block_index
+        .recover((0..count).map(|frame| (label(frame, 0, BLOCK_BYTES), BLOCK_BYTES)).collect());
     node
 }
 
@@ -59,7 +63,7 @@ fn fetches(frames: std::ops::Range<u64>) -> impl Iterator<Item = Message> {
 fn a_watchers_fetches_take_the_disk_neither_from_tasks_nor_from_a_source() {
     let mut node = node_with_blocks(200);
     assert_eq!(reads(&flood(&mut node, WATCHER, fetches(0..100))).len(), 1);
-    assert!(node.can_read());
+    assert!(node.compute.can_read(&node.cx, &node.storage));
     assert_eq!(reads(&flood(&mut node, SOURCE, fetches(199..200))), [label(199, 0, BLOCK_BYTES)]);
 }
 
@@ -138,7 +142,7 @@ fn a_flood_of_questions_does_not_have_the_view_encoded_without_end() {
 #[test]
 fn a_flood_of_scans_does_not_have_a_long_backlog_searched_without_end() {
     let mut node = node(view(2, 1));
-    node.block_index.recover((0..20_000).map(|frame| (label(frame, 0, 1), 1)).collect());
+    node.storage.block_index.recover((0..20_000).map(|frame| (label(frame, 0, 1), 1)).collect());
     let scan = Message::RecoveryScan { run: RUN, source: 1, incarnation: 1, from_frame: 0 };
     // Each takes 19,999 lookups, so five leave a little of the 100,000 that are saved up.
     assert_eq!(sent(&flood(&mut node, SOURCE, vec![scan.clone(); 256])).count(), 6);
@@ -153,7 +157,7 @@ fn a_scan_lists_all_the_blocks_of_its_source_and_no_others() {
         .filter(|&(frame, source)| frame >> source & 1 == 1)
         .map(|(frame, source)| label(frame, source, 1));
     let mut node = node(view(5, 1));
-    node.block_index.recover(labels.clone().map(|label| (label, 1)).collect());
+    node.storage.block_index.recover(labels.clone().map(|label| (label, 1)).collect());
     for source in 0..5 {
         let effects = flood(
             &mut node,

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 
 use retune_compiler::budget;
 
-use super::Node;
-use super::compute::results::Limits;
+use super::Compute;
+use super::results::Limits;
+use crate::node::Context;
+use crate::node::storage::Storage;
 use crate::settings::WINDOW_MEMORY_PARTS;
 
 /// Pinned results may keep one of so many parts of the allowance, however much tasks hold. That is half of the
@@ -16,59 +18,58 @@ const MIN_SPILLING_PARTS: usize = 32;
 /// Spilled results that are being read back may fill one of so many parts of the room.
 const SPILL_READING_PARTS: usize = 16;
 
-impl Node {
+impl Compute {
     /// The part of the room that admitted tasks may fill. It shrinks once pinned results take more than half of the room.
-    pub(super) fn room_for_tasks(&self) -> usize {
-        (self.room() * 2 / 5).min((self.room() * 9 / 10).saturating_sub(self.results.pinned_bytes()))
+    pub(super) fn room_for_tasks(&self, cx: &Context) -> usize {
+        (self.room(cx) * 2 / 5).min((self.room(cx) * 9 / 10).saturating_sub(self.results.pinned_bytes()))
     }
 
     /// What the allowance leaves for blocks, tasks and results, after kernels, clients and the process's own needs.
-    pub(super) fn room(&self) -> usize {
-        let allowance = self.profile.memory_bytes as usize;
+    pub fn room(&self, cx: &Context) -> usize {
+        let allowance = cx.profile.memory_bytes as usize;
         let kernels = self.kernels.resident_bytes + self.kernels.passing_bytes;
-        (budget(self.profile.memory_bytes) as usize)
-            .saturating_sub(kernels + self.clients.excess_bytes())
+        (budget(cx.profile.memory_bytes) as usize)
+            .saturating_sub(kernels + cx.clients.excess_bytes())
             .max(allowance / 8)
     }
 
     /// Whether another block may be read for a request. A disk can be quicker than we are to pass its blocks on.
-    pub(super) fn can_read(&self) -> bool {
-        let fetched = self.fetches.reading_bytes(&self.block_index, self.profile.footprint);
-        self.block_index.reading_bytes.saturating_sub(fetched) <= self.room() / 8
+    pub fn can_read(&self, cx: &Context, storage: &Storage) -> bool {
+        storage.reading_bytes(cx.profile.footprint) <= self.room(cx) / 8
     }
 
     /// Blocks stay in memory with whatever tasks, results and unsent answers and copies leave of the budget.
-    pub(super) fn keep_to_budget(&mut self) {
-        self.spill_results();
-        self.shrink_results();
+    pub fn keep_to_budget(&mut self, cx: &Context, storage: &mut Storage) {
+        self.spill_results(cx, storage);
+        self.shrink_results(cx, storage);
         for frame in self.work.take_spent_frames() {
-            self.block_index.uncache_frames(frame..frame + 1);
+            storage.uncache_frames(frame..frame + 1);
         }
         // Tasks hold more than was reserved for them if several of one chain have found their carry in the cache.
         let tasks = self.work.bytes().max(self.work.held_bytes());
-        let unsent = self.answer_budget.unsent_bytes() + self.copies.unsent_bytes();
+        let unsent = cx.answer_budget.unsent_bytes() + storage.unsent_bytes();
         let results = self.results.bytes() + self.spill.bytes();
-        let spoken_for = tasks + results + self.block_index.writing_bytes + unsent;
-        if spoken_for + self.block_index.cached_bytes > self.room() {
+        let spoken_for = tasks + results + storage.blocks().writing_bytes + unsent;
+        if spoken_for + storage.blocks().cached_bytes > self.room(cx) {
             let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
             let counted_twice: usize =
-                frames.into_iter().map(|frame| self.block_index.cached_plain_in(frame)).sum();
-            let frame = self.agent.resolved.run.as_ref().map_or(1, |run| run.graph.frame);
+                frames.into_iter().map(|frame| storage.blocks().cached_plain_in(frame)).sum();
+            let frame = cx.agent.resolved.run.as_ref().map_or(1, |run| run.graph.frame);
             let cold = self.work.oldest().map_or(0, |start| (start.0 / frame).saturating_sub(1));
-            self.block_index.shrink_cache(
-                (self.room() + counted_twice.min(self.work.bytes())).saturating_sub(spoken_for),
+            storage.shrink_cache(
+                (self.room(cx) + counted_twice.min(self.work.bytes())).saturating_sub(spoken_for),
                 cold,
             );
         }
     }
 
     /// While memory is short, copies what state has made to the disk, so that it can be evicted at no great loss.
-    fn spill_results(&mut self) {
-        if self.disk.trouble().is_some() || !self.block_index.quarantine().is_empty() {
+    fn spill_results(&mut self, cx: &Context, storage: &Storage) {
+        if storage.disk().trouble().is_some() || !storage.blocks().quarantine().is_empty() {
             return self.spill.clear();
         }
-        let (now, room, allowance) = (self.agent.now, self.room(), self.profile.memory_bytes as usize);
-        let block_bytes = self.block_index.held_bytes + self.block_index.writing_bytes as u64;
+        let (now, room, allowance) = (cx.agent.now, self.room(cx), cx.profile.memory_bytes as usize);
+        let block_bytes = storage.blocks().held_bytes + storage.blocks().writing_bytes as u64;
         self.spill.give_way(block_bytes);
         self.spill.read_more(now, room / SPILL_READING_PARTS);
 
@@ -78,7 +79,7 @@ impl Node {
         if is_crowded_out || pinned - carry > allowance / WINDOW_MEMORY_PARTS {
             self.spill.note_shortage(now);
         }
-        let Some(run) = self.agent.view().run_id().filter(|_| self.spill.wants_more(now)) else { return };
+        let Some(run) = cx.agent.view().run_id().filter(|_| self.spill.wants_more(now)) else { return };
         // A value stays in memory until it is synced, so it needs room that is free, or that tasks never take.
         let free = room.saturating_sub(self.work.bytes().max(self.work.held_bytes()) + pinned);
         let most_bytes =
@@ -91,19 +92,19 @@ impl Node {
     }
 
     /// Takes up the requests whose spilled values cannot be read after all.
-    pub(super) fn resume_spilled(&mut self) {
-        let orphans = self.spill.take_orphans(self.agent.now);
+    pub(super) fn resume_spilled(&mut self, cx: &mut Context, storage: &mut Storage) {
+        let orphans = self.spill.take_orphans(cx.agent.now);
         if !orphans.is_empty() {
-            self.reconsider(orphans);
+            self.reconsider(cx, storage, orphans);
         }
     }
 
     /// Results get three tenths of the room, and tips and pinned results come on top. They give way only to bytes that
     /// tasks really hold: a chain that loses its results to a mere reservation starts again, over and over.
-    fn shrink_results(&mut self) {
-        let (room, writing) = (self.room(), self.block_index.writing_bytes + self.spill.bytes());
+    fn shrink_results(&mut self, cx: &Context, storage: &Storage) {
+        let (room, writing) = (self.room(cx), storage.blocks().writing_bytes + self.spill.bytes());
         let (min_share, share) = (room / 10, room * 3 / 10);
-        let (allowance, kept) = (self.profile.memory_bytes as usize, share.max(self.results.pinned_bytes()));
+        let (allowance, kept) = (cx.profile.memory_bytes as usize, share.max(self.results.pinned_bytes()));
         self.work.shed_early_carry((self.work.held_bytes() + writing + kept).saturating_sub(room));
         let held = self.work.held_bytes() + writing;
         // A carry that is both a result and in a task's hands takes memory only once.
@@ -120,7 +121,7 @@ impl Node {
                 spilling: self.spill.writing_bytes(),
             });
             if is_short {
-                self.spill.note_shortage(self.agent.now);
+                self.spill.note_shortage(cx.agent.now);
             }
             // To evict a carry that a task holds frees nothing, so more may have to go.
             match if shared == 0 { 0 } else { self.shared_carry_bytes() } {
@@ -137,9 +138,9 @@ impl Node {
     }
 
     /// Input that is kept beyond the floor need not be in memory.
-    pub(super) fn cool(&mut self) {
-        if let Some(run) = &self.agent.resolved.run {
-            self.block_index.uncache_frames(0..(run.bounds.floor.0 / run.graph.frame).saturating_sub(2));
+    pub fn cool(&mut self, cx: &Context, storage: &mut Storage) {
+        if let Some(run) = &cx.agent.resolved.run {
+            storage.uncache_frames(0..(run.bounds.floor.0 / run.graph.frame).saturating_sub(2));
         }
     }
 }

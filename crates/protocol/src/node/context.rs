@@ -1,0 +1,69 @@
+//! What both halves of a node need: who the node is, its view of the cluster, and its links.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::Effect;
+use super::clients::Clients;
+use super::load::LoadMeter;
+use super::send_budget::SendBudget;
+use crate::Link;
+use crate::agent::Agent;
+use crate::model::block::{Holder, Receipt};
+use crate::model::frames::position_bytes;
+use crate::model::view::{Profile, RunId, Standing};
+
+/// The node lends this to its storage and its compute with each call. It holds no blocks and no tasks.
+pub(super) struct Context {
+    pub agent: Agent,
+    pub profile: Profile,
+    /// A random number, by which the roster tells this process from earlier ones of the same name.
+    pub boot: u64,
+    pub clients: Clients,
+    /// Limits the answers that other members have yet to read.
+    pub answer_budget: SendBudget,
+    /// Clients that we have hung up on. The rest of their messages in this batch are ignored.
+    pub closing: BTreeSet<Link>,
+    pub load: LoadMeter,
+    /// Whether anything has happened since the last `run_pending`.
+    pub has_pending: bool,
+    /// Probes and preparations of kernels, for the shell to carry out.
+    pub out: VecDeque<Effect>,
+}
+
+impl Context {
+    pub fn new(mut agent: Agent, profile: Profile) -> Context {
+        Context {
+            boot: agent.rng.roll(),
+            agent,
+            clients: Clients::new(profile.memory_bytes),
+            answer_budget: SendBudget::new(profile.memory_bytes),
+            profile,
+            closing: BTreeSet::new(),
+            load: LoadMeter::default(),
+            has_pending: false,
+            out: VecDeque::new(),
+        }
+    }
+
+    /// `None` until the controller has let this process in, and while it is expelled.
+    pub fn receipt(&self) -> Option<Receipt> {
+        let (node, roster) = (self.agent.me?, &self.agent.view().roster);
+        let member = roster
+            .get(node)
+            .filter(|member| member.boot == self.boot && member.standing != Standing::Expelled)?;
+        Some(Receipt { holder: Holder { node, since: member.since }, roster: roster.changed })
+    }
+
+    pub fn is_current(&self, run: RunId) -> bool {
+        self.receipt().is_some() && self.agent.view().run_id() == Some(run)
+    }
+
+    pub fn can_answer(&self, link: Link) -> bool {
+        self.clients.has_room(self.agent.now, link) && self.answer_budget.has_room(link)
+    }
+
+    pub fn frame_bytes(&self) -> usize {
+        let graph = self.agent.resolved.run.as_ref().map(|run| &run.graph);
+        graph.map_or(1, |graph| (position_bytes(graph) * graph.frame as f64).ceil() as usize)
+    }
+}
