@@ -1,9 +1,8 @@
 //! Delivery: asks the producing nodes for a window of outputs, and hands them on in order, each once.
 
 mod assembly;
-mod fallback;
+mod cutover;
 mod scouts;
-mod trial;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,9 +13,8 @@ use retune_compiler::{NodeId, Plan};
 use retune_graph::{Fault, Graph, Name, Part, Position, Region, Slice, StreamId};
 
 use self::assembly::Assembly;
-use self::fallback::Fallback;
+use self::cutover::Cutover;
 use self::scouts::{Scouts, split_axes};
-use self::trial::{Evidence, Trial, is_by_choice};
 use crate::agent::pull::Puller;
 use crate::agent::{Agent, DEALER_TIMEOUT, News};
 use crate::client::Client;
@@ -29,7 +27,7 @@ use crate::model::route::Origin;
 use crate::model::view::{RunId, View};
 use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::{Reply, Request};
-use crate::{Message, Time, Urgency};
+use crate::{Message, Time};
 
 const MAX_ASKS: usize = 32768;
 /// After a stage has failed, outputs from before the failure get this long to stop coming.
@@ -102,11 +100,8 @@ struct Reading {
     /// The planned requests that reach beyond `delivered`.
     requests: VecDeque<Range<u64>>,
     planned: Assembly,
-    /// The same tokens may come from both plans, so the old one's are kept apart.
-    hedged: Assembly,
-    fallback: Fallback,
+    cutover: Cutover,
     scouts: Scouts,
-    trial: Trial,
     ready: VecDeque<Delivery>,
     progressed: Time,
 }
@@ -336,45 +331,12 @@ impl Consumer {
     }
 
     /// Asks the last plan that passed its trial for the next tokens too, if a newer plan is late with them.
-    ///
-    /// Outputs without state run ahead of those with, so a cut may lie behind this reader. `committed` is the epoch of a
-    /// plan that it has only just heard of. The unit that it has been waiting for must not begin all over again.
+    /// [`Cutover::poll`] explains `committed`.
     fn fall_back(&mut self, committed: Option<u64>) {
         let (Some(reading), Some(run)) = (&mut self.reading, &self.agent.resolved.run) else { return };
-        let (graph, stream, first) = (&run.graph, reading.stream, reading.delivered);
-        let old = reading.trial.passed();
-        reading.trial.tick(self.agent.now, || is_by_choice(self.agent.view(), old));
-        let passed = reading.trial.passed();
-        let mut plans = self.agent.view().plans.log.iter().skip_while(|entry| entry.epoch != passed);
-        let (Some(old), Some(new)) = (plans.next(), plans.next()) else { return };
-        let asked = reading.asked.min(run.length(stream));
-        let [last, next] = [first.saturating_sub(1), first].map(|token| graph.position_of(stream, token));
-        // An output that is far from the last one is no work for a moment: the old plan would have to catch up.
-        if new.held || first >= asked || next < new.cut || next.0 - last.0 > self.agent.view().marks.window {
-            return;
-        }
-        let unit = unit_end(graph, &old.plan, stream, first) - first;
-        let has_input = run.is_computable(&reading.name(first..first + 1));
-        reading.fallback.set_patient(reading.trial.has_answered());
-        let batch = match committed {
-            None => reading.fallback.poll(self.agent.now, first, unit, has_input),
-            Some(epoch) => {
-                let is_stateless =
-                    reading.trial.evidence(self.agent.view(), run, stream, first) != Evidence::Final;
-                if epoch != new.epoch || last < new.cut || !has_input || !is_stateless {
-                    return;
-                }
-                reading.fallback.keep_going(self.agent.now, first, unit)
-            }
-        };
-        let Some(batch) = batch else { return };
-        let must_yield = graph.is_sequential() && reading.fallback.has_had_head_start(self.agent.now);
-        let batch = if must_yield { unit } else { batch };
-        let end = unit_end(graph, &old.plan, stream, first + batch - 1).min(asked);
-        let origin = Origin::Need { epoch: old.epoch, urgency: Urgency::Replay };
-        reading.fallback.asked_until(end);
-        reading.trial.is_late(plans.take_while(|entry| entry.cut <= next).last().unwrap_or(new).epoch);
-        self.puller.request(&mut self.agent, Tag::Fallback, origin, &reading.name(first..end));
+        let awaited = reading.name(reading.delivered..reading.asked);
+        let Some((origin, name)) = reading.cutover.poll(&self.agent, run, awaited, committed) else { return };
+        self.puller.request(&mut self.agent, Tag::Fallback, origin, &name);
     }
 
     /// Takes in an answer, and delivers all that is then whole.
@@ -384,29 +346,19 @@ impl Consumer {
         match tag {
             Tag::Scout { first } => return reading.scouts.answered(first, part.bytes.len()),
             Tag::Planned { .. } => reading.planned.insert(part, epoch),
-            Tag::Fallback => reading.hedged.insert(part, epoch),
+            Tag::Fallback => reading.cutover.insert(part, epoch),
         }
         let Some(run) = &self.agent.resolved.run else { return };
-        let evidence = reading.trial.evidence(self.agent.view(), run, reading.stream, reading.delivered);
+        let evidence = reading.cutover.evidence(self.agent.view(), run, reading.stream, reading.delivered);
         let mut has_fallen_back = false;
         loop {
             let (stream, first) = (reading.stream, reading.delivered);
             let delivery = if let Some(delivery) = reading.planned.next(stream, &reading.region, first) {
-                // Answers with the old plan's between them would make the stream look slower than it is.
-                match reading.trial.has_needed_help() {
-                    true => reading.fallback.start_afresh(),
-                    false => reading.fallback.plan_answered(self.agent.now, first + delivery.count),
-                }
-                reading.trial.answered(self.agent.now, delivery.epoch, evidence);
-                reading.hedged = Assembly::default();
+                reading.cutover.plan_delivered(self.agent.now, &delivery, evidence);
                 self.puller.cancel(&mut self.agent, Tag::Fallback);
                 delivery
-            } else if let Some(delivery) = reading.hedged.next(stream, &reading.region, first) {
+            } else if let Some(delivery) = reading.cutover.next(stream, &reading.region, first, evidence) {
                 has_fallen_back = true;
-                reading.fallback.old_plan_answered();
-                if evidence != Evidence::Final && reading.fallback.ends_batch(first + delivery.count) {
-                    reading.trial.helped();
-                }
                 delivery
             } else {
                 break;
@@ -466,10 +418,8 @@ impl Consumer {
             committed: 0,
             requests: VecDeque::new(),
             planned: Assembly::default(),
-            hedged: Assembly::default(),
-            fallback: Fallback::default(),
+            cutover: Cutover::default(),
             scouts: Scouts::default(),
-            trial: Trial::default(),
             ready: VecDeque::new(),
             progressed: self.agent.now,
         }))
@@ -507,8 +457,8 @@ impl Consumer {
             confirmed: reading.confirmed,
             delivered: reading.delivered,
             answered: run.graph.position_of(reading.stream, reading.answered),
-            epoch: reading.trial.passed(),
-            trial: reading.trial.report(),
+            epoch: reading.cutover.passed(),
+            trial: reading.cutover.report(),
             waiting: self.puller.waiting(&self.agent),
         })
     }
@@ -533,9 +483,8 @@ impl Reading {
     }
 
     fn skip_to(&mut self, token: u64) {
-        (self.requests, self.planned, self.hedged, self.fallback, self.scouts, self.ready) =
-            Default::default();
-        (self.taken, self.delivered, self.asked, self.trial) = (token, token, token, Trial::default());
+        (self.requests, self.planned, self.cutover, self.scouts, self.ready) = Default::default();
+        (self.taken, self.delivered, self.asked) = (token, token, token);
     }
 }
 

@@ -25,7 +25,7 @@ const GUEST_WINDOWS: u64 = 4;
 
 /// What an answer of the plan in charge shows about it.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Evidence {
+pub(in crate::client::consumer) enum Evidence {
     /// The old plan cannot stand in for it, so there is nothing to try.
     Final,
     /// Nothing, as its guest has yet to begin.
