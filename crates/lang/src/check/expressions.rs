@@ -2,6 +2,7 @@
 
 use ruff_python_ast::{self as ast, BoolOp, CmpOp, Expr};
 
+use super::ahead::comprehension;
 use super::arrays::View;
 use super::builtins::builtin_name;
 use super::names::Value;
@@ -65,7 +66,7 @@ impl Checker<'_> {
             Expr::StringLiteral(text) => return Ok(Value::Text(text.value.to_str().into())),
             Expr::NoneLiteral(_) => return Ok(Value::Nothing),
             Expr::Tuple(tuple) => return self.tuple(&tuple.elts),
-            Expr::ListComp(list) => return self.comprehension(list).map(Value::Array),
+            Expr::ListComp(list) => return comprehension(self, list).map(Value::Array),
             Expr::List(list) => {
                 let items = list.iter().map(|item| self.operand(item)).collect::<Checked<Vec<_>>>()?;
                 return self.list(&items).map(Value::Array);

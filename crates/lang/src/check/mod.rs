@@ -58,9 +58,9 @@ pub fn define(site: &Site<'_>, file: &str, function: Option<&str>) -> Result<Def
     stacker::grow(STACK_BYTES, || {
         let module = subset::parse(text).map_err(|error| error.in_file(file, text))?;
         let mut checker = Checker::new(file, text, site.allowance);
-        checker.module(&module).map_err(|error| error.in_file(file, text))?;
-        let function = checker.entry(site, function)?;
-        checker.stage(site, function)
+        module::declare_all(&mut checker, &module).map_err(|error| error.in_file(file, text))?;
+        let function = module::entry(&checker, site, function)?;
+        signature::stage(checker, site, function)
     })
 }
 

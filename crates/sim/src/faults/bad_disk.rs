@@ -54,22 +54,20 @@ impl Disk {
     }
 }
 
-impl World {
-    /// `None` if the disk has the last copy of something that the defect would put out of reach.
-    pub(super) fn spoil_disk(&mut self, node: usize, defect: Defect) -> Option<()> {
-        let mut labels = self.disks[node].image.blocks.keys();
-        (defect.is_readable() || labels.all(|&label| self.may_destroy(node, label))).then_some(())?;
-        let disk = &mut self.disks[node];
-        disk.defects.push(defect);
-        disk.apply_defects();
-        if defect.is_readable() {
-            self.mischief.unwritable.insert(node);
-        } else {
-            disk.image.blocks.keys().for_each(|&label| self.observer.destroyed(label));
-            self.mischief.destroyed.insert(node, usize::MAX);
-            self.mischief.gone.insert(node);
-        }
-        self.tally.bad_disks += 1;
-        Some(())
+/// `None` if the disk has the last copy of something that the defect would put out of reach.
+pub(super) fn spoil_disk(world: &mut World, node: usize, defect: Defect) -> Option<()> {
+    let mut labels = world.disks[node].image.blocks.keys();
+    (defect.is_readable() || labels.all(|&label| world.may_destroy(node, label))).then_some(())?;
+    let disk = &mut world.disks[node];
+    disk.defects.push(defect);
+    disk.apply_defects();
+    if defect.is_readable() {
+        world.mischief.unwritable.insert(node);
+    } else {
+        disk.image.blocks.keys().for_each(|&label| world.observer.destroyed(label));
+        world.mischief.destroyed.insert(node, usize::MAX);
+        world.mischief.gone.insert(node);
     }
+    world.tally.bad_disks += 1;
+    Some(())
 }

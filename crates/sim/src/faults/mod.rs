@@ -18,7 +18,10 @@ use retune_protocol::node::ReadError;
 pub use self::bad_disk::Defect;
 pub use self::draw::draw;
 pub use self::forget::Absence;
+pub(crate) use self::garble::garble;
+pub(crate) use self::lie::falsify;
 pub use self::replay::replayed_sender;
+pub(crate) use self::replay::{replay, replay_later};
 use crate::chance::ms;
 use crate::observer::Promise;
 use crate::process::{Abuse, Errand, Habit, Input, Pid, Seat};
@@ -395,7 +398,7 @@ impl World {
             }
             Fault::StuckDisk(node, duration) => self.disk(node).stuck_until = self.lasts(duration),
             Fault::StuckReads(node, duration) => self.disk(node).reads_stuck_until = self.lasts(duration),
-            Fault::BadDisk(node, defect) => self.spoil_disk(node % self.disks.len(), defect)?,
+            Fault::BadDisk(node, defect) => bad_disk::spoil_disk(self, node % self.disks.len(), defect)?,
             Fault::FlipBits(node) => self.flip_bits(node % self.disks.len())?,
             Fault::Backup => {
                 self.disks.iter_mut().for_each(|disk| disk.backup = disk.image.clone());

@@ -22,32 +22,29 @@ pub fn replayed_sender(link: Link) -> Option<Pid> {
     number.checked_sub(FIRST_LINK).map(|pid| pid as Pid)
 }
 
-impl World {
-    /// Now and then, has a request that `pid` is sending arrive again later.
-    pub fn replay_later(&mut self, pid: Pid, message: &Message) {
-        let Message::Request { id, origin, request } = message else { return };
-        if self.scenario.is_calm || request.is_query() {
-            return;
-        }
-        if self.chance.odds(0.3) {
-            let delay = self.chance.spread(MAX_DELAY);
-            self.agenda.after(delay, Event::Replay(pid, message.clone()));
-        }
-        // An earlier attempt to stop this run, which the operator gave up on and which no controller has seen.
-        if matches!(**request, Request::Stop { .. }) {
-            let abandoned =
-                Message::Request { id: id | ABANDONED, origin: *origin, request: request.clone() };
-            let delay = self.chance.millis(0..3000);
-            self.agenda.after(delay, Event::Replay(pid, abandoned));
-        }
+/// Now and then, has a request that `pid` is sending arrive again later.
+pub fn replay_later(world: &mut World, pid: Pid, message: &Message) {
+    let Message::Request { id, origin, request } = message else { return };
+    if world.scenario.is_calm || request.is_query() {
+        return;
     }
+    if world.chance.odds(0.3) {
+        let delay = world.chance.spread(MAX_DELAY);
+        world.agenda.after(delay, Event::Replay(pid, message.clone()));
+    }
+    // An earlier attempt to stop this run, which the operator gave up on and which no controller has seen.
+    if matches!(**request, Request::Stop { .. }) {
+        let abandoned = Message::Request { id: id | ABANDONED, origin: *origin, request: request.clone() };
+        let delay = world.chance.millis(0..3000);
+        world.agenda.after(delay, Event::Replay(pid, abandoned));
+    }
+}
 
-    pub fn replay(&mut self, sender: Pid, message: Message) {
-        let leader = self.control.leader.filter(|_| self.scenario.replays_requests);
-        let (Some(leader), Message::Request { origin, .. }) = (leader, &message) else { return };
-        let running = self.control.records.view.run_id();
-        self.tally.replays += 1;
-        self.tally.replays_in_a_later_run += u64::from(origin.run.is_some() && running > origin.run);
-        self.post(leader, Input::Replay(Link::Caller(FIRST_LINK + sender as u64), message));
-    }
+pub fn replay(world: &mut World, sender: Pid, message: Message) {
+    let leader = world.control.leader.filter(|_| world.scenario.replays_requests);
+    let (Some(leader), Message::Request { origin, .. }) = (leader, &message) else { return };
+    let running = world.control.records.view.run_id();
+    world.tally.replays += 1;
+    world.tally.replays_in_a_later_run += u64::from(origin.run.is_some() && running > origin.run);
+    world.post(leader, Input::Replay(Link::Caller(FIRST_LINK + sender as u64), message));
 }

@@ -13,45 +13,40 @@ const MAX_LEAD_FRAMES: u64 = 10_000;
 /// In a larger cluster, adding up every node's kernels would take longer than the simulation.
 const MAX_NODES_TO_SIZE: usize = 30;
 
-impl World {
-    /// The stream must be able to reach the newest cut and the newest placement.
-    pub fn check_leads(&mut self) {
-        let view = &self.control.records.view;
-        let Some(run) = view.run_id() else { return };
-        let frame = self.observer.run(run).graph.frame;
-        let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0 / frame);
-        self.tally.furthest_cut =
-            self.tally.furthest_cut.max(cut.saturating_sub(view.marks.delivered.0 / frame));
-        let placed = view.placements.0.last().map_or(0, |placement| placement.from_frame);
-        let lead = cut.max(placed).saturating_sub(view.marks.ingested.0 / frame);
-        self.tally.longest_lead = self.tally.longest_lead.max(lead);
-        if lead > MAX_LEAD_FRAMES {
-            self.observer.violate(
-                Promise::Progress,
-                format!("a cut or placement lies {lead} frames ahead of the input"),
-            );
-        }
+/// The stream must be able to reach the newest cut and the newest placement.
+pub fn check_leads(world: &mut World) {
+    let view = &world.control.records.view;
+    let Some(run) = view.run_id() else { return };
+    let frame = world.observer.run(run).graph.frame;
+    let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0 / frame);
+    world.tally.furthest_cut =
+        world.tally.furthest_cut.max(cut.saturating_sub(view.marks.delivered.0 / frame));
+    let placed = view.placements.0.last().map_or(0, |placement| placement.from_frame);
+    let lead = cut.max(placed).saturating_sub(view.marks.ingested.0 / frame);
+    world.tally.longest_lead = world.tally.longest_lead.max(lead);
+    if lead > MAX_LEAD_FRAMES {
+        world
+            .observer
+            .violate(Promise::Progress, format!("a cut or placement lies {lead} frames ahead of the input"));
     }
+}
 
-    /// A plan that was just proposed must fit in every node's memory, beside the plans in force.
-    pub fn check_proposal(&mut self) {
-        let view = &self.control.records.view;
-        let Some(proposed) = &view.plans.proposed else { return };
-        if view.roster.0.len() > MAX_NODES_TO_SIZE {
-            return;
-        }
-        let (needed, allowance) = (
-            peak_bytes(view, proposed),
-            self.scenario.declared_memory_bytes.unwrap_or(self.scenario.memory_bytes),
-        );
-        self.tally.most_planned_bytes = self.tally.most_planned_bytes.max(needed);
-        if needed > allowance {
-            let what = format!(
-                "epoch {} needs {needed} bytes on a node that is allowed {allowance}",
-                proposed.epoch
-            );
-            self.observer.violate(Promise::Memory, what);
-        }
+/// A plan that was just proposed must fit in every node's memory, beside the plans in force.
+pub fn check_proposal(world: &mut World) {
+    let view = &world.control.records.view;
+    let Some(proposed) = &view.plans.proposed else { return };
+    if view.roster.0.len() > MAX_NODES_TO_SIZE {
+        return;
+    }
+    let (needed, allowance) = (
+        peak_bytes(view, proposed),
+        world.scenario.declared_memory_bytes.unwrap_or(world.scenario.memory_bytes),
+    );
+    world.tally.most_planned_bytes = world.tally.most_planned_bytes.max(needed);
+    if needed > allowance {
+        let what =
+            format!("epoch {} needs {needed} bytes on a node that is allowed {allowance}", proposed.epoch);
+        world.observer.violate(Promise::Memory, what);
     }
 }
 

@@ -26,16 +26,14 @@ impl FillerShell {
     }
 }
 
-impl World {
-    /// Does what the leading controller's shell would: each absent source gets a filler, unless it has one.
-    pub fn start_fillers(&mut self) {
-        for source in 0..self.control.records.view.sources.len() {
-            let seat = Seat::Filler { source };
-            if self.control.records.view.sources[source].is_absent
-                && !self.processes.iter().any(|process| process.is_alive && process.seat == seat)
-            {
-                self.start(seat);
-            }
+/// Does what the leading controller's shell would: each absent source gets a filler, unless it has one.
+pub fn start_fillers(world: &mut World) {
+    for source in 0..world.control.records.view.sources.len() {
+        let seat = Seat::Filler { source };
+        if world.control.records.view.sources[source].is_absent
+            && !world.processes.iter().any(|process| process.is_alive && process.seat == seat)
+        {
+            world.start(seat);
         }
     }
 }

@@ -23,6 +23,7 @@ use retune_protocol::deals::DealLog;
 use retune_protocol::view::View;
 use retune_protocol::{Link, Message, Net, Right, Secret, StateMachine, Time};
 
+pub(crate) use self::filler::start_fillers;
 pub use self::operator::Errand;
 pub use self::rogue::{Abuse, make_body};
 pub use self::source::Habit;

@@ -11,8 +11,8 @@ use retune_protocol::view::{State, View};
 use super::trace::BriefView;
 use super::{Event, Host, World};
 use crate::chance::ms;
-use crate::observer::Promise;
-use crate::process::{Input, Pid};
+use crate::observer::{Promise, check_leads, check_proposal};
+use crate::process::{Input, Pid, start_fillers};
 use crate::scenario::Step;
 
 const LEASE: Duration = ms(1000);
@@ -65,7 +65,7 @@ impl World {
 
     pub(super) fn hold_election(&mut self) {
         self.agenda.after(ELECTION_EVERY, Event::Election);
-        self.start_fillers();
+        start_fillers(self);
         let now = self.agenda.now;
         let is_fit = |&pid: &Pid| self.processes[pid].is_running(now) && self.reaches_store(pid);
         if self.control.leader.as_ref().is_some_and(is_fit) {
@@ -161,9 +161,9 @@ impl World {
         };
         let ((was_proposed, was_last), (proposed, last)) = (epochs(&old), epochs(&plans));
         self.check_tables();
-        self.check_leads();
+        check_leads(self);
         if proposed > was_proposed {
-            self.check_proposal();
+            check_proposal(self);
         }
         self.observer.switching(self.agenda.now, &self.control.records.view);
         if was_last.is_some() && last.is_some() {

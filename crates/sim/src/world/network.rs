@@ -11,7 +11,7 @@ use super::digest::encodable;
 use super::trace::Brief;
 use super::{Event, World};
 use crate::chance::ms;
-use crate::faults::replayed_sender;
+use crate::faults::{falsify, garble, replay_later, replayed_sender};
 use crate::observer::Promise;
 use crate::process::{Abuse, Input, Pid, Seat};
 use crate::scenario::{Recipient, ScriptStep};
@@ -131,8 +131,8 @@ impl World {
         self.add_to_digest(pid, "send", &(encodable(link), &message), &body);
         self.watch_request(pid, link, &message);
         self.watch_freshness(pid, link, &message);
-        self.replay_later(pid, &message);
-        let message = self.falsify(pid, message);
+        replay_later(self, pid, &message);
+        let message = falsify(self, pid, message);
         let process = &mut self.processes[pid];
         let end = match (process.links.get(&link), link) {
             (Some(&end), _) => end,
@@ -172,7 +172,7 @@ impl World {
         }
         let body = Bytes::copy_from_slice(&body);
         if !matches!(self.network.ends[end ^ 1].host, Host::Client(_))
-            && let Some(garbled) = self.garble(&message)
+            && let Some(garbled) = garble(self, &message)
         {
             self.trace(pid, format_args!("   and garbled {}", Brief(&garbled)));
             self.transmit(end ^ 1, Packet::Message(garbled, body.clone()));
