@@ -20,7 +20,7 @@ const FORBIDDEN: &[(&str, &[&str])] = &[
 ];
 
 /// The text of each of our own files with one of these extensions.
-fn files(extensions: &[&str]) -> Vec<(PathBuf, String)> {
+pub(crate) fn files(extensions: &[&str]) -> Vec<(PathBuf, String)> {
     let (mut files, mut folders) = (vec![], vec![root().to_owned()]);
     while let Some(folder) = folders.pop() {
         for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
