@@ -104,6 +104,16 @@ pub const MAX_NOTICE_BYTES: usize = 240 * KIB;
 pub const MAX_NOTICES: usize = 4096;
 pub const MAX_ALL_NOTICES_BYTES: usize = 64 * MIB;
 pub const MAX_NOTICES_PER_REPLY: usize = 16;
+/// The gateways whose last report a controller keeps, and how many others of its slice each is told of.
+pub const MAX_GATEWAYS: usize = 2048;
+pub const MAX_GATEWAY_PEERS: usize = 16;
+/// The counts in a gateway's report, and the name of each.
+pub const MAX_GATEWAY_COUNTS: usize = 64;
+pub const MAX_COUNT_NAME_BYTES: usize = 32;
+/// The senders that a gateway's report names as unusable.
+pub const MAX_UNUSABLE_SENDERS: usize = 16;
+/// An address, a cause or a cure in a gateway's report.
+pub const MAX_GATEWAY_TEXT_BYTES: usize = 512;
 /// A program as it is submitted: the longest file, and half as much again of written stages.
 pub const MAX_PROGRAM_BYTES: usize = 1536 * KIB;
 /// Of a token. Every standing request names a range on each.

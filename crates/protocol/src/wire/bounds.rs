@@ -104,6 +104,7 @@ impl Request {
             Probe { notice: Some(notice), .. } => {
                 at_most("the size of a notice", notice.body.len(), MAX_NOTICE_BYTES)
             }
+            Gateway(report) => report.check_bounds(),
             Fill { gaps, .. } => {
                 at_most("the number of gaps to fill", gaps.len(), MAX_FILLS)?;
                 let bounds = gaps.iter().flat_map(|gap| [gap.start, gap.end]);

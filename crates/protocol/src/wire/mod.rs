@@ -1,6 +1,7 @@
 //! What processes send to each other: messages, requests and reports, and the bounds on their fields.
 
 pub(crate) mod bounds;
+pub mod gateway;
 pub mod inventory;
 pub mod inventory_poll;
 pub(crate) mod message;

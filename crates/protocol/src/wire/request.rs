@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::block::SourceId;
 use crate::model::view::{Adopted, Run, RunId, TableEntry};
+use crate::wire::gateway::{GatewayReply, GatewayReport};
 use crate::wire::status::{Decision, Status};
 use crate::{Right, Secret};
 
@@ -175,6 +176,8 @@ pub enum Request {
     Submitting {
         run: RunId,
     },
+    /// A gateway's report, which replaces its last. It is cheap enough to send often.
+    Gateway(Box<GatewayReport>),
 }
 
 /// What a new incarnation of a source concludes from its recovery scan.
@@ -313,6 +316,7 @@ pub enum Reply {
     Stored {
         tokens: u64,
     },
+    Gateway(GatewayReply),
 }
 
 impl Request {
@@ -324,6 +328,7 @@ impl Request {
                 | Request::LatestStatus
                 | Request::Why
                 | Request::Probe { .. }
+                | Request::Gateway(_)
                 | Request::Stored { .. }
                 | Request::FollowTables { .. }
         )
@@ -341,6 +346,7 @@ impl Request {
         FIXED_BYTES
             + match self {
                 Request::Probe { notice: Some(notice), .. } => notice.body.len(),
+                Request::Gateway(report) => report.memory_bytes(),
                 Request::Adopt { adoption, .. } => size_of_val(adoption.found.strays.as_slice()),
                 Request::Fill { gaps, .. } => size_of_val(gaps.as_slice()),
                 Request::Mark { note, .. } => note.len(),
@@ -357,7 +363,7 @@ impl Request {
             | Probe { notice: None, .. }
             | Stored { .. }
             | FollowTables { .. } => Right::Watch,
-            Probe { notice: Some(_), .. } => Right::Feed,
+            Probe { notice: Some(_), .. } | Gateway(_) => Right::Feed,
             Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
                 Right::Feed
             }

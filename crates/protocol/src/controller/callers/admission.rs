@@ -47,7 +47,7 @@ pub(in crate::controller) fn check_room(view: &View, request: &Request) -> Check
         Submitting { .. } | Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => {
             Ok(())
         }
-        Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } => Ok(()),
+        Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } | Gateway(_) => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } | Probe { .. } => Ok(()),
     }
 }

@@ -9,6 +9,7 @@ pub mod dealer;
 mod dealing;
 pub mod disks;
 pub mod endings;
+mod gateways;
 mod inventory_poll;
 mod probes;
 pub mod sources;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use self::absence::Absences;
 use self::dealer::Dealer;
+use self::gateways::Gateways;
 use self::inventory_poll::InventoryPolls;
 use self::probes::Notices;
 use crate::model::block::SourceId;
@@ -32,6 +34,7 @@ pub struct Ingest {
     absences: Absences,
     inventory_polls: InventoryPolls,
     notices: Notices,
+    gateways: Gateways,
 }
 
 impl Ingest {
@@ -42,12 +45,13 @@ impl Ingest {
             absences: Absences::of_new_leader(now),
             inventory_polls: InventoryPolls::default(),
             notices: Notices::default(),
+            gateways: Gateways::default(),
         }
     }
 
     /// Forgets what belongs to the run that has been stopped. The dealer goes on until the stop is committed.
     pub fn end_run(&mut self) {
-        (self.absences, self.inventory_polls, self.notices) = Default::default();
+        (self.absences, self.inventory_polls, self.notices, self.gateways) = Default::default();
     }
 
     /// Records a source's report. `has_advanced` says that more of its tokens are acknowledged than before.
@@ -70,5 +74,6 @@ impl Ingest {
 
     pub fn lost(&mut self, now: Time, link: Link) {
         self.notices.lost(now, link);
+        self.gateways.lost(link);
     }
 }
