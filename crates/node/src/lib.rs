@@ -47,6 +47,8 @@ pub enum Error {
     Store { dir: PathBuf, reason: retune_store::Error },
     #[error("{} holds blocks of another version of retune; finish their run with that version, or empty the folder", dir.display())]
     OtherVersion { dir: PathBuf },
+    #[error("the memo in {} is intact, but another version of retune wrote it; start the node with that version", dir.display())]
+    OtherMemo { dir: PathBuf },
     #[error("{0}")]
     Allowance(&'static str),
     #[error(transparent)]

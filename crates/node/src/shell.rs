@@ -35,6 +35,12 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     let (store, labels, memo) = recover(&settings, &memo_file)
         .map_err(|reason| Error::Store { dir: settings.dir.clone(), reason })?;
     let labels = labels.ok_or_else(|| Error::OtherVersion { dir: settings.dir.clone() })?;
+    let memo = match memo.as_deref().map(postcard::take_from_bytes::<Memo>) {
+        None => None,
+        Some(Ok((memo, []))) => Some(memo),
+        // Its checksum is right, so this is no damage. Without it the node would believe a control store that has gone back.
+        Some(_) => return Err(Error::OtherMemo { dir: settings.dir.clone() }),
+    };
     let unreadable = read_back(&store, &labels);
     let listener = Listener::bind(&settings.listen, &security).await?;
     let profile = settings.profile(listener.address());
@@ -85,7 +91,7 @@ type Recovered = Vec<(Label, usize)>;
 fn recover(
     settings: &Settings,
     memo: &retune_store::Memo,
-) -> retune_store::Result<(Store, Option<Recovered>, Option<Memo>)> {
+) -> retune_store::Result<(Store, Option<Recovered>, Option<Vec<u8>>)> {
     let (store, found) = open_store(settings)?;
     if let Some(path) = &found.set_aside {
         let path = path.display();
@@ -104,7 +110,7 @@ fn recover(
             tracing::warn!("the memo is damaged, so this node will believe any controller");
             None
         }
-        other => other?.and_then(|bytes| postcard::from_bytes(&bytes).ok()),
+        other => other?,
     };
     Ok((store, labels, memo))
 }
