@@ -1,0 +1,118 @@
+"""What an earlier release stored opens whole, and its run goes on where it was. `stored_run.py` made the archives."""
+
+import json
+import secrets
+import shutil
+import struct
+import tarfile
+import tomllib
+from pathlib import Path
+
+import pytest
+from array_site import wait_for
+from stored_run import PROGRAM, QUIET, etcd, second_half
+
+ARCHIVES = sorted(path.name for path in Path(__file__).parent.glob("*.tar.xz"))
+OLDEST = "bccd3e95-embedded.tar.xz"
+
+
+def restore(site, archive):
+    """Unpacks the archive. The cluster gets a loopback address of its own, so that tests can run side by side."""
+    with tarfile.open(Path(__file__).parent / archive) as tar:
+        tar.extraction_filter = lambda member, _: member
+        tar.extractall(site.folder)
+    shutil.copytree(site.folder / "before", site.folder, dirs_exist_ok=True)
+    cluster = site.folder / "cluster"
+    old_host = tomllib.loads((cluster / "layout.toml").read_text())["host"]
+    host = "127" + "".join(f".{1 + secrets.randbelow(254)}" for _ in range(3))
+    for path in cluster.glob("*.toml"):
+        path.write_text(path.read_text().replace(old_host, host))
+    if (site.folder / "etcd.json").exists():
+        fill_etcd(site)
+
+
+def fill_etcd(site):
+    """Has a cluster of another name start the same etcd, so that none of our controllers sees it empty."""
+    scratch = site.folder / "scratch"
+    scratch.mkdir()
+    shutil.copy(site.folder / "cluster/layout.toml", scratch)
+    try:
+        site.retune("up --dir scratch")
+        for key, value in json.loads((site.folder / "etcd.json").read_text()).items():
+            etcd(scratch, "put", key=key, value=value)
+    finally:
+        site.retune("down --dir scratch")
+    for member in scratch.glob("etcd?"):
+        shutil.move(member, site.folder / "cluster")
+
+
+def assert_the_outputs_are_those_of_the_old_release(site):
+    expected = sorted(site.folder.glob("after/[!.]*"))
+    assert {path.suffix for path in expected} == {".npy", ".fil", ".dada"}
+    for path in expected:
+        assert (site.folder / "before/out" / path.name).stat().st_size < path.stat().st_size
+        assert (site.folder / "out" / path.name).read_bytes() == path.read_bytes(), path.name
+
+
+@pytest.mark.parametrize("archive", ARCHIVES)
+def test_the_run_goes_on_where_it_was(site, archive):
+    restore(site, archive)
+    site.up()
+    before, now = json.loads((site.folder / "status.json").read_text()), site.status()["run"]
+    assert 0 < before["floor"] < before["ingested"] and before["filled"]
+    assert (now["id"], now["filled"]) == (before["id"], before["filled"])
+    for old, new in zip(before["subscriptions"], now["subscriptions"], strict=True):
+        assert old["confirmed"] > 0 and all(old[key] == new[key] for key in ("name", "output", "confirmed"))
+    versions = json.loads((site.folder / "tables.json").read_text())["version"]
+    assert json.loads(site.retune("tables --json"))["version"] == versions
+    assert "--again" in site.refusal(f"feed {QUIET} --from quiet0.npy")
+
+    second_half(site)
+    assert_the_outputs_are_those_of_the_old_release(site)
+    site.retune(
+        f"reference {PROGRAM} --history history --input antennas=antennas.npy --output peaks=replay.npy"
+    )
+    assert site.load("replay.npy").tobytes() == site.load("after/peaks.npy").tobytes()
+    logs = "".join(path.read_text() for path in site.folder.glob("cluster/logs/node*"))
+    assert "damaged" not in logs and "unreadable" not in logs
+
+
+def test_an_old_memo_still_exposes_a_control_store_that_has_lost_its_records(site):
+    restore(site, OLDEST)
+    shutil.rmtree(site.folder / "cluster/controller0")
+    site.start("up --dir cluster")
+    log = site.folder / "cluster/logs/node0.log"
+    wait_for("the node to refuse", lambda: log.exists() and "belongs to another cluster" in log.read_text())
+
+
+@pytest.mark.parametrize("harm", ["damaged memo", "empty folder"])
+def test_a_node_with_a_harmed_disk_rejoins(site, harm):
+    restore(site, OLDEST)
+    memo = site.folder / "cluster/node0/memo"
+    if harm == "damaged memo":
+        memo.write_bytes(bytes(byte ^ 1 for byte in memo.read_bytes()))
+    else:
+        shutil.rmtree(memo.parent)
+    site.up()
+    second_half(site)
+    assert_the_outputs_are_those_of_the_old_release(site)
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+@pytest.mark.parametrize("body", [b"\1\2", b"\1\2\3\4"], ids=["a field fewer", "a field more"])
+def test_an_intact_memo_that_cannot_be_decoded_stops_its_node_and_is_kept(site, body):
+    restore(site, OLDEST)
+    covered = struct.pack("<IH", len(body), 1) + body
+    sealed = 2 * (struct.pack("<I", crc32c(covered)) + covered)
+    memo = site.folder / "cluster/node0/memo"
+    memo.write_bytes(sealed)
+    assert "another version of retune wrote it" in site.refusal("up --dir cluster")
+    assert memo.read_bytes() == sealed
