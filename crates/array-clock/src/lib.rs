@@ -26,8 +26,11 @@ pub struct Report {
     pub votes: Vec<Vote>,
     /// The end of the furthest sample that the gateway has accepted.
     pub placed: u64,
-    /// The last reply's reading, advanced by the time since that reply came.
-    pub reading: Option<Reading>,
+    /// A time that the leader had surely reached when the report was made. It bounds the report's age.
+    /// A report that does not echo the present leader only fetches its time, and changes nothing.
+    pub echo: Option<LeaderTime>,
+    /// The gateway's own clock, if it had that from an earlier leader.
+    pub inherited: Option<Reading>,
 }
 
 /// The last packet that was heard from some antennas.
@@ -43,6 +46,7 @@ pub struct Vote {
 /// The controller's answer to a [`Report`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
+    pub at: LeaderTime,
     pub reading: Reading,
     /// The position that a majority has not passed, or the furthest one heard if no majority is heard.
     /// It stands still when the digitisers do, while the clock goes on.
@@ -51,14 +55,19 @@ pub struct Reply {
     pub is_active_deaf: bool,
 }
 
-/// What the clock showed at one moment.
+/// What the clock showed at one moment. Messages take time, so only bounds are known.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
-    pub position: u64,
+    pub min_position: u64,
+    pub max_position: u64,
     pub state: State,
-    /// Tells one leader's clock from another's. It is the time of the clock's first exchange.
+}
+
+/// A moment in the time of one leader.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaderTime {
+    /// Tells one leader from another. It is the time of the leader's first exchange.
     pub epoch: Duration,
-    /// The moment, in that leader's own time.
     pub time: Duration,
 }
 
@@ -80,8 +89,9 @@ pub struct ArrayClock {
     ballots: Vec<Ballot>,
     /// When an active gateway last heard each antenna, in seconds.
     heard_by_active: Vec<f64>,
-    /// The clock shows `offset + sample_rate * now`.
-    offset: f64,
+    /// Bounds on the clock's offset. It shows `offset + sample_rate * now`.
+    min_offset: f64,
+    max_offset: f64,
     state: State,
     epoch: Option<Duration>,
     placed: u64,
@@ -107,7 +117,8 @@ impl ArrayClock {
                 antennas
             ],
             heard_by_active: vec![never; antennas],
-            offset: 0.0,
+            min_offset: 0.0,
+            max_offset: 0.0,
             state: State::Unstarted,
             epoch: None,
             placed: 0,
@@ -118,35 +129,35 @@ impl ArrayClock {
     pub fn exchange(&mut self, now: Duration, report: &Report, ingested: u64) -> Reply {
         let (epoch, seconds) = (*self.epoch.get_or_insert(now), now.as_secs_f64());
         let elapsed_samples = report.sample_rate * seconds;
-        let mut front = self.placed;
-        if elapsed_samples.is_finite() {
-            if self.state == State::Unstarted {
-                self.offset = ingested as f64 - elapsed_samples;
-            }
-            if let Some(inherited) = report.reading.filter(|it| it.epoch != epoch) {
-                self.offset = self.offset.max(inherited.position as f64 - elapsed_samples);
-                self.state = self.state.max(inherited.state);
-            }
-            self.record(now, report);
+        if self.state == State::Unstarted {
+            self.min_offset = ingested as f64 - elapsed_samples;
+            self.max_offset = self.min_offset;
+        }
+        let (mut front, mut is_active_deaf) = (self.placed, false);
+        if let Some(echo) = report.echo.filter(|it| it.epoch == epoch && elapsed_samples.is_finite()) {
+            self.record(now, report, report.sample_rate * now.saturating_sub(echo.time).as_secs_f64());
             front = self.follow_majority(seconds, report);
+            is_active_deaf = self.is_active_deaf(seconds, report);
         }
-        let position = (self.offset + elapsed_samples).round() as u64;
-        Reply {
-            reading: Reading { position, state: self.state, epoch, time: now },
-            front,
-            is_active_deaf: self.is_active_deaf(seconds, report),
-        }
+        let [min_position, max_position] =
+            [self.min_offset, self.max_offset].map(|it| (it + elapsed_samples).round() as u64);
+        let reading = Reading { min_position, max_position, state: self.state };
+        Reply { at: LeaderTime { epoch, time: now }, reading, front, is_active_deaf }
     }
 
-    fn record(&mut self, now: Duration, report: &Report) {
-        // The report left no earlier than the time that it echoes. Without an echo it may be of any age.
-        let echo = report.reading.filter(|it| Some(it.epoch) == self.epoch);
-        let max_delay = echo.map_or(f64::INFINITY, |it| now.saturating_sub(it.time).as_secs_f64());
+    /// `margin` is how far a clock may have advanced while the report was on its way.
+    fn record(&mut self, now: Duration, report: &Report, margin: f64) {
+        if let Some(Reading { min_position, max_position, state }) = report.inherited {
+            let elapsed_samples = report.sample_rate * now.as_secs_f64();
+            self.min_offset = self.min_offset.max(min_position as f64 - elapsed_samples);
+            self.max_offset = self.max_offset.max(max_position as f64 + margin - elapsed_samples);
+            self.state = self.state.max(state);
+        }
         self.placed = self.placed.max(report.placed);
         for vote in &report.votes {
             let heard_at = now.as_secs_f64() - vote.age.as_secs_f64();
             let min_offset = vote.position as f64 - report.sample_rate * heard_at;
-            let max_offset = min_offset + report.sample_rate * max_delay;
+            let max_offset = min_offset + margin;
             for antenna in self.antennas_of(vote) {
                 self.state = self.state.max(State::Unset);
                 if heard_at >= self.ballots[antenna].heard_at {
@@ -167,17 +178,23 @@ impl ArrayClock {
         if live.len() < majority {
             return live.iter().map(|it| it.position).fold(self.placed, u64::max);
         }
-        let nth = majority - 1;
-        let at_least =
-            live.select_nth_unstable_by(nth, |a, b| b.min_offset.total_cmp(&a.min_offset)).1.min_offset;
-        let at_most =
-            live.select_nth_unstable_by(nth, |a, b| a.max_offset.total_cmp(&b.max_offset)).1.max_offset;
-        self.offset = self.offset.max(at_least).min(at_most);
-        let error = |it: &Ballot| (self.offset - it.min_offset).max(it.max_offset - self.offset);
-        if live.iter().filter(|it| error(it) <= tolerance * report.sample_rate).count() >= majority {
+        let mut nth_least = |key: fn(&Ballot) -> f64| {
+            key(live.select_nth_unstable_by(majority - 1, |a, b| key(a).total_cmp(&key(b))).1)
+        };
+        let surely_reached = -nth_least(|it| -it.min_offset);
+        let maybe_reached = -nth_least(|it| -it.max_offset);
+        let not_passed = nth_least(|it| it.max_offset);
+        // A slow report widens the bounds of a set clock only if it has shown them to be wrong.
+        if surely_reached > self.max_offset || self.state != State::Set {
+            self.max_offset = self.max_offset.max(maybe_reached);
+        }
+        self.min_offset = self.min_offset.max(surely_reached).min(not_passed);
+        self.max_offset = self.max_offset.min(not_passed);
+        let agrees = |it: &Ballot| (it.min_offset - self.min_offset).abs() <= tolerance * report.sample_rate;
+        if live.iter().filter(|it| agrees(it)).count() >= majority {
             self.state = State::Set;
         }
-        live.select_nth_unstable_by_key(nth, |it| it.position).1.position
+        live.select_nth_unstable_by_key(majority - 1, |it| it.position).1.position
     }
 
     fn is_active_deaf(&self, now: f64, report: &Report) -> bool {

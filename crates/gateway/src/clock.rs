@@ -2,17 +2,22 @@
 
 use std::time::Duration;
 
-use retune_array_clock::{Reading, State, Vote};
+use retune_array_clock::{LeaderTime, Reading, State, Vote};
 
 use crate::early::Stamp;
 use crate::{Reply, Report, Settings};
+
+/// The rate of the clock if the program states none. It outruns any digitiser, so all timestamps are believed.
+const UNKNOWN_SAMPLE_RATE: f64 = 1e10;
 
 /// What to do with a packet, given its timestamp.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Place,
-    /// It is ahead of the clock, but the clock may yet move.
-    Queue,
+    /// It is ahead of an unset clock, which will reach it.
+    Wait,
+    /// It is ahead of a set clock, but a majority may yet move that.
+    Doubt,
     /// It is ahead of a clock that has had time to follow it.
     Salvage,
 }
@@ -22,25 +27,44 @@ pub(crate) struct Clock {
     /// The last packet of each lane.
     votes: Vec<Option<Stamp>>,
     state: State,
-    /// The clock shows `offset + sample_rate * now`, or just the offset until it starts. A reply was made at some
-    /// time during its round trip, so only bounds are known, as in Cristian's algorithm. Zeros go by the lower bound
-    /// and early packets by the upper, so that a slow reply costs no samples.
+    /// Bounds on the clock's offset. It shows `offset + sample_rate * now`, or just the offset until it starts.
+    /// Zeros go by the lower bound and early packets by the upper, so that a slow controller costs no samples.
     min_offset: f64,
     max_offset: f64,
+    leader: Option<Leader>,
+    /// The last exchange in which our votes were counted.
     last: Option<Exchange>,
+}
+
+/// What is known of the leader's time.
+#[derive(Clone, Copy)]
+struct Leader {
+    epoch: Duration,
+    /// Bounds on its time less ours, in seconds. Each round trip narrows them, as in Cristian's algorithm.
+    skew: [f64; 2],
+    /// Whether it has yet to be given the clock that we had from its predecessor.
+    is_heir: bool,
 }
 
 #[derive(Clone, Copy)]
 struct Exchange {
     asked_at: Duration,
     answered_at: Duration,
-    reply: Reply,
+    front: u64,
 }
 
 impl Clock {
     pub fn new(settings: Settings, first: u64) -> Clock {
         let (votes, offset) = (vec![None; settings.lanes()], first as f64);
-        Clock { settings, votes, state: State::Unstarted, min_offset: offset, max_offset: offset, last: None }
+        Clock {
+            settings,
+            votes,
+            state: State::Unstarted,
+            min_offset: offset,
+            max_offset: offset,
+            leader: None,
+            last: None,
+        }
     }
 
     pub fn is_set(&self) -> bool {
@@ -55,7 +79,15 @@ impl Clock {
     /// The array's front, unless the controller has been silent for too long.
     pub fn front(&self, now: Duration) -> Option<u64> {
         let is_fresh = |it: &Exchange| now.saturating_sub(it.answered_at) < self.settings.tolerance();
-        self.last.filter(is_fresh).map(|it| it.reply.front)
+        self.last.filter(is_fresh).map(|it| it.front)
+    }
+
+    /// Where the digitisers are thought to be, and whether they may well be much further on.
+    pub fn expectation(&self, now: Duration, placed: u64) -> (u64, bool) {
+        match self.settings.sample_rate {
+            Some(_) => (self.position(now), !self.is_set()),
+            None => (self.last.map_or(0, |it| it.front).max(self.front(now).unwrap_or(placed)), true),
+        }
     }
 
     pub fn vote(&mut self, lane: usize, stamp: Stamp) {
@@ -74,10 +106,12 @@ impl Clock {
         let tolerance = self.settings.tolerance();
         if stamp.end as f64 <= self.max_offset + self.samples_in(time + tolerance) {
             Verdict::Place
-        } else if self.is_set() && self.last.is_some_and(|it| it.asked_at >= stamp.arrival + 2 * tolerance) {
+        } else if !self.is_set() {
+            Verdict::Wait
+        } else if self.last.is_some_and(|it| it.asked_at >= stamp.arrival + 2 * tolerance) {
             Verdict::Salvage
         } else {
-            Verdict::Queue
+            Verdict::Doubt
         }
     }
 
@@ -86,37 +120,47 @@ impl Clock {
             let antennas = self.settings.antennas_of(lane);
             stamp.map(|it| Vote { antennas, position: it.end, age: now.saturating_sub(it.arrival) })
         });
-        let reading = self.last.map(|Exchange { answered_at, reply, .. }| Reading {
-            position: self.position(now),
-            state: self.state,
-            epoch: reply.reading.epoch,
-            time: reply.reading.time.saturating_add(now.saturating_sub(answered_at)),
+        let echo = self.leader.map(|Leader { epoch, skew, .. }| LeaderTime {
+            epoch,
+            time: Duration::try_from_secs_f64(now.as_secs_f64() + skew[0]).unwrap_or_default(),
         });
-        let (sample_rate, tolerance) = (self.settings.sample_rate, self.settings.tolerance());
-        Report { sample_rate, tolerance, is_active, votes: votes.collect(), placed, reading }
+        let inherited = self.leader.filter(|it| it.is_heir).map(|_| Reading {
+            min_position: self.position(now),
+            max_position: (self.max_offset + self.samples_in(now)).round() as u64,
+            state: self.state,
+        });
+        let (sample_rate, tolerance) = (self.sample_rate(), self.settings.tolerance());
+        Report { sample_rate, tolerance, is_active, votes: votes.collect(), placed, echo, inherited }
     }
 
     pub fn handle_reply(&mut self, asked_at: Duration, answered_at: Duration, reply: Reply) {
-        self.last = Some(Exchange { asked_at, answered_at, reply });
-        let Reading { position, state, .. } = reply.reading;
-        if state == State::Unstarted && self.state != State::Unstarted {
-            // The first packet came while the report was on its way.
-            return;
+        let Reply { at: LeaderTime { epoch, time }, reading, front, .. } = reply;
+        let [min, max] = [answered_at, asked_at].map(|ours| time.as_secs_f64() - ours.as_secs_f64());
+        let known = self.leader.filter(|it| it.epoch == epoch);
+        // The bounds move only as far as a reply demands. That follows drift, and a slow reply spoils nothing.
+        let skew = known.map_or([min, max], |it| it.skew.map(|bound| bound.max(min).min(max)));
+        self.leader = Some(Leader { epoch, skew, is_heir: known.is_none() && self.leader.is_some() });
+        if known.is_some() {
+            self.last = Some(Exchange { asked_at, answered_at, front });
         }
-        let has_changed_state = std::mem::replace(&mut self.state, state) != state;
-        let [min, max] = [answered_at, asked_at].map(|time| position as f64 - self.samples_in(time));
-        let has_jumped = min > self.max_offset + self.samples_in(self.settings.tolerance() / 2);
-        if has_changed_state || has_jumped {
-            (self.min_offset, self.max_offset) = (min, max);
-        } else {
-            // The bounds move only as far as the reply demands, so a slow reply does not spoil a good estimate.
-            self.min_offset = self.min_offset.max(min).min(max);
-            self.max_offset = self.max_offset.max(min).min(max);
+        if self.state == State::Unstarted || (known.is_some() && reading.state != State::Unstarted) {
+            // Our own clock may have started before the controller's. What it let the mark pass must not be queued.
+            let is_still_unset = self.state == State::Unset && reading.state == State::Unset;
+            let reached = if is_still_unset { self.max_offset } else { f64::MIN };
+            self.state = reading.state;
+            let rate = self.samples_in(Duration::from_secs(1));
+            self.min_offset = reading.min_position as f64 - rate * (time.as_secs_f64() - skew[0]);
+            self.max_offset =
+                reached.max(reading.max_position as f64 - rate * (time.as_secs_f64() - skew[1]));
         }
+    }
+
+    fn sample_rate(&self) -> f64 {
+        self.settings.sample_rate.unwrap_or(UNKNOWN_SAMPLE_RATE)
     }
 
     /// How far the clock advances in some time.
     fn samples_in(&self, time: Duration) -> f64 {
-        if self.state == State::Unstarted { 0.0 } else { self.settings.sample_rate * time.as_secs_f64() }
+        if self.state == State::Unstarted { 0.0 } else { self.sample_rate() * time.as_secs_f64() }
     }
 }

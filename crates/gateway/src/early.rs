@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::clock::Verdict;
 use crate::piece::Span;
 
 /// The memory that an entry takes beside its samples.
@@ -21,6 +22,7 @@ pub(crate) struct Stamp {
 
 pub(crate) struct EarlyPacket {
     pub stamp: Stamp,
+    pub verdict: Verdict,
     lane: usize,
     start: u64,
     bytes: Box<[u8]>,
@@ -54,16 +56,23 @@ impl EarlyQueue {
         self.sample_bytes + self.packets.len() * ENTRY_BYTES
     }
 
-    pub fn push(&mut self, stamp: Stamp, Span { lane, start, bytes }: Span) {
+    pub fn push(&mut self, verdict: Verdict, stamp: Stamp, Span { lane, start, bytes }: Span) {
         self.sample_bytes += bytes.len();
         self.next_serial += 1;
-        self.packets
-            .insert((stamp.end, self.next_serial), EarlyPacket { stamp, lane, start, bytes: bytes.into() });
+        self.packets.insert(
+            (stamp.end, self.next_serial),
+            EarlyPacket { stamp, verdict, lane, start, bytes: bytes.into() },
+        );
     }
 
-    /// The key and stamp of each packet, the nearest first.
-    pub fn stamps(&self) -> impl Iterator<Item = ((u64, u64), Stamp)> {
-        self.packets.iter().map(|(key, packet)| (*key, packet.stamp))
+    /// Judges the packets again, the nearest first, until `judge` returns `None`. Returns the keys of those that are
+    /// to leave the queue.
+    pub fn review(&mut self, judge: impl Fn(Stamp) -> Option<Verdict>) -> Vec<(u64, u64)> {
+        let judged = self.packets.iter_mut().map_while(|(key, packet)| {
+            packet.verdict = judge(packet.stamp)?;
+            Some(matches!(packet.verdict, Verdict::Place | Verdict::Salvage).then_some(*key))
+        });
+        judged.flatten().collect()
     }
 
     pub fn remove(&mut self, key: (u64, u64)) -> Option<EarlyPacket> {

@@ -60,6 +60,8 @@ pub struct Gateway {
     /// The position that the controller says is acknowledged. A standby releases it only when it is due, which gives
     /// the active gateway time to say what was real.
     stored: Mark,
+    /// The end of what predecessors had stored when it last became active. Their gaps must be closed.
+    adopted: u64,
     role: Role,
     takeover: Takeover,
     ending: Ending,
@@ -78,6 +80,7 @@ impl Gateway {
             clock: Clock::new(settings.clone(), first),
             mark: Mark::new(settings.wait, first),
             stored: Mark::new(2 * settings.tolerance(), first),
+            adopted: 0,
             role: Role::Standby,
             takeover: Takeover::new(settings.wait),
             ending: Ending::new(&settings),
@@ -91,9 +94,9 @@ impl Gateway {
     pub fn handle_piece(&mut self, piece: Piece) -> Result<(), Misfit> {
         let Piece { arrival, antenna, offset, .. } = piece;
         let settings = &self.settings;
-        let expected = self.clock.position(arrival).max(self.window.floor());
-        // An unset clock can only be behind.
-        let max_ahead = if self.clock.is_set() { 0 } else { settings.longest_gap };
+        let (expected, may_be_further) = self.clock.expectation(arrival, self.window.placed());
+        let expected = expected.max(self.window.floor());
+        let max_ahead = if may_be_further { settings.longest_gap } else { 0 };
         let timestamp = piece.timestamp.unwrap_near(settings.origin.saturating_add(expected), max_ahead);
         let span = piece.locate(settings, timestamp, expected)?;
         if span.bytes.len() < piece.bytes.len() {
@@ -122,6 +125,7 @@ impl Gateway {
         self.now = self.now.max(now);
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
+        self.mark.advance(now);
         if !matches!(self.role, Role::Active { .. }) {
             window.release(if window.is_crowded() { self.stored.position() } else { self.stored.due() });
         }
@@ -130,14 +134,15 @@ impl Gateway {
         }
         window.review_early(|stamp| Some(clock.judge(now, stamp)).filter(|it| *it == Verdict::Place));
         self.mark.raise(now, clock.front(now).unwrap_or(window.placed()).min(clock.position(now)));
-        self.mark.advance(now);
-        if let Some(mut cut) = self.ending.advance(now, window.placed()) {
-            if self.ending.closes_stream() {
+        let furthest = window.placed().min(clock.position(now + self.settings.tolerance()));
+        if let Some(mut cut) = self.ending.advance(now, furthest) {
+            if self.ending.closes_stream() && !clock.is_set() {
                 // Nobody can be made late any more, so there is no reason to wait for an unset clock.
-                window.review_early(|_| (!clock.is_set()).then_some(Verdict::Place));
+                window.review_early(|_| Some(Verdict::Place));
                 cut = window.placed();
             }
             self.mark.rest_at(cut);
+            self.mark.raise(now, self.adopted);
         }
     }
 
@@ -187,23 +192,20 @@ impl Gateway {
     /// `reach` is the end of the last sample that the cluster has, even beyond a gap. `flagged` is the same for the
     /// flags, as a position of the samples. Gaps before `flagged` get zeros, since their flags say so already.
     pub fn handle_opened(&mut self, now: Duration, reach: u64, flagged: u64) {
+        self.window.set_active(true);
         self.window.release(flagged);
         let next = reach.max(self.window.floor()).next_multiple_of(self.settings.stretch);
-        if self.ending.is_listening() {
-            // A predecessor's gaps must close even if nobody sends now. All holes wait afresh, for the standbys.
-            let position = self.mark.position().max(next);
-            self.mark = Mark::new(self.settings.wait, self.window.floor());
-            self.mark.raise(now, position);
-        } else {
-            self.mark.rest_at(next);
-        }
-        self.role = Role::Active { next };
+        // A predecessor's gaps must close even if nobody sends now. All holes wait afresh, for the standbys.
+        let position = self.mark.position().max(next);
+        self.mark = Mark::new(self.settings.wait, self.window.floor());
+        self.mark.raise(now, position);
+        (self.role, self.adopted) = (Role::Active { next }, next);
     }
 
     /// Makes the gateway a standby, because it has lost the sources or could not open them.
     pub fn handle_deposed(&mut self) {
         self.role = Role::Standby;
-        self.window.reopen();
+        self.window.set_active(false);
         self.takeover.handle_deposed();
     }
 
@@ -259,6 +261,7 @@ impl Gateway {
             Role::TakingOver => Phase::TakingOver,
             Role::Active { next } => {
                 if self.is_listening()
+                    || !self.mark.is_resting()
                     || self.floor() < next
                     || self.window.closable_end(next, &self.mark) > next
                 {

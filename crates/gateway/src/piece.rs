@@ -89,7 +89,8 @@ impl<'a> Piece<'a> {
             return Err(Misfit::Antenna { antenna, heap_antennas, antennas: antennas.clone() });
         };
         let stretch_bytes = stretch * settings.cell_bytes();
-        let ahead = timestamp.saturating_sub(origin).saturating_sub(expected);
+        let own_timestamp = timestamp.saturating_add(offset as u64 / settings.cell_bytes());
+        let ahead = own_timestamp.saturating_sub(origin).saturating_sub(expected);
         let start =
             (i128::from(timestamp) - i128::from(origin)) * i128::from(settings.cell_bytes()) + offset as i128;
         if heap_bytes == 0 || !(heap_bytes as u64).is_multiple_of(stretch_bytes) {

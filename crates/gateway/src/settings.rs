@@ -22,8 +22,8 @@ pub struct Settings {
     pub frame: u64,
     /// The timestamp of position zero.
     pub origin: u64,
-    /// In samples a second.
-    pub sample_rate: f64,
+    /// In samples a second. Without it, a clock that is ahead cannot be told from a right one.
+    pub sample_rate: Option<f64>,
     /// How long a packet may trail the others.
     pub wait: Duration,
     /// A packet that is more than this many samples ahead of the array clock is a misfit, and has no vote.

@@ -26,10 +26,12 @@ pub(crate) struct Window {
     floor: u64,
     /// The end of the furthest sample that has been accepted.
     placed: u64,
-    /// The positions that were closed from the frames since this gateway last became active. They no longer change.
-    sent: RangeSet,
+    /// While the gateway is active, the positions that it has closed from the frames. They no longer change.
+    sent: Option<RangeSet>,
     /// For each lane, the latest bytes that are known to be stored as real.
     real: Vec<RangeSet>,
+    /// For each lane, the latest bytes that a standby has supplied.
+    supplied: Vec<RangeSet>,
     /// How many bytes have arrived in the frames from the floor on.
     held_bytes: u64,
     supplied_bytes: u64,
@@ -43,8 +45,9 @@ impl Window {
             salvage: Salvage::new(settings.clone()),
             floor: first,
             placed: 0,
-            sent: RangeSet::default(),
+            sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
+            supplied: vec![RangeSet::default(); settings.lanes()],
             held_bytes: 0,
             supplied_bytes: 0,
             settings,
@@ -91,19 +94,20 @@ impl Window {
     pub fn admit(&mut self, verdict: Verdict, stamp: Stamp, span: Span) {
         match verdict {
             Verdict::Place => self.place(stamp, span),
-            Verdict::Queue if self.has_room(EarlyQueue::cost(span)) => self.early.push(stamp, span),
-            Verdict::Queue => self.salvage.save(Cause::Overflowed, span),
-            Verdict::Salvage => self.salvage.save(Cause::Early, span),
+            Verdict::Wait | Verdict::Doubt if self.has_room(EarlyQueue::cost(span)) => {
+                self.early.push(verdict, stamp, span)
+            }
+            Verdict::Wait => self.salvage.save(Cause::Overflowed, span),
+            Verdict::Doubt | Verdict::Salvage => self.salvage.save(Cause::Early, span),
         }
     }
 
     /// Judges the early packets again, the nearest first, until `judge` returns `None`.
     pub fn review_early(&mut self, judge: impl Fn(Stamp) -> Option<Verdict>) {
-        let verdicts = self.early.stamps().map_while(|(key, stamp)| Some((key, judge(stamp)?)));
-        for (key, verdict) in verdicts.filter(|it| it.1 != Verdict::Queue).collect::<Vec<_>>() {
+        for key in self.early.review(judge) {
             // It may have given way to an earlier packet's frame.
             if let Some(packet) = self.early.remove(key) {
-                self.admit(verdict, packet.stamp, packet.span());
+                self.admit(packet.verdict, packet.stamp, packet.span());
             }
         }
     }
@@ -138,13 +142,15 @@ impl Window {
                 .is_some_and(|it| it.bytes == span.bytes);
         }
         // Released bytes cannot be compared. A standby that is a little slow hears such packets all the time.
-        // For the active gateway they are rare, and may be new samples from a clock that has gone back.
-        self.sent.ranges().is_empty() && self.real[span.lane].covers(span.range())
+        // The active gateway expects them only where a standby's copy overtook its own. Any others may be new
+        // samples from a clock that has gone back.
+        let is_expected = self.sent.is_none() || self.supplied[span.lane].covers(span.range());
+        is_expected && self.real[span.lane].covers(span.range())
     }
 
     /// The first position that still takes samples.
     fn first_open(&self) -> u64 {
-        self.sent.ranges().last().map_or(0, |it| it.end).max(self.floor)
+        self.sent.as_ref().and_then(|it| it.ranges().last()).map_or(0, |it| it.end).max(self.floor)
     }
 
     /// Writes a span that lies within one frame, and returns how many of its bytes are new.
@@ -185,7 +191,8 @@ impl Window {
     /// Salvages the furthest early packet, or else the furthest frame from `min_number` on, if there is either.
     fn evict(&mut self, cause: Cause, min_number: u64) -> bool {
         if let Some(packet) = self.early.pop_furthest() {
-            self.salvage.save(cause, packet.span());
+            self.salvage
+                .save(if packet.verdict == Verdict::Doubt { Cause::Early } else { cause }, packet.span());
             return true;
         }
         let Some(number) = self.frames.last_number().filter(|it| *it >= min_number) else { return false };
@@ -228,20 +235,20 @@ impl Window {
         };
         let positions = Some(start..end.min(wanted.end)).filter(|it| !it.is_empty())?;
         if frames.is_some() {
-            self.sent.insert(positions.clone());
+            self.sent.as_mut()?.insert(positions.clone());
         }
         Some(Closed::new(settings, positions, frames))
     }
 
-    /// Opens all unacknowledged positions again, since another gateway now decides them.
-    pub fn reopen(&mut self) {
-        self.sent = RangeSet::default();
+    /// Notes a change of role, which opens all unacknowledged positions again.
+    pub fn set_active(&mut self, is_active: bool) {
+        self.sent = is_active.then(RangeSet::default);
     }
 
     /// Notes that what this gateway sent before `position` is stored, and releases all before it.
     pub fn acknowledge(&mut self, position: u64) {
         let settings = &self.settings;
-        for sent in self.sent.within(self.floor..position) {
+        for sent in self.sent.iter().flat_map(|it| it.within(self.floor..position)) {
             for span in self.frames.all_spans(settings.bytes_of(&sent)) {
                 self.real[span.lane].insert(settings.bytes_of(&settings.stretches_within(&span.range())));
             }
@@ -271,8 +278,8 @@ impl Window {
         while let Some(number) = self.frames.first_number().filter(|it| *it < end / settings.frame) {
             self.frames.remove(number);
         }
-        for real in &mut self.real {
-            real.keep_last(MAX_SUMMARY_RANGES.div_ceil(settings.lanes()));
+        for ranges in self.real.iter_mut().chain(&mut self.supplied) {
+            ranges.keep_last(MAX_SUMMARY_RANGES.div_ceil(settings.lanes()));
         }
     }
 
@@ -321,7 +328,10 @@ impl Window {
         for span in supply.spans().filter(|it| it.lane < lanes && it.start < open.end) {
             self.placed = self.placed.max(span.range().end / self.settings.cell_bytes());
             for part in span.split_at(open.start).1.split_by_frame(self.settings.lane_bytes()) {
-                self.supplied_bytes += self.write(part).unwrap_or(0);
+                if let Ok(new_bytes) = self.write(part) {
+                    self.supplied_bytes += new_bytes;
+                    self.supplied[part.lane].insert(part.range());
+                }
             }
         }
     }

@@ -1,0 +1,216 @@
+//! Random faults from a seed. `GATEWAY_SEEDS=0..50000` runs more seeds than usual, or a single one.
+
+use std::ops::Range;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::digitiser::*;
+use crate::oracle::{Oracle, Tally};
+use crate::world::{Network, Setup, World};
+
+const USUAL_SEEDS: Range<u64> = 0..600;
+
+struct Adversary {
+    dice: ChaCha8Rng,
+}
+
+impl Adversary {
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices.choose(&mut self.dice).unwrap().clone()
+    }
+
+    /// A length of time that is near one of the gateway's limits.
+    fn span(&mut self) -> Tick {
+        self.pick(&[1, 3, WAIT - 1, WAIT + 1, 3 * WAIT, 10 * WAIT])
+    }
+
+    fn setup(&mut self, seed: u64) -> Setup {
+        let false_rate = if seed.is_multiple_of(2) { 50.0 } else { f64::INFINITY };
+        Setup {
+            seed,
+            widths: (0..self.dice.random_range(1..=3)).map(|_| self.pick(&[1, 1, 2, 3, 4])).collect(),
+            standbys: self.pick(&[0, 0, 1, 2]),
+            frame: self.pick(&[1, 2, 3, 5]) * STRETCH,
+            origin: self.pick(&[1 << 24, (1 << 32) - position(2 * SECOND)]),
+            behind: self.pick(&[0, 0, 40, 400]),
+            buffer_packets: self.pick(&[250, 1_000_000]),
+            // Crystals are off by up to 100 parts in a million.
+            rate_factor: self.pick(&[1.0, 1.0, 1.0, 1.0, 1.0, 1.0001, 1.0001, 0.9999, 0.9999, false_rate]),
+            close: self.dice.random_bool(0.3),
+        }
+    }
+
+    fn attack_digitiser(&mut self, world: &mut World) {
+        let (antennas, span) = (world.digitisers.len(), self.span());
+        let antenna = self.dice.random_range(0..antennas);
+        match self.dice.random_range(0..7) {
+            0 => world.digitisers[antenna].restart(),
+            1 => world.send_stop_heap(antenna),
+            2 => world.digitisers[antenna].error = self.pick(&[0, 1, 1, -1]) * self.pick(&[span, 4200]),
+            3 => {
+                let error = std::mem::replace(&mut world.digitisers[antenna].error, self.pick(&[span, 8000]));
+                world.run(2 * HEAP).digitisers[antenna].error = error;
+            }
+            4 if self.dice.random_bool(0.3) => world.digitisers[antenna].drift = self.pick(&[-4, -1, 1, 4]),
+            5 if self.dice.random_bool(0.2) => world.stall(span),
+            _ => {
+                let slice = world.slices.choose(&mut self.dice).unwrap().antennas.clone();
+                world.silence(
+                    self.pick(&[antenna..antenna + 1, slice, 0..antennas]),
+                    self.pick(&[span, span, 600]),
+                );
+            }
+        }
+    }
+
+    fn attack_gateway(&mut self, world: &mut World) {
+        let (index, now) = (self.dice.random_range(0..world.processes.len()), world.around.now);
+        let (process, until) = (&mut world.processes[index], now + self.span());
+        match self.dice.random_range(0..7) {
+            0 | 1 => process.paused_until = until,
+            2 | 3 => process.deaf_until = until,
+            4 => process.isolated_until = until,
+            5 => process.signal(now),
+            _ => world.kill(index),
+        }
+    }
+
+    fn attack_surroundings(&mut self, world: &mut World) {
+        let (slice, until) = (self.dice.random_range(0..world.slices.len()), world.around.now + self.span());
+        match self.dice.random_range(0..7) {
+            0 => {
+                world.network = Network {
+                    loss: self.pick(&[0.0, 0.01, 0.1, 0.5]),
+                    repeats: self.pick(&[0.0, 0.2]),
+                    jitter: self.pick(&[0, 2, WAIT / 2, WAIT - 1, WAIT - 1, 3 * WAIT]),
+                    link_delay: self.pick(&[0, 0, 3, 3 * WAIT]),
+                };
+            }
+            1 if world.gateways_of(slice) < 3 && world.around.controller.is_some() => {
+                world.start_gateway(slice)
+            }
+            2 => world.slices[slice].cut_until = until,
+            3 => world.around.full_until = until,
+            4 if self.dice.random_bool(0.5) => world.around.controller = None,
+            5 => world.around.call_delay = self.pick(&[0, 0, 2, WAIT / 2, 2 * WAIT]),
+            6 => world.around.store_delay = self.pick(&[0, 5, WAIT]),
+            _ => world.elect_leader(),
+        }
+    }
+
+    /// All is well for a while. Then an active gateway may die, and any digitisers but one do. Output must keep up.
+    fn heal(&mut self, world: &mut World) {
+        (world.network, world.around.full_until) = (Network::default(), 0);
+        (world.around.call_delay, world.around.store_delay) = (0, 0);
+        if world.around.controller.is_none() {
+            world.elect_leader();
+        }
+        world.digitisers.fill(Digitiser::default());
+        for process in &mut world.processes {
+            (process.paused_until, process.deaf_until, process.isolated_until) = (0, 0, 0);
+        }
+        world.run(4 * WAIT);
+        while let Some(index) = world.processes.iter().position(|it| it.is_signalled) {
+            world.kill(index);
+        }
+        for slice in 0..world.slices.len() {
+            if world.gateways_of(slice) == 0 {
+                world.start_gateway(slice);
+            }
+        }
+        demand_output(world.run(6 * WAIT), "live");
+        let has_standby = |slice| world.gateways_of(slice) > 1;
+        let mut processes = world.processes.iter();
+        if let Some(active) =
+            processes.position(|it| world.slices[it.slice].holder == Some(it.id) && has_standby(it.slice))
+        {
+            world.kill(active);
+            demand_output(world.run(SECOND), "takeover within a second");
+        }
+        let antennas = world.digitisers.len();
+        let dead = self.dice.random_range(0..antennas);
+        world.silence(rand::seq::index::sample(&mut self.dice, antennas, dead), FOR_EVER);
+        demand_output(world.run(6 * WAIT), "live");
+    }
+}
+
+fn demand_output(world: &mut World, invariant: &'static str) {
+    if world.slices.iter().all(|it| !it.has_ended) {
+        let oracle = &mut world.around.oracle;
+        let lag = oracle.truth - world.slices.iter().map(|it| it.end).min().unwrap();
+        oracle.demand(invariant, lag <= 2 * WAIT + world.around.setup.frame, lag);
+        oracle.count(invariant);
+    }
+}
+
+fn run(seed: u64) -> Oracle {
+    let mut adversary = Adversary { dice: ChaCha8Rng::seed_from_u64(seed) };
+    let mut world = World::new(adversary.setup(seed));
+    for _ in 0..adversary.dice.random_range(3..=40) {
+        match adversary.dice.random_range(0..8) {
+            0..3 => adversary.attack_digitiser(&mut world),
+            3..5 if !world.processes.is_empty() => adversary.attack_gateway(&mut world),
+            _ => adversary.attack_surroundings(&mut world),
+        }
+        world.run(adversary.pick(&[0, 1, 7, 30, 60]));
+    }
+    if adversary.dice.random_bool(0.5) {
+        adversary.heal(&mut world);
+    }
+    if world.around.setup.close {
+        world.silence(0..world.digitisers.len(), FOR_EVER);
+        (0..world.digitisers.len()).for_each(|antenna| world.send_stop_heap(antenna));
+        world.await_exits(2 * SECOND);
+    }
+    world.finish()
+}
+
+#[test]
+fn no_seed_breaks_an_invariant() {
+    let seeds = std::env::var("GATEWAY_SEEDS").map_or(USUAL_SEEDS, |text| {
+        let (first, end) = text.split_once("..").expect("a range, such as 0..50000");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let (mut tally, mut failures) = (Tally::new(), vec![]);
+    for seed in seeds.clone() {
+        let mut oracle =
+            std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed} panicked"));
+        if !oracle.is_outvoted && !oracle.is_misled {
+            oracle.count("all premises held");
+        }
+        let broken = oracle.broken.keys().map(|it| format!("BROKEN: {it}"));
+        for what in oracle.fates().into_iter().chain(oracle.tally.into_keys()).chain(broken) {
+            *tally.entry(what).or_default() += 1;
+        }
+        failures
+            .extend(oracle.broken.iter().map(|(invariant, how)| format!("seed {seed}: {invariant}: {how}")));
+    }
+    println!("Seeds in which each thing happened: {tally:#?}");
+    assert!(failures.is_empty(), "{} failures: {:#?}", failures.len(), &failures[..failures.len().min(20)]);
+
+    let hazards = [
+        "Late",
+        "Early",
+        "Conflicting",
+        "Incomplete",
+        "Overflowed",
+        "Unconfirmed",
+        "Stopped",
+        "Crashed",
+        "a gateway was deposed",
+        "a predecessor left gaps",
+        "a reply took longer than the wait",
+        "a standby supplied samples",
+        "a standby took over",
+        "all premises held",
+        "live",
+        "stop heaps ended a stream",
+        "takeover within a second",
+        "timestamps wrapped",
+    ];
+    for hazard in hazards {
+        assert!(tally.get(hazard).unwrap_or(&0) >= &((seeds.end - seeds.start) / 100), "too rare: {hazard}");
+    }
+}

@@ -1,0 +1,10 @@
+//! The real gateway and array clock in a simulated telescope, with a seeded adversary and an oracle.
+
+mod adversary;
+mod digitiser;
+mod oracle;
+mod pieces;
+mod process;
+mod slice;
+mod staged;
+mod world;

@@ -1,0 +1,122 @@
+//! An observer that knows the true time, and checks the gateway's invariants.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use retune_gateway::Cause;
+
+use crate::digitiser::{STRETCH, Samples, Tick, WAIT};
+
+/// An antenna and a position.
+pub type Place = (usize, Tick);
+
+/// How often each named thing happened.
+pub type Tally = BTreeMap<String, u64>;
+
+#[derive(Default)]
+pub struct Oracle {
+    pub antennas: usize,
+    /// The position that the digitisers have really reached.
+    pub truth: Tick,
+    /// Whether the sample rate is false, or most clocks have been ahead at once.
+    pub is_outvoted: bool,
+    /// Whether clocks that lag may have helped to set the array's.
+    pub is_misled: bool,
+    /// A gateway knows the clock only to within two round trips: that of the votes, and its own.
+    pub longest_round_trip: Tick,
+    pub stream: HashMap<Place, Samples>,
+    pub salvage: HashMap<Samples, Cause>,
+    pub heard: HashSet<Samples>,
+    /// What was in the memory of a gateway that was killed.
+    pub crashed: HashSet<Samples>,
+    /// What was heard by a gateway that has stood by or been supplied. It cannot compare that with what is stored.
+    pub heard_beside_peer: HashSet<Samples>,
+    /// The ticks from a stretch's end to its closing, for those with zeros and for whole ones.
+    pub delays: [Vec<Tick>; 2],
+    pub broken: BTreeMap<&'static str, String>,
+    pub tally: Tally,
+    /// The least by which each packet was stamped ahead of its arrival. Under an unset clock that counts as 0.
+    leads: HashMap<Samples, Tick>,
+    overflowed: HashSet<Place>,
+    /// When each antenna was last heard to be behind, and to be ahead.
+    suspects: [HashMap<usize, Tick>; 2],
+}
+
+impl Oracle {
+    pub fn count(&mut self, what: &str) {
+        *self.tally.entry(what.into()).or_default() += 1;
+    }
+
+    pub fn demand(&mut self, invariant: &'static str, holds: bool, culprit: impl std::fmt::Debug) {
+        if !holds {
+            self.broken.entry(invariant).or_insert_with(|| format!("{culprit:?} at {}", self.truth));
+        }
+    }
+
+    /// `arrival` is the true position when the packet arrived.
+    pub fn hear(&mut self, samples: Samples, arrival: Tick, is_clock_set: bool) {
+        self.heard.insert(samples);
+        let lead = samples.label + 1 - arrival;
+        let least = self.leads.entry(samples).or_insert(lead);
+        *least = (*least).min(if is_clock_set { lead } else { 0 });
+        if lead > 0 || lead <= -WAIT {
+            let suspects = &mut self.suspects[usize::from(lead > 0)];
+            suspects.insert(samples.antenna, self.truth);
+            let recent =
+                suspects.values().filter(|then| self.truth - *then <= WAIT + self.longest_round_trip);
+            let are_most = 2 * recent.count() > self.antennas;
+            self.is_outvoted |= lead > 0 && are_most;
+            self.is_misled |= lead < 0 && (are_most || !is_clock_set);
+        }
+    }
+
+    pub fn save(&mut self, cause: Cause, samples: Samples) {
+        self.salvage.insert(samples, cause);
+        if cause == Cause::Overflowed {
+            self.overflowed.insert((samples.antenna, samples.label));
+        }
+    }
+
+    /// Judges zeros for the stretch at `place`. `timely` is what reached their gateway rightly stamped and in time.
+    pub fn judge_zeros(&mut self, place @ (antenna, start): Place, timely: &HashSet<Place>) {
+        if !self.is_outvoted {
+            self.demand("no early zeros", self.truth >= start + STRETCH + WAIT, place);
+            let mut places = (start..start + STRETCH).map(|it| (antenna, it));
+            let is_owed = places.all(|it| timely.contains(&it) && !self.overflowed.contains(&it));
+            self.demand("complete", !is_owed || self.is_misled, place);
+        }
+    }
+
+    pub fn judge_real(&mut self, place: Place, samples: Samples) {
+        self.demand(
+            "exact",
+            (samples.antenna, samples.label) == place && self.heard.contains(&samples),
+            samples,
+        );
+        self.demand(
+            "nothing from the future",
+            self.is_outvoted || self.leads[&samples] <= WAIT + 2 * self.longest_round_trip,
+            samples,
+        );
+    }
+
+    /// What became of the packets that were heard.
+    pub fn fates(&self) -> BTreeSet<String> {
+        self.heard.iter().map(|it| self.fate(it)).collect()
+    }
+
+    pub fn fate(&self, samples: &Samples) -> String {
+        match (self.stream.get(&(samples.antenna, samples.label)), self.salvage.get(samples)) {
+            (Some(stored), _) if stored == samples => "Stream".into(),
+            (_, Some(cause)) => format!("{cause:?}"),
+            (Some(_), _) if self.heard_beside_peer.contains(samples) => "Covered".into(),
+            _ if self.crashed.contains(samples) => "Crashed".into(),
+            _ => "Lost".into(),
+        }
+    }
+
+    /// To be called once no gateway is left.
+    pub fn judge_conservation(&mut self) {
+        let lost = self.heard.iter().filter(|it| self.fate(it) == "Lost").min_by_key(|it| it.taken).copied();
+        self.demand("conserved", lost.is_none(), lost);
+    }
+}

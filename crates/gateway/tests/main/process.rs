@@ -1,0 +1,355 @@
+//! A simulated gateway process: the real state machine, with a socket, a source and calls to the controller.
+
+use std::collections::{HashSet, VecDeque};
+use std::ops::Range;
+
+use rand::Rng;
+use retune_gateway::{
+    Cause, Closed, Gateway, Phase, Piece, Progress, Reply, Report, Summary, Supply, Timestamp,
+};
+
+use crate::digitiser::*;
+use crate::oracle::Place;
+use crate::slice::Slice;
+use crate::world::Surroundings;
+
+/// The most packets that a socket holds, and the most that are read in one tick.
+const SOCKET_PACKETS: usize = 400;
+const BATCH_PACKETS: usize = 100;
+/// How often a source reports to the controller, and so finds out whether it is fenced.
+const SOURCE_REPORT: Tick = 15;
+
+#[derive(Clone)]
+pub enum LinkMessage {
+    Summary(Summary),
+    Supply(Supply),
+}
+
+enum Call {
+    Asking(Report),
+    Answering(Reply, Option<Progress>),
+}
+
+/// Samples on their way to the nodes.
+struct Block {
+    lands_at: Tick,
+    positions: Range<Tick>,
+    real: Vec<(Place, Samples)>,
+}
+
+pub struct Process {
+    pub id: usize,
+    pub slice: usize,
+    pub gateway: Gateway,
+    pub paused_until: Tick,
+    pub deaf_until: Tick,
+    /// It reaches no node until then.
+    pub isolated_until: Tick,
+    pub is_signalled: bool,
+    pub inbox: Vec<(Tick, LinkMessage)>,
+    pub outbox: Vec<LinkMessage>,
+    pub has_exited: bool,
+    socket: VecDeque<(Tick, Packet)>,
+    /// When the call began, when its next leg ends, and that leg.
+    call: Option<(Tick, Tick, Call)>,
+    opens_at: Option<Tick>,
+    /// The source's position, while it is open.
+    source: Option<Tick>,
+    blocks: Vec<Block>,
+    first: Tick,
+    timely: HashSet<Place>,
+    heard_while_active: Vec<Samples>,
+}
+
+impl Process {
+    pub fn new(id: usize, slice: usize, gateway: Gateway) -> Process {
+        Process {
+            id,
+            slice,
+            first: ticks(gateway.floor()),
+            gateway,
+            paused_until: 0,
+            deaf_until: 0,
+            isolated_until: 0,
+            is_signalled: false,
+            inbox: vec![],
+            outbox: vec![],
+            has_exited: false,
+            socket: VecDeque::new(),
+            call: None,
+            opens_at: None,
+            source: None,
+            blocks: vec![],
+            timely: HashSet::new(),
+            heard_while_active: vec![],
+        }
+    }
+
+    pub fn receive(&mut self, packet: Packet, around: &Surroundings) {
+        if around.now >= self.deaf_until && self.socket.len() < SOCKET_PACKETS {
+            self.socket.push_back((around.now, packet));
+            if let Packet::Samples(Samples { antenna, label, taken }) = packet
+                && self.gateway.is_listening()
+                && label == taken
+                && taken >= self.first.max(around.oracle.truth - WAIT)
+            {
+                self.timely.insert((antenna, label));
+            }
+        }
+    }
+
+    pub fn signal(&mut self, now: Tick) {
+        self.is_signalled = true;
+        self.gateway.handle_signal(time(now));
+    }
+
+    pub fn kill(mut self, around: &mut Surroundings) {
+        self.gateway.salvage_all();
+        let memory = self.take_salvage(around.setup.origin);
+        around.oracle.crashed.extend(memory.into_iter().map(|it| it.1));
+    }
+
+    pub fn open(&mut self, slice: &mut Slice, around: &mut Surroundings) {
+        if !slice.strays.is_empty() {
+            around.oracle.count("a predecessor left gaps");
+        }
+        (slice.holder, slice.reported, self.source) =
+            (Some(self.id), (around.now, slice.end), Some(slice.end));
+        self.gateway.handle_opened(time(around.now), position(slice.reach()), position(slice.flagged));
+    }
+
+    pub fn step(&mut self, slice: &mut Slice, around: &mut Surroundings) {
+        let is_report_due = (around.now + self.id as Tick) % REPORT == 0;
+        // A real gateway's threads wake in any order.
+        let reads_first = around.dice.random_bool(0.8);
+        if reads_first {
+            self.read_socket(around);
+        }
+        self.call_controller(is_report_due, slice, around);
+        self.read_link(around);
+        self.write_salvage(around);
+        self.feed(slice, around);
+        if !reads_first {
+            self.read_socket(around);
+        }
+        self.follow_phase(slice, around);
+        if is_report_due || self.has_exited {
+            self.outbox.extend(self.gateway.summary().map(LinkMessage::Summary));
+        }
+        self.write_salvage(around);
+        let memory =
+            self.gateway.memory_bytes().max(self.gateway.counts().held_samples as usize * SAMPLE_BYTES);
+        around.oracle.demand("bounded", memory <= around.setup.buffer_packets * PACKET_BYTES, memory);
+    }
+
+    fn read_socket(&mut self, around: &mut Surroundings) {
+        if !self.gateway.is_listening() {
+            for (_, packet) in self.socket.drain(..) {
+                if let Packet::Samples(unread) = packet {
+                    self.timely.remove(&(unread.antenna, unread.label));
+                }
+            }
+        }
+        for (arrival, packet) in self.socket.drain(..self.socket.len().min(BATCH_PACKETS)) {
+            match packet {
+                Packet::Stop { antenna } => self.gateway.handle_stop_heap(time(arrival), address(antenna)),
+                Packet::Samples(samples) => {
+                    around.oracle.hear(samples, around.setup.behind + arrival, self.gateway.is_clock_set());
+                    if self.source.is_none() || self.gateway.counts().supplied_samples > 0 {
+                        around.oracle.heard_beside_peer.insert(samples);
+                    } else {
+                        self.heard_while_active.push(samples);
+                    }
+                    let offset = samples.label.rem_euclid(HEAP);
+                    let timestamp = around
+                        .setup
+                        .origin
+                        .strict_add_signed((samples.label - offset) * PACKET_SAMPLES as i64);
+                    if timestamp == 1 << 32 {
+                        around.oracle.count("timestamps wrapped");
+                    }
+                    let piece = Piece {
+                        sender: address(samples.antenna),
+                        arrival: time(arrival),
+                        timestamp: Timestamp { value: timestamp % (1 << 32), bits: 32 },
+                        antenna: samples.antenna as u64,
+                        heap_bytes: HEAP as usize * PACKET_BYTES,
+                        offset: offset as usize * PACKET_BYTES,
+                        bytes: &samples.encode(),
+                    };
+                    self.gateway.handle_piece(piece).unwrap();
+                }
+            }
+        }
+        self.gateway.handle_time(time(self.socket.front().map_or(around.now, |unread| unread.0)));
+    }
+
+    fn call_controller(&mut self, is_due: bool, slice: &Slice, around: &mut Surroundings) {
+        let now = around.now;
+        if is_due && self.call.is_none() {
+            let arrives_at = now + around.dice.random_range(0..=around.call_delay);
+            self.call = Some((now, arrives_at, Call::Asking(self.gateway.report(time(now)))));
+        }
+        while let Some((asked_at, _, call)) = self.call.take_if(|it| it.1 <= now) {
+            around.oracle.longest_round_trip = around.oracle.longest_round_trip.max(now - asked_at);
+            match (call, &mut around.controller) {
+                (Call::Asking(_), None) => {}
+                (Call::Asking(report), Some((clock, started_at))) => {
+                    // Each leader has a time of its own.
+                    let reply =
+                        clock.exchange(time(now + 7 * *started_at), &report, position(around.ingested));
+                    let answer = Call::Answering(reply, slice.progress(now, now >= around.full_until));
+                    self.call =
+                        Some((asked_at, now + around.dice.random_range(0..=around.call_delay), answer));
+                }
+                (Call::Answering(reply, progress), _) => {
+                    if now - asked_at > WAIT {
+                        around.oracle.count("a reply took longer than the wait");
+                    }
+                    self.gateway.handle_reply(time(asked_at), time(now), reply, progress);
+                }
+            }
+        }
+    }
+
+    fn read_link(&mut self, around: &mut Surroundings) {
+        for (_, message) in self.inbox.extract_if(.., |it| it.0 <= around.now) {
+            match message {
+                LinkMessage::Summary(mut summary) => {
+                    self.gateway.handle_summary(&summary);
+                    while let Some(supply) = self.gateway.poll_supply(&mut summary) {
+                        self.outbox.push(LinkMessage::Supply(supply));
+                    }
+                }
+                LinkMessage::Supply(supply) => self.gateway.handle_supply(&supply),
+            }
+        }
+    }
+
+    fn feed(&mut self, slice: &mut Slice, around: &mut Surroundings) {
+        let (Some(mut next), now) = (self.source, around.now) else { return };
+        let is_holder = slice.holder == Some(self.id);
+        loop {
+            if let Some(&end) = slice.strays.get(&next) {
+                next = end;
+                continue;
+            }
+            // The last block of a gap may have joined the strays to the rest.
+            next = if is_holder { next.max(slice.end) } else { next };
+            let gap_end = slice.strays.range(next..).next().map_or(u64::MAX, |it| position(*it.0));
+            let has_room = self.blocks.len() < 64;
+            let Some(closed) = has_room.then(|| self.gateway.poll_closed(position(next)..gap_end)).flatten()
+            else {
+                break;
+            };
+            assert_eq!(closed.positions.start, position(next));
+            next = ticks(closed.positions.end);
+            self.send(closed, slice, around);
+        }
+        self.source = Some(next);
+        if is_holder {
+            slice.flagged = slice.end;
+            let open_at = around.full_until.max(self.isolated_until);
+            for block in self.blocks.extract_if(.., |it| it.lands_at.max(open_at) <= now) {
+                slice.store(block.positions);
+                around.oracle.stream.extend(block.real);
+            }
+            self.gateway.handle_acknowledged(position(slice.end));
+        }
+        if now % SOURCE_REPORT == 0 {
+            if is_holder && around.controller.is_some() {
+                slice.reported = (now, slice.end);
+            } else if !is_holder {
+                around.oracle.heard_beside_peer.extend(self.heard_while_active.drain(..));
+                around.oracle.count("a gateway was deposed");
+                (self.source, self.blocks) = (None, vec![]);
+                self.gateway.handle_deposed();
+            }
+        }
+    }
+
+    /// Has the oracle judge what the gateway has closed, and sends it to the nodes.
+    fn send(&mut self, closed: Closed, slice: &Slice, around: &mut Surroundings) {
+        let positions = ticks(closed.positions.start)..ticks(closed.positions.end);
+        let (flags, tokens, oracle) = (closed.flags.clone(), closed.into_samples(), &mut around.oracle);
+        let (width, mut real) = (slice.antennas.len(), vec![]);
+        assert_eq!(flags.len(), ((positions.end - positions.start) / STRETCH) as usize * width);
+        // At the end of the stream, the timestamps under an unset clock are believed.
+        let believes_all =
+            !self.gateway.is_listening() && !self.gateway.is_clock_set() && around.has_sent_stop;
+        oracle.is_outvoted |= believes_all && positions.end + WAIT > oracle.truth;
+        for (start, flags) in positions.clone().step_by(STRETCH as usize).zip(flags.chunks(width)) {
+            oracle.delays[usize::from(!flags.contains(&0))].push(oracle.truth - start - STRETCH);
+            for (column, antenna) in slice.antennas.clone().enumerate() {
+                if flags[column] == 0 {
+                    oracle.judge_zeros((antenna, start), &self.timely);
+                }
+                for tick in start..start + STRETCH {
+                    let cells = tokens
+                        .chunks(SAMPLE_BYTES)
+                        .skip(position(tick - positions.start) as usize * width + column);
+                    let bytes =
+                        cells.step_by(width).take(PACKET_SAMPLES as usize).collect::<Vec<_>>().concat();
+                    if flags[column] == 0 {
+                        oracle.demand("exact", bytes.iter().all(|it| *it == 0), (antenna, tick));
+                    } else {
+                        let samples = Samples::decode(&bytes);
+                        oracle.judge_real((antenna, tick), samples);
+                        real.push(((antenna, tick), samples));
+                    }
+                }
+            }
+        }
+        let lands_at = around.now + around.dice.random_range(0..=around.store_delay);
+        self.blocks.push(Block { lands_at, positions, real });
+    }
+
+    fn follow_phase(&mut self, slice: &mut Slice, around: &mut Surroundings) {
+        match self.gateway.phase() {
+            Phase::Standby | Phase::Active => {}
+            Phase::TakingOver if around.now < *self.opens_at.get_or_insert(around.now + REPORT) => {}
+            Phase::TakingOver => {
+                self.opens_at = None;
+                if around.controller.is_some() && !slice.has_ended {
+                    around.oracle.count("a standby took over");
+                    self.open(slice, around);
+                } else {
+                    self.gateway.handle_deposed();
+                }
+            }
+            Phase::Finished { closes_stream } => {
+                if closes_stream && slice.holder == Some(self.id) {
+                    around.oracle.count("stop heaps ended a stream");
+                    around.oracle.demand("no end without a stop heap", around.has_sent_stop, self.id);
+                    (slice.has_ended, slice.reported) = (true, (around.now, slice.end));
+                }
+                if self.gateway.counts().supplied_samples > 0 {
+                    around.oracle.count("a standby supplied samples");
+                }
+                self.gateway.salvage_all();
+                assert_eq!((self.gateway.memory_bytes(), self.gateway.counts().held_samples), (0, 0));
+                self.has_exited = true;
+            }
+        }
+    }
+
+    fn write_salvage(&mut self, around: &mut Surroundings) {
+        for (cause, samples) in self.take_salvage(around.setup.origin) {
+            around.oracle.save(cause, samples);
+        }
+    }
+
+    /// Splits what the gateway has salvaged into packets, and checks that it says rightly where each belongs.
+    fn take_salvage(&mut self, origin: u64) -> Vec<(Cause, Samples)> {
+        let mut packets = vec![];
+        while let Some(salvaged) = self.gateway.poll_salvage() {
+            let first = ticks(salvaged.timestamp) - ticks(origin) + (salvaged.offset / PACKET_BYTES) as Tick;
+            for (label, bytes) in (first..).zip(salvaged.bytes.chunks(PACKET_BYTES)) {
+                let samples = Samples::decode(bytes);
+                assert_eq!((samples.antenna as u64, samples.label), (salvaged.antenna, label));
+                packets.push((salvaged.cause, samples));
+            }
+        }
+        packets
+    }
+}

@@ -1,0 +1,265 @@
+//! The bugs of the gateway that guessed, each staged as it was found, and the timings that the manual states.
+
+use retune_gateway::Cause;
+
+use crate::digitiser::*;
+use crate::oracle::Oracle;
+use crate::world::{Setup, World};
+
+/// Ends the run, and checks that the packets that were heard had just these fates, in alphabetical order.
+#[track_caller]
+fn finish(mut world: World, fates: &[&str]) -> Oracle {
+    world.silence(0..world.digitisers.len(), FOR_EVER);
+    let oracle = world.finish();
+    assert!(oracle.broken.is_empty(), "{:?}", oracle.broken);
+    assert_eq!(Vec::from_iter(oracle.fates()), fates);
+    oracle
+}
+
+/// One slice of four antennas, with a standby, after a second. The active gateway is process 0.
+fn pair() -> World {
+    let mut world = World::new(Setup { standbys: 1, buffer_packets: 1000, close: true, ..Setup::of(&[4]) });
+    world.run(SECOND);
+    world
+}
+
+/// The same, but the active gateway is about to miss three heaps of antenna 3.
+fn pair_with_loss() -> World {
+    let mut world = pair();
+    world.drops = |id, samples| id == 0 && samples.antenna == 3 && samples.taken < SECOND + 3 * HEAP;
+    world
+}
+
+fn lag(world: &World) -> Tick {
+    world.around.oracle.truth - world.slices[0].end
+}
+
+#[test]
+fn a30_a_restart_within_the_wait_makes_no_heap_of_two() {
+    let mut world = World::new(Setup::of(&[1]));
+    // What is left is the first packet of one heap, and all but the first of the next.
+    world.drops = |_, samples| (1..=HEAP).contains(&samples.taken);
+    world.run(1).digitisers[0].restart();
+    world.run(99);
+    let oracle = finish(world, &["Incomplete", "Stream"]);
+    assert_eq!((oracle.salvage.len(), oracle.stream.len()), (2, 94));
+}
+
+#[test]
+fn b29_a_stall_inside_a_heap_loses_nothing() {
+    let mut world = World::new(Setup::of(&[1]));
+    world.run(10 * HEAP + 1).stall(5 * SECOND);
+    world.run(559);
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 100);
+}
+
+#[test]
+fn b39_heaps_of_a_digitiser_that_restarts_in_a_gateways_pause_are_kept() {
+    let mut world = World::new(Setup::of(&[1]));
+    world.run(20).processes[0].paused_until = 320;
+    world.digitisers[0].restart();
+    assert!(lag(world.run(290)) >= 290);
+    world.run(110);
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 420);
+}
+
+#[test]
+fn b24_a_standby_supplies_what_the_active_gateway_missed() {
+    let mut world = pair_with_loss();
+    assert_eq!(world.run(SECOND).processes[0].gateway.counts().supplied_samples, position(3 * HEAP));
+    assert!(finish(world, &["Stream"]).salvage.is_empty());
+}
+
+#[test]
+fn b24_a_standby_that_was_paused_for_70_s_salvages_what_only_it_heard() {
+    let mut world = pair_with_loss();
+    world.processes[1].paused_until = 71 * SECOND;
+    assert!(lag(world.run(SECOND)) <= HEAP, "output waits for the standby");
+    world.run(70 * SECOND);
+    let oracle = finish(world, &["Stream", "Unconfirmed"]);
+    assert_eq!(oracle.heard.len() - oracle.stream.len(), 3 * HEAP as usize);
+}
+
+#[test]
+fn c27_output_goes_on_with_a_paused_standby_and_no_controller() {
+    let mut world = pair_with_loss();
+    (world.around.controller, world.processes[1].paused_until) = (None, 3 * SECOND);
+    assert!(lag(world.run(SECOND)) <= HEAP);
+    assert_eq!(world.processes[0].gateway.counts().missing_samples, position(3 * HEAP));
+    world.run(2 * SECOND);
+    finish(world, &["Stream", "Unconfirmed"]);
+}
+
+#[test]
+fn c27_a_standby_supplies_samples_with_no_controller() {
+    let mut world = pair_with_loss();
+    world.around.controller = None;
+    world.run(SECOND);
+    finish(world, &["Stream"]);
+}
+
+#[test]
+fn b25_a_lone_clock_that_is_42_s_ahead_makes_nobody_late() {
+    let mut world = World::new(Setup { buffer_packets: 250, ..Setup::of(&[1, 7]) });
+    world.digitisers[0].error = 42 * SECOND;
+    world.silence(1..8, 10 * SECOND);
+    world.run(60 * SECOND);
+    let oracle = finish(world, &["Early", "Overflowed", "Stream"]);
+    assert!(oracle.heard.iter().all(|it| (it.antenna == 0) == oracle.salvage.contains_key(it)));
+}
+
+#[test]
+fn b25_a_lone_clock_that_is_right_is_streamed_although_the_rest_never_start() {
+    let mut world = World::new(Setup { behind: 10 * SECOND, ..Setup::of(&[1, 7]) });
+    world.silence(1..8, FOR_EVER);
+    world.run(5 * SECOND).silence([0], FOR_EVER);
+    assert!(!world.run(11 * SECOND).processes[0].gateway.is_clock_set());
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 500);
+}
+
+#[test]
+fn b25_a_lone_digitiser_that_is_back_after_42_s_is_believed_at_once() {
+    let mut world = World::new(Setup { buffer_packets: 250, ..Setup::of(&[1, 7]) });
+    world.run(SECOND).silence(1..8, FOR_EVER);
+    world.silence([0], 42 * SECOND);
+    world.run(20 * SECOND).elect_leader();
+    world.run(25 * SECOND);
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 800 + 300);
+}
+
+#[test]
+fn one_clock_of_eight_that_runs_3_s_ahead_for_2_s_gives_no_wrong_sample() {
+    let mut world = World::new(Setup::of(&[8]));
+    world.run(SECOND).digitisers[0].error = 3 * SECOND;
+    world.run(2 * SECOND).digitisers[0].error = 0;
+    world.run(5 * SECOND);
+    let oracle = finish(world, &["Early", "Stream"]);
+    assert!(oracle.stream.values().all(|it| it.label == it.taken));
+    assert_eq!((oracle.salvage.len(), oracle.stream.len()), (200, 8 * 800 - 200));
+}
+
+#[test]
+fn b37_the_last_heaps_are_stored_if_digitisers_stop_in_turn_after_a_long_stall() {
+    let mut world = World::new(Setup::of(&[4]));
+    world.run(2 * SECOND).stall(10 * SECOND);
+    for (antenna, ticks) in [12 * SECOND, 4, 4].into_iter().enumerate() {
+        world.run(ticks).silence([antenna], FOR_EVER);
+    }
+    world.run(4 * SECOND);
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 400 + 404 + 408 + 808);
+}
+
+#[test]
+fn b38_a_short_scan_after_a_long_break_is_stored_at_a_stop() {
+    let mut world = World::new(Setup::of(&[2]));
+    world.run(SECOND).silence([0], FOR_EVER);
+    world.silence([1], 200 * SECOND);
+    world.run(200 * SECOND + 20);
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 220);
+}
+
+#[test]
+fn b38_a_survivor_that_began_100_s_ahead_is_salvaged_at_a_signal_and_stored_at_the_streams_end() {
+    for (close, fate) in [(false, "Stopped"), (true, "Stream")] {
+        let mut world = World::new(Setup { behind: 100 * SECOND, close, ..Setup::of(&[2]) });
+        world.silence([0], FOR_EVER);
+        world.run(SECOND).silence([1], FOR_EVER);
+        world.send_stop_heap(1);
+        assert_eq!(world.run(2 * SECOND).slices[0].has_ended, close);
+        assert_eq!(finish(world, &[fate]).heard.len(), 100);
+    }
+}
+
+#[test]
+fn b38_strays_before_a_stop_make_nobody_late_for_the_successor() {
+    let mut world = World::new(Setup::of(&[8]));
+    world.run(SECOND).silence(1..8, 2 * SECOND);
+    world.run(SECOND).digitisers[0].error = 80 * SECOND;
+    world.run(2 * HEAP).digitisers[0].error = 0;
+    world.silence([0], SECOND - 2 * HEAP);
+    world.processes[0].signal(world.around.now);
+    assert!(world.run(2 * WAIT + HEAP).processes.is_empty(), "a stop takes twice the wait");
+    world.start_gateway(0);
+    world.run(2 * SECOND);
+    let oracle = finish(world, &["Early", "Stream"]);
+    assert_eq!(oracle.salvage.len(), 2 * HEAP as usize);
+}
+
+#[test]
+fn a_sound_pair_salvages_nothing_and_ends_with_the_stream() {
+    let mut world = pair();
+    (world.network.jitter, world.around.store_delay, world.around.call_delay) = (WAIT / 2, 5, 2);
+    world.run(10 * SECOND).silence(0..4, FOR_EVER);
+    (0..4).for_each(|antenna| world.send_stop_heap(antenna));
+    assert!(world.run(2 * SECOND).processes.is_empty() && world.slices[0].has_ended);
+    let oracle = finish(world, &["Stream"]);
+    assert!(oracle.salvage.is_empty() && !oracle.tally.contains_key("a standby took over"));
+}
+
+#[test]
+fn a_standby_takes_over_within_a_second_from_a_gateway_that_is_dead_or_deaf_or_cut_off() {
+    let faults: [fn(&mut World); 3] = [
+        |world| world.kill(0),
+        |world| world.processes[0].deaf_until = FOR_EVER,
+        |world| world.processes[0].isolated_until = FOR_EVER,
+    ];
+    for fault in faults {
+        let mut world = pair();
+        fault(&mut world);
+        let took = (1..SECOND).find(|_| world.run(1).slices[0].holder == Some(1)).expect("a takeover");
+        println!("The takeover took {:?}.", time(took));
+        world.run(2 * SECOND - took);
+        assert_eq!(finish(world, &["Stream"]).stream.len(), 4 * 300);
+    }
+}
+
+#[test]
+fn a_standby_that_hears_somewhat_more_and_has_no_link_salvages_and_does_not_take_over() {
+    let mut world = pair_with_loss();
+    world.slices[0].cut_until = 2 * SECOND;
+    assert_eq!(world.run(2 * SECOND).slices[0].holder, Some(0));
+    finish(world, &["Stream", "Unconfirmed"]);
+}
+
+#[test]
+fn a_slow_controller_costs_no_samples() {
+    for slow_from in [0, SECOND] {
+        let mut world = World::new(Setup { behind: 4 * SECOND, ..Setup::of(&[1, 3]) });
+        world.run(slow_from).around.call_delay = SECOND;
+        world.run(20 * SECOND).around.call_delay = 0;
+        world.run(3 * SECOND);
+        assert!(finish(world, &["Stream"]).longest_round_trip > SECOND);
+    }
+}
+
+#[test]
+fn a_slow_new_leader_inherits_the_clock_that_a_minority_depends_on() {
+    let mut world = World::new(Setup::of(&[1, 3]));
+    world.run(SECOND).silence(1..4, FOR_EVER);
+    world.around.call_delay = SECOND;
+    for _ in 0..5 {
+        world.run(5 * SECOND).elect_leader();
+    }
+    world.around.call_delay = 0;
+    world.run(15 * SECOND).silence([0], FOR_EVER);
+    world.run(15 * SECOND);
+    assert!(finish(world, &["Stream"]).longest_round_trip > SECOND);
+}
+
+#[test]
+fn without_a_sample_rate_a_silence_does_not_count_as_a_wrap_of_the_timestamps() {
+    let mut world = World::new(Setup { rate_factor: f64::INFINITY, ..Setup::of(&[2]) });
+    world.run(SECOND).silence(0..2, 10 * SECOND);
+    world.run(11 * SECOND);
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 400);
+}
+
+#[test]
+fn a_full_buffer_salvages_the_furthest_samples() {
+    let mut world = World::new(Setup { buffer_packets: 200, ..Setup::of(&[2]) });
+    world.run(SECOND + 2).around.full_until = 4 * SECOND;
+    world.run(4 * SECOND - 2);
+    let oracle = finish(world, &["Overflowed", "Stream"]);
+    let overflowed = oracle.salvage.iter().filter(|it| *it.1 == Cause::Overflowed);
+    assert_eq!(overflowed.map(|it| it.0.label).min(), Some(2 * SECOND));
+}
