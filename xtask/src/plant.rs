@@ -151,7 +151,7 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "carry out every copy of a request",
         breaks: "AtMostOnce",
-        file: "controller/mod.rs",
+        file: "controller/steps/callers.rs",
         sound: "if pending.request.is_idempotent() {",
         broken: "if pending.request.is_idempotent() || pending.id > 0 {",
     },

@@ -16,8 +16,23 @@ const MAX_FILES_PER_TYPE: usize = 10;
 
 /// The files that may have an `impl` of a role's state machine. These lists may only shrink: new code belongs to
 /// the part that owns its state.
-const STATE_MACHINES: &[(&str, &[&str])] =
-    &[("Node", &["node/follow.rs", "node/load.rs", "node/mod.rs", "node/report.rs"])];
+const STATE_MACHINES: &[(&str, &[&str])] = &[
+    (
+        "Controller",
+        &[
+            "controller/mod.rs",
+            "controller/status.rs",
+            "controller/steps/amending.rs",
+            "controller/steps/callers.rs",
+            "controller/steps/ingest.rs",
+            "controller/steps/membership.rs",
+            "controller/steps/plans.rs",
+            "controller/steps/progress.rs",
+            "controller/steps/requests.rs",
+        ],
+    ),
+    ("Node", &["node/follow.rs", "node/load.rs", "node/mod.rs", "node/report.rs"]),
+];
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| !word.is_empty())

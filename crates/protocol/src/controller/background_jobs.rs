@@ -58,10 +58,8 @@ pub(super) enum Prepared {
     Submission(Result<Box<Accepted>, String>),
     Switch(Result<Approved, Refusal>),
     Addition(Result<Box<Amending>, Refusal>),
-    /// Its plan caused a panic, in the background job or on a node.
-    Panicked(String),
-    /// The switch that a drain needs cannot be made.
-    Obstructed(String),
+    /// Its plan caused a panic, or the switch that it needs cannot be made.
+    Refused(String),
 }
 
 /// What a background job takes for granted: the run and its revision, the last epoch that was proposed, whether that is still
@@ -86,7 +84,7 @@ impl BackgroundJob {
         let BackgroundJob { purpose, premise, request, work } = self;
         let finished = contain(work).unwrap_or_else(|why| match request {
             Some(request) => {
-                Finished::Request(request, Prepared::Panicked(format!("no plan could be made, as {why}")))
+                Finished::Request(request, Prepared::Refused(format!("no plan could be made, as {why}")))
             }
             None => Finished::Panicked(purpose, why),
         });
@@ -164,7 +162,7 @@ mod tests {
         let (mut jobs, view) = (BackgroundJobs::default(), View::default());
         jobs.prepare((Link::Controller, 7), &view, || panic!("no reads"));
         let outcome = jobs.poll().expect("it was started").run_contained();
-        let Some(Finished::Request((_, 7), Prepared::Panicked(why))) = jobs.finish(&view, outcome) else {
+        let Some(Finished::Request((_, 7), Prepared::Refused(why))) = jobs.finish(&view, outcome) else {
             panic!("the request was not refused");
         };
         assert!(why.ends_with("no reads") && !jobs.is_running(Purpose::Request));

@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 
-use super::Controller;
 use crate::Time;
 use crate::wire::status::{Decision, DecisionKind};
 
@@ -15,13 +14,10 @@ pub(super) struct Decisions {
     entries: VecDeque<(Time, Decision)>,
 }
 
-impl Controller {
-    pub(super) fn decide(&mut self, epoch: Option<u64>, reason: String) {
-        self.note(if epoch.is_some() { DecisionKind::Switch } else { DecisionKind::Note }, epoch, reason);
-    }
-
-    pub(super) fn note(&mut self, kind: DecisionKind, epoch: Option<u64>, reason: String) {
-        let entries = &mut self.decisions.entries;
+impl Decisions {
+    /// Records a decision. One that repeats the last of its kind replaces it.
+    pub fn note(&mut self, now: Time, kind: DecisionKind, epoch: Option<u64>, reason: String) {
+        let entries = &mut self.entries;
         let most = if kind == DecisionKind::Stay { 1 } else { MAX_DECISIONS };
         let last = entries.iter().rposition(|(_, old)| old.kind == kind);
         match last.filter(|&last| (entries[last].1.epoch, &entries[last].1.reason) == (epoch, &reason)) {
@@ -29,17 +25,18 @@ impl Controller {
             None if kind == DecisionKind::Stay => tracing::debug!(reason, "staying"),
             None => tracing::info!(?kind, epoch, reason, "decided"),
         }
-        entries.push_back((self.now, Decision { seconds_ago: 0.0, kind, epoch, reason }));
+        entries.push_back((now, Decision { seconds_ago: 0.0, kind, epoch, reason }));
         let of_kind = || entries.iter().enumerate().filter(|(_, (_, old))| old.kind == kind);
         if let Some((oldest, _)) = of_kind().nth_back(most) {
             entries.remove(oldest);
         }
     }
 
-    pub(super) fn why(&self) -> Vec<Decision> {
-        let mut entries = Vec::from_iter(self.decisions.entries.iter().cloned().chain(self.slow_nodes()));
+    /// All the decisions together with `others`, oldest first.
+    pub fn list(&self, now: Time, others: impl Iterator<Item = (Time, Decision)>) -> Vec<Decision> {
+        let mut entries = Vec::from_iter(self.entries.iter().cloned().chain(others));
         entries.sort_by_key(|&(when, _)| when);
         let entries = entries.into_iter();
-        entries.map(|(when, old)| Decision { seconds_ago: (self.now - when).as_secs_f64(), ..old }).collect()
+        entries.map(|(when, old)| Decision { seconds_ago: (now - when).as_secs_f64(), ..old }).collect()
     }
 }

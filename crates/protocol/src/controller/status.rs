@@ -6,12 +6,14 @@ use super::Controller;
 use super::membership::doubts::{is_all_input_freed, last_holders};
 use super::membership::leaving::scarce;
 use super::progress::tables::earliest_update;
+use super::waiting::{delay_of, waiting_for};
 use crate::model::frames::position_bytes;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Member, Standing, State};
 use crate::wire::report::ClientReport;
 use crate::wire::status::{
-    NodeStatus, OutputStatus, PlanStatus, RunStatus, SourceStatus, Status, StoreMember, SubscriptionStatus,
+    Decision, NodeStatus, OutputStatus, PlanStatus, RunStatus, SourceStatus, Status, StoreMember,
+    SubscriptionStatus,
 };
 
 impl Controller {
@@ -61,7 +63,9 @@ impl Controller {
                 + scarce(self.observed(), view.roster.alive(), is_apart),
             stale_nodes: nodes.iter().filter(|node| node.stale).count(),
             unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
-            waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| self.waiting_for(run, it)),
+            waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| {
+                waiting_for(self.observed(), run, it, self.callers.dissenters())
+            }),
             run: figures,
             controller: self.address.clone(),
             controller_pid: self.pid,
@@ -102,8 +106,8 @@ impl Controller {
                 .report_age(self.now, node)
                 .map(|age| age.as_secs_f64()),
             share,
-            speed: self.speed(node),
-            blame: self.blame(node),
+            speed: self.switcher.speed(node),
+            blame: self.switcher.blame(node),
             blocks: report.blocks,
             single_copies: report.single_copies,
             unreadable_copies: report.unreadable_copies,
@@ -138,7 +142,7 @@ impl Controller {
             name: subscription.name.clone(),
             output: graph.outputs[subscription.output].name.clone(),
             confirmed: subscription.confirmed,
-            delay_seconds: self.delay(run, subscription).as_secs_f64(),
+            delay_seconds: delay_of(self.observed(), run, subscription).as_secs_f64(),
             connected: self.observed().consumer_of(subscription).is_some(),
             best_effort: subscription.is_best_effort,
         });
@@ -168,8 +172,8 @@ impl Controller {
             held_bytes: (view.marks.ingested.0.saturating_sub(view.marks.floor.0) as f64 * bytes) as u64,
             delay_seconds: held_for.map(|it| it.delay_seconds).fold(0.0, f64::max),
             tuning: view.plans.tune,
-            capacity: self.estimate().map(|estimate| estimate.present),
-            forecast: self.estimate().map(|estimate| estimate.forecast),
+            capacity: self.switcher.estimate(self.observed()).map(|estimate| estimate.present),
+            forecast: self.switcher.estimate(self.observed()).map(|estimate| estimate.forecast),
             plans: plans.collect(),
             preparing: view.plans.proposed.as_ref().map(|entry| entry.epoch),
             sources: sources.collect(),
@@ -178,5 +182,9 @@ impl Controller {
             fault: view.marks.fault.as_ref().map(ToString::to_string),
             outputs: outputs.collect(),
         }
+    }
+
+    pub(super) fn why(&self) -> Vec<Decision> {
+        self.decisions.list(self.now, self.switcher.slow_nodes(self.observed(), self.ingest.dealt_shares()))
     }
 }

@@ -7,7 +7,7 @@ use crate::Right;
 use crate::fixture::{FRAME, RUN, SECRET, build, view_with_sources as view};
 use crate::model::view::Adopted;
 use crate::wire::report::{ClientReport, ConsumerReport};
-use crate::wire::request::Adoption;
+use crate::wire::request::{Adoption, Origin, Request};
 
 const FRAMES: u64 = 10_000;
 
@@ -65,7 +65,7 @@ fn large_requests_that_wait_take_a_bounded_memory() {
     let adoption = Adoption { found, roster: 0, write_offs: None, needs_jury: true };
     let request = Request::Adopt { run: RUN, source: 0, incarnation: 1, adoption, secret: SECRET };
     flood(&mut controller, 0..30, Right::Feed, &request);
-    assert!((1..=33 << 20).contains(&(controller.pending.len() * bytes)));
+    assert!((1..=33 << 20).contains(&(controller.callers.pending().len() * bytes)));
 }
 
 #[test]
@@ -82,7 +82,7 @@ fn a_mark_that_waits_costs_no_more_beside_many_sources() {
             let began = Instant::now();
             controller.retry_pending();
             *least = began.elapsed().min(*least);
-            assert_eq!(controller.pending.len(), 200);
+            assert_eq!(controller.callers.pending().len(), 200);
         }
     }
     assert!(least[1] < 5 * least[0], "{least:?}");
@@ -94,7 +94,7 @@ fn the_queries_of_callers_that_have_gone_are_not_answered_and_take_no_room() {
     flood(&mut controller, 0..3, Right::Watch, &Request::Status);
     [0, 2].into_iter().for_each(|link| controller.lost(now, Link::Caller(link)));
     let answered = Vec::from_iter((0..100).flat_map(|_| turn(&mut controller, &mut now)));
-    assert_eq!((answered, controller.queries.bytes(Right::Watch)), (vec![Link::Caller(1); 100], 0));
+    assert_eq!((answered, controller.callers.query_bytes(Right::Watch)), (vec![Link::Caller(1); 100], 0));
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use retune_compiler::{NodeId, bytes_text};
 
-use super::Controller;
 use super::membership::doubts::last_holders;
+use super::observed::Observed;
 use crate::machine::ms;
 use crate::model::frames::{input_position, input_width, position_bytes};
 use crate::model::resolved_view::ResolvedRun;
@@ -20,237 +20,226 @@ const LATE: Duration = ms(1500);
 const LONG_TASK: Duration = ms(3000);
 const MAX_MENTIONED: usize = 4;
 
-impl Controller {
-    pub(super) fn delay(&self, run: &ResolvedRun, subscription: &Subscription) -> Duration {
-        let stream = run.graph.outputs[subscription.output].stream;
-        let next =
-            self.observed().consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
-        if next >= run.length(stream) {
-            return Duration::ZERO;
-        }
-        self.progress.flow().arrivals.age(self.now, run.graph.position_of(stream, next))
+pub(super) fn delay_of(seen: Observed, run: &ResolvedRun, subscription: &Subscription) -> Duration {
+    let stream = run.graph.outputs[subscription.output].stream;
+    let next = seen.consumer_of(subscription).map_or(subscription.confirmed, |it| it.delivered);
+    if next >= run.length(stream) {
+        return Duration::ZERO;
     }
+    seen.flow().arrivals.age(seen.now, run.graph.position_of(stream, next))
+}
 
-    /// Causes come before their effects.
-    pub(super) fn waiting_for(&self, run: &ResolvedRun, status: &RunStatus) -> Vec<String> {
-        if let Some(fault) = &status.fault {
-            return vec![format!("nothing: the program has halted, as {fault}")];
-        }
-        let mut lines = Vec::from_iter(self.waiting_for_commit());
-        lines.extend(self.waiting_for_nodes());
-        lines.extend(
-            (0..run.graph.inputs.len()).flat_map(|input| self.waiting_for_sources(run, status, input)),
-        );
-        let last_removal = run.graph.last_removal().filter(|&last| last < self.view().marks.ingested);
-        lines.extend(last_removal.map(|last| {
-            let last = last.0;
-            format!("a guest: no output is left from position {last}, and the input is kept for `retune add`")
-        }));
-        lines.extend(self.waiting_for_room(run));
-        let lull = self.progress.flow().arrivals.lull(self.now);
-        if lines.is_empty() && !run.has_ended() && lull > LATE {
-            lines.push(format!("input: the sources have had nothing acknowledged for {} s", lull.as_secs()));
-        }
-        if let names = self.observed().names(last_holders(self.observed()))
-            && !names.is_empty()
-        {
-            lines
-                .push(format!("{names}, which may have the last copy of acknowledged input; keep each disk"));
-        }
-        lines.extend(self.waiting_for_tasks(run));
-        lines.extend(self.waiting_for_values());
-        let late = self.view().holding_subscriptions().filter_map(|it| self.waiting_for_consumer(run, it));
-        lines.extend(late.take(MAX_MENTIONED));
-        lines.extend(self.waiting_for_reports());
-        lines
+/// The nodes that are down and may have taken a block's last copy with them, unless given up beyond `standing`.
+fn nodes_away(seen: Observed, standing: Standing) -> String {
+    let away = seen.view().roster.iter().filter(|(_, it)| it.is_awaited() && it.standing <= standing);
+    seen.names(away.map(|(node, _)| node))
+}
+
+/// Causes come before their effects. `dissenters` counts the nodes that remember commits which the store has lost.
+pub(super) fn waiting_for(
+    seen: Observed,
+    run: &ResolvedRun,
+    status: &RunStatus,
+    dissenters: usize,
+) -> Vec<String> {
+    if let Some(fault) = &status.fault {
+        return vec![format!("nothing: the program has halted, as {fault}")];
     }
+    let mut lines = Vec::from_iter(waiting_for_commit(seen));
+    lines.extend(waiting_for_nodes(seen, dissenters));
+    lines.extend((0..run.graph.inputs.len()).flat_map(|input| waiting_for_sources(seen, run, status, input)));
+    let last_removal = run.graph.last_removal().filter(|&last| last < seen.view().marks.ingested);
+    lines.extend(last_removal.map(|last| {
+        let last = last.0;
+        format!("a guest: no output is left from position {last}, and the input is kept for `retune add`")
+    }));
+    lines.extend(waiting_for_room(seen, run));
+    let lull = seen.flow().arrivals.lull(seen.now);
+    if lines.is_empty() && !run.has_ended() && lull > LATE {
+        lines.push(format!("input: the sources have had nothing acknowledged for {} s", lull.as_secs()));
+    }
+    if let names = seen.names(last_holders(seen))
+        && !names.is_empty()
+    {
+        lines.push(format!("{names}, which may have the last copy of acknowledged input; keep each disk"));
+    }
+    lines.extend(waiting_for_tasks(seen, run));
+    lines.extend(waiting_for_values(seen));
+    let late = seen.view().holding_subscriptions().filter_map(|it| waiting_for_consumer(seen, run, it));
+    lines.extend(late.take(MAX_MENTIONED));
+    lines.extend(waiting_for_reports(seen));
+    lines
+}
 
-    fn waiting_for_reports(&self) -> Option<String> {
-        let alive = self.view().roster.alive();
-        let late = alive.filter(|&node| !self.membership.detector().is_report_fresh(self.now, node)).count();
-        (late > 1 && self.membership.detector().doubts_itself(self.now)).then(|| {
+fn waiting_for_reports(seen: Observed) -> Option<String> {
+    let alive = seen.view().roster.alive();
+    let late = alive.filter(|&node| !seen.membership.detector().is_report_fresh(seen.now, node)).count();
+    (late > 1 && seen.membership.detector().doubts_itself(seen.now)).then(|| {
             format!(
                 "reports from {late} nodes; with so many late, the controller suspects an overload, and waits longer \
                  before it marks any down"
             )
         })
-    }
+}
 
-    /// The nodes that are down and may have taken a block's last copy with them, unless given up beyond `standing`.
-    fn away(&self, standing: Standing) -> String {
-        let away = self.view().roster.iter().filter(|(_, it)| it.is_awaited() && it.standing <= standing);
-        self.observed().names(away.map(|(node, _)| node))
-    }
+pub(super) fn is_store_hung(seen: Observed) -> bool {
+    seen.log.waited(seen.now).is_some_and(|waited| waited > LATE)
+}
 
-    pub(super) fn is_store_hung(&self) -> bool {
-        self.log.waited(self.now).is_some_and(|waited| waited > LATE)
-    }
+fn waiting_for_commit(seen: Observed) -> Option<String> {
+    let waited = seen.log.waited(seen.now).filter(|_| is_store_hung(seen))?;
+    Some(format!("the control store, which has taken no commit for {} s", waited.as_secs()))
+}
 
-    fn waiting_for_commit(&self) -> Option<String> {
-        let waited = self.log.waited(self.now).filter(|_| self.is_store_hung())?;
-        Some(format!("the control store, which has taken no commit for {} s", waited.as_secs()))
-    }
-
-    fn waiting_for_nodes(&self) -> Vec<String> {
-        let (view, mut lines) = (self.view(), Vec::new());
-        if let count @ 1.. = self.callers.values().filter(|caller| caller.dissents).count() {
-            lines.push(format!(
-                "{count} nodes that stay out, because they have seen commits that the control store has lost; \
+fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
+    let (view, mut lines) = (seen.view(), Vec::new());
+    if dissenters > 0 {
+        lines.push(format!(
+                "{dissenters} nodes that stay out, because they have seen commits that the control store has lost; \
                  bring back its newest data, or start again with it and the nodes' folders empty"
             ));
+    }
+    if view.plans.log.is_empty() {
+        lines.push("the tables to reach the nodes".into());
+    }
+    if view.roster.serving().filter(|&node| !seen.is_quiet(node)).count() < 2 {
+        lines.push("a second node, because input is acknowledged only on two".into());
+    }
+    let is_scanning =
+        view.sources.iter().any(|source| source.adoptions.latest().is_some() && !source.is_decided());
+    if let away = nodes_away(seen, Standing::Forgotten)
+        && is_scanning
+        && !away.is_empty()
+    {
+        let why = "which may hold input that a restarted source must not contradict";
+        lines.push(format!("{away}, {why} (or `retune forget --accept-loss`)"));
+    }
+    let has_unreadable = |&node: &NodeId| seen.report(node).is_some_and(|it| it.unreadable_copies > 0);
+    if let names = seen.names(view.roster.alive().filter(has_unreadable))
+        && !names.is_empty()
+    {
+        lines.push(format!(
+            "unreadable blocks on {names}, which are being read again and fetched from other nodes"
+        ));
+    }
+    let troubles = seen.membership.reports().iter().filter_map(|(&node, report)| {
+        let (name, why) = (view.roster.name(node), report.disk_trouble.as_ref()?);
+        if view.roster.is_alive(node) {
+            return Some(format!("the disk of {name}: {why}"));
         }
-        if view.plans.log.is_empty() {
-            lines.push("the tables to reach the nodes".into());
+        let is_told = view.roster[node].standing == Standing::Member && !seen.is_quiet(node);
+        is_told.then(|| format!("the disk of {name}: {why}; the node stays down until it works again"))
+    });
+    lines.extend(troubles.take(MAX_MENTIONED));
+    lines
+}
+
+fn waiting_for_sources(seen: Observed, run: &ResolvedRun, status: &RunStatus, input: usize) -> Vec<String> {
+    let (graph, name) = (&run.graph, &run.graph.inputs[input].name);
+    let sources = status.sources.iter().filter(|source| source.input == *name);
+    let fed: usize = sources.clone().map(|source| source.range.1 - source.range.0).sum();
+    let width = input_width(graph, input);
+    if fed < width {
+        return vec![format!("sources of `{name}`: only {fed} of {width} are fed")];
+    }
+    // Inputs go in step, so a source can also trail one of another input.
+    let position = |input, tokens: u64| input_position(graph, input, tokens.min(run.bounds.ends[input])).0;
+    let all = seen.view().sources.iter().zip(&status.sources);
+    let furthest = all.map(|(entry, source)| position(entry.input, source.acknowledged)).max().unwrap_or(0);
+    let lag = seen.flow().ingress.over(LATE) + graph.frame;
+    let has_stopped = seen.flow().arrivals.lull(seen.now) > LATE;
+    let lines = sources.filter(|source| source.acknowledged < run.bounds.ends[input]).filter_map(|source| {
+        let ((start, end), at) = (source.range, position(input, source.acknowledged));
+        let trouble = match source.connected {
+            _ if source.absent && has_stopped && at < furthest => "is absent, and not yet filled".into(),
+            _ if source.absent => return None,
+            false if has_stopped => format!("has gone away at token {}", source.acknowledged),
+            _ if at + lag < furthest => format!("is at position {at} of {furthest}"),
+            _ => return None,
+        };
+        Some(format!("the source of `{name}` {start}..{end}, which {trouble}"))
+    });
+    lines.take(MAX_MENTIONED).collect()
+}
+
+fn waiting_for_room(seen: Observed, run: &ResolvedRun) -> Option<String> {
+    let (view, graph) = (seen.view(), &run.graph);
+    if view.marks.ingested < view.marks.limit {
+        return None;
+    }
+    let position = |it: &&Subscription| graph.position_of(graph.outputs[it.output].stream, it.confirmed);
+    let is_unfinished = |it: &&Subscription| it.confirmed < run.length(graph.outputs[it.output].stream);
+    let whom = match view.holding_subscriptions().filter(is_unfinished).min_by_key(position) {
+        Some(Subscription { name, output, confirmed, .. }) => {
+            format!(
+                "the subscription `{name}` to confirm `{}` beyond {confirmed}",
+                graph.outputs[*output].name
+            )
         }
-        if view.roster.serving().filter(|&node| !self.observed().is_quiet(node)).count() < 2 {
-            lines.push("a second node, because input is acknowledged only on two".into());
-        }
-        let is_scanning =
-            view.sources.iter().any(|source| source.adoptions.latest().is_some() && !source.is_decided());
-        if let away = self.away(Standing::Forgotten)
-            && is_scanning
-            && !away.is_empty()
+        None if !run.has_subscribers(view) => "a first subscription".into(),
+        None => "the floor to rise".into(),
+    };
+    Some(format!("{whom}: the disks are full, so ingress is held"))
+}
+
+/// Tasks that have been on a core for long, as one is when a written stage spins.
+fn waiting_for_tasks(seen: Observed, run: &ResolvedRun) -> Vec<String> {
+    let roster = &seen.view().roster;
+    let lines = roster.alive().filter_map(|node| {
+        let report = seen.report(node).filter(|report| report.run == Some(run.id))?;
+        let task = report.longest_task.filter(|task| task.elapsed > LONG_TASK)?;
+        let piece =
+            run.plans.get(&task.epoch).and_then(|it| Some((it.plan.pieces.get(task.piece)?, &it.graph)));
+        let (piece, graph) = piece?;
+        let stages: Vec<_> = piece.stages.iter().map(|&stage| &*graph[stage].name).collect();
+        Some(format!(
+            "{} to compute `{}` at position {}: the task has run for {} s",
+            roster.name(node),
+            stages.join(" + "),
+            task.position.0,
+            task.elapsed.as_secs()
+        ))
+    });
+    lines.take(MAX_MENTIONED).collect()
+}
+
+/// The oldest things that nodes and consumers have asked for.
+fn waiting_for_values(seen: Observed) -> Vec<String> {
+    let by_nodes = seen.view().roster.alive().filter_map(|node| seen.report(node)?.waiting.as_ref());
+    let by_consumers = seen.consumers().filter_map(|(consumer, _)| consumer.waiting.as_ref());
+    // Requests stand ahead of their input, and that part of the wait is nobody's fault.
+    let due = |waiting: &Waiting| waiting.waited.min(seen.flow().arrivals.age(seen.now, waiting.position));
+    let mut waits: Vec<&Waiting> = by_nodes.chain(by_consumers).filter(|it| due(it) > LATE).collect();
+    waits.sort_by_key(|waiting| (waiting.position, &waiting.what));
+    waits.dedup_by_key(|waiting| &waiting.what);
+    let away = nodes_away(seen, Standing::WrittenOff);
+    let elsewhere = if away.is_empty() { away } else { format!("; it may be only on {away} (down)") };
+    let lines = waits.into_iter().take(MAX_MENTIONED).map(|waiting| {
+        let Waiting { position, what, on, .. } = waiting;
+        let silent = seen.names(on.iter().copied().filter(|&node| seen.is_quiet(node)));
+        let silent = if silent.is_empty() { silent } else { format!("; no word from {silent}") };
+        let (on, seconds) = (seen.names(on.iter().copied()), due(waiting).as_secs());
+        format!("{what} at position {}, asked of {on} for {seconds} s{silent}{elsewhere}", position.0)
+    });
+    lines.collect()
+}
+
+fn waiting_for_consumer(seen: Observed, run: &ResolvedRun, subscription: &Subscription) -> Option<String> {
+    let delay = Some(delay_of(seen, run, subscription)).filter(|&delay| delay > LATE)?;
+    let (name, output) = (&subscription.name, &run.graph.outputs[subscription.output]);
+    let whom = match seen.consumer_of(subscription) {
+        None => "a consumer to connect".into(),
+        Some(ConsumerReport { waiting: None, delivered, .. })
+            if run.graph.position_of(output.stream, *delivered) >= seen.log.committed.marks.ingested =>
         {
-            let why = "which may hold input that a restarted source must not contradict";
-            lines.push(format!("{away}, {why} (or `retune forget --accept-loss`)"));
+            "a commit that moves the table horizon".into()
         }
-        let has_unreadable =
-            |&node: &NodeId| self.observed().report(node).is_some_and(|it| it.unreadable_copies > 0);
-        if let names = self.observed().names(view.roster.alive().filter(has_unreadable))
-            && !names.is_empty()
-        {
-            lines.push(format!(
-                "unreadable blocks on {names}, which are being read again and fetched from other nodes"
-            ));
+        Some(ConsumerReport { waiting: None, .. }) => "the consumer to take what it has been sent".into(),
+        Some(ConsumerReport { waiting: Some(Waiting { position, .. }), .. }) => {
+            let positions = seen.view().marks.ingested.0.saturating_sub(position.0);
+            let bytes = positions as f64 * position_bytes(&run.graph);
+            format!("the nodes to work off {} of input", bytes_text(bytes as u64))
         }
-        let troubles = self.membership.reports().iter().filter_map(|(&node, report)| {
-            let (name, why) = (view.roster.name(node), report.disk_trouble.as_ref()?);
-            if view.roster.is_alive(node) {
-                return Some(format!("the disk of {name}: {why}"));
-            }
-            let is_told = view.roster[node].standing == Standing::Member && !self.observed().is_quiet(node);
-            is_told.then(|| format!("the disk of {name}: {why}; the node stays down until it works again"))
-        });
-        lines.extend(troubles.take(MAX_MENTIONED));
-        lines
-    }
-
-    fn waiting_for_sources(&self, run: &ResolvedRun, status: &RunStatus, input: usize) -> Vec<String> {
-        let (graph, name) = (&run.graph, &run.graph.inputs[input].name);
-        let sources = status.sources.iter().filter(|source| source.input == *name);
-        let fed: usize = sources.clone().map(|source| source.range.1 - source.range.0).sum();
-        let width = input_width(graph, input);
-        if fed < width {
-            return vec![format!("sources of `{name}`: only {fed} of {width} are fed")];
-        }
-        // Inputs go in step, so a source can also trail one of another input.
-        let position =
-            |input, tokens: u64| input_position(graph, input, tokens.min(run.bounds.ends[input])).0;
-        let all = self.view().sources.iter().zip(&status.sources);
-        let furthest =
-            all.map(|(entry, source)| position(entry.input, source.acknowledged)).max().unwrap_or(0);
-        let lag = self.progress.flow().ingress.over(LATE) + graph.frame;
-        let has_stopped = self.progress.flow().arrivals.lull(self.now) > LATE;
-        let lines =
-            sources.filter(|source| source.acknowledged < run.bounds.ends[input]).filter_map(|source| {
-                let ((start, end), at) = (source.range, position(input, source.acknowledged));
-                let trouble = match source.connected {
-                    _ if source.absent && has_stopped && at < furthest => {
-                        "is absent, and not yet filled".into()
-                    }
-                    _ if source.absent => return None,
-                    false if has_stopped => format!("has gone away at token {}", source.acknowledged),
-                    _ if at + lag < furthest => format!("is at position {at} of {furthest}"),
-                    _ => return None,
-                };
-                Some(format!("the source of `{name}` {start}..{end}, which {trouble}"))
-            });
-        lines.take(MAX_MENTIONED).collect()
-    }
-
-    fn waiting_for_room(&self, run: &ResolvedRun) -> Option<String> {
-        let (view, graph) = (self.view(), &run.graph);
-        if view.marks.ingested < view.marks.limit {
-            return None;
-        }
-        let position = |it: &&Subscription| graph.position_of(graph.outputs[it.output].stream, it.confirmed);
-        let is_unfinished = |it: &&Subscription| it.confirmed < run.length(graph.outputs[it.output].stream);
-        let whom = match view.holding_subscriptions().filter(is_unfinished).min_by_key(position) {
-            Some(Subscription { name, output, confirmed, .. }) => {
-                format!(
-                    "the subscription `{name}` to confirm `{}` beyond {confirmed}",
-                    graph.outputs[*output].name
-                )
-            }
-            None if !run.has_subscribers(view) => "a first subscription".into(),
-            None => "the floor to rise".into(),
-        };
-        Some(format!("{whom}: the disks are full, so ingress is held"))
-    }
-
-    /// Tasks that have been on a core for long, as one is when a written stage spins.
-    fn waiting_for_tasks(&self, run: &ResolvedRun) -> Vec<String> {
-        let roster = &self.view().roster;
-        let lines = roster.alive().filter_map(|node| {
-            let report = self.observed().report(node).filter(|report| report.run == Some(run.id))?;
-            let task = report.longest_task.filter(|task| task.elapsed > LONG_TASK)?;
-            let piece =
-                run.plans.get(&task.epoch).and_then(|it| Some((it.plan.pieces.get(task.piece)?, &it.graph)));
-            let (piece, graph) = piece?;
-            let stages: Vec<_> = piece.stages.iter().map(|&stage| &*graph[stage].name).collect();
-            Some(format!(
-                "{} to compute `{}` at position {}: the task has run for {} s",
-                roster.name(node),
-                stages.join(" + "),
-                task.position.0,
-                task.elapsed.as_secs()
-            ))
-        });
-        lines.take(MAX_MENTIONED).collect()
-    }
-
-    /// The oldest things that nodes and consumers have asked for.
-    fn waiting_for_values(&self) -> Vec<String> {
-        let by_nodes =
-            self.view().roster.alive().filter_map(|node| self.observed().report(node)?.waiting.as_ref());
-        let by_consumers = self.observed().consumers().filter_map(|(consumer, _)| consumer.waiting.as_ref());
-        // Requests stand ahead of their input, and that part of the wait is nobody's fault.
-        let due = |waiting: &Waiting| {
-            waiting.waited.min(self.progress.flow().arrivals.age(self.now, waiting.position))
-        };
-        let mut waits: Vec<&Waiting> = by_nodes.chain(by_consumers).filter(|it| due(it) > LATE).collect();
-        waits.sort_by_key(|waiting| (waiting.position, &waiting.what));
-        waits.dedup_by_key(|waiting| &waiting.what);
-        let away = self.away(Standing::WrittenOff);
-        let elsewhere = if away.is_empty() { away } else { format!("; it may be only on {away} (down)") };
-        let lines = waits.into_iter().take(MAX_MENTIONED).map(|waiting| {
-            let Waiting { position, what, on, .. } = waiting;
-            let silent =
-                self.observed().names(on.iter().copied().filter(|&node| self.observed().is_quiet(node)));
-            let silent = if silent.is_empty() { silent } else { format!("; no word from {silent}") };
-            let (on, seconds) = (self.observed().names(on.iter().copied()), due(waiting).as_secs());
-            format!("{what} at position {}, asked of {on} for {seconds} s{silent}{elsewhere}", position.0)
-        });
-        lines.collect()
-    }
-
-    fn waiting_for_consumer(&self, run: &ResolvedRun, subscription: &Subscription) -> Option<String> {
-        let delay = Some(self.delay(run, subscription)).filter(|&delay| delay > LATE)?;
-        let (name, output) = (&subscription.name, &run.graph.outputs[subscription.output]);
-        let whom = match self.observed().consumer_of(subscription) {
-            None => "a consumer to connect".into(),
-            Some(ConsumerReport { waiting: None, delivered, .. })
-                if run.graph.position_of(output.stream, *delivered) >= self.log.committed.marks.ingested =>
-            {
-                "a commit that moves the table horizon".into()
-            }
-            Some(ConsumerReport { waiting: None, .. }) => "the consumer to take what it has been sent".into(),
-            Some(ConsumerReport { waiting: Some(Waiting { position, .. }), .. }) => {
-                let positions = self.view().marks.ingested.0.saturating_sub(position.0);
-                let bytes = positions as f64 * position_bytes(&run.graph);
-                format!("the nodes to work off {} of input", bytes_text(bytes as u64))
-            }
-        };
-        Some(format!("{whom}: `{}` is {} s late for the subscription `{name}`", output.name, delay.as_secs()))
-    }
+    };
+    Some(format!("{whom}: `{}` is {} s late for the subscription `{name}`", output.name, delay.as_secs()))
 }

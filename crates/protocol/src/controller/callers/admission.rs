@@ -5,14 +5,15 @@
 use retune_graph::Slice;
 use retune_rights::limits::*;
 
-use crate::controller::Controller;
+use super::Callers;
+use crate::controller::observed::Observed;
 use crate::model::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, View};
 use crate::wire::bounds::{Checked, at_most};
 use crate::wire::request::Request;
 use crate::{Link, Right};
 
 /// Whether the view would stay within its budgets if the request were carried out.
-pub(in crate::controller) fn check_room(view: &View, request: &Request) -> Checked {
+pub fn check_room(view: &View, request: &Request) -> Checked {
     use Request::*;
     let sources = |added| check_sources(view, added);
     match request {
@@ -53,7 +54,7 @@ pub(in crate::controller) fn check_room(view: &View, request: &Request) -> Check
 }
 
 /// The same if the sources grew by so many bytes.
-pub(in crate::controller) fn check_sources(view: &View, added: usize) -> Checked {
+pub fn check_sources(view: &View, added: usize) -> Checked {
     let bytes = view.sources.iter().map(SourceEntry::max_bytes).sum::<usize>() + added;
     at_most("the size in bytes of all sources with their notes", bytes, MAX_SOURCES_BYTES)
 }
@@ -64,7 +65,7 @@ fn check_subscriptions<'a>(all: impl Iterator<Item = (&'a String, &'a Slice)>) -
 }
 
 /// The same for a node that joins, in place of any earlier one of its name.
-pub(in crate::controller) fn check_room_for_node(view: &View, profile: &Profile) -> Checked {
+pub fn check_room_for_node(view: &View, profile: &Profile) -> Checked {
     let number = view.roster.number_for(&profile.name);
     let others = view.roster.iter().filter(|&(node, _)| node != number).map(|(_, member)| &member.profile);
     at_most("the number of nodes", others.clone().count() + 1, MAX_NODES)?;
@@ -72,17 +73,14 @@ pub(in crate::controller) fn check_room_for_node(view: &View, profile: &Profile)
     at_most("the size in bytes of the list of nodes", bytes, MAX_ROSTER_BYTES)
 }
 
-impl Controller {
-    pub(in crate::controller) fn check_room_to_subscribe(
-        &self,
-        added: &[Subscription],
-    ) -> Result<(), String> {
-        let all = self.view().subscriptions.iter().chain(added);
-        check_subscriptions(all.map(|it| (&it.name, &it.slice))).map_err(|error| error.to_string())
-    }
+pub fn check_room_to_subscribe(seen: Observed, added: &[Subscription]) -> Result<(), String> {
+    let all = seen.view().subscriptions.iter().chain(added);
+    check_subscriptions(all.map(|it| (&it.name, &it.slice))).map_err(|error| error.to_string())
+}
 
+impl Callers {
     /// Whether there is room for one more unanswered request: on its link, and among those that need its right.
-    pub(in crate::controller) fn has_room_to_wait(&self, link: Link, request: &Request) -> bool {
+    pub fn has_room_to_wait(&self, link: Link, request: &Request) -> bool {
         let links =
             self.pending.iter().map(|pending| pending.link).chain(self.owed.iter().map(|owed| owed.1));
         let right = request.right();
@@ -91,12 +89,17 @@ impl Controller {
         let submissions = self.pending.iter().filter(|pending| is_submission(&pending.request));
         let caller = self.right_of(link);
         let bytes = match request.is_query() {
-            true => self.queries.bytes(caller),
+            true => self.query_bytes(caller),
             false => alike.clone().map(|pending| pending.request.waiting_bytes()).sum(),
         };
         links.filter(|&it| it == link).count() + self.queries.count(link) < MAX_REQUESTS_PER_LINK
             && (caller == Right::Member || bytes < MAX_WAITING_BYTES)
             && (!is_submission(request) || submissions.count() < MAX_PENDING_SUBMISSIONS)
             && alike.count() < Quota::of(right).pending_requests
+    }
+
+    /// The memory that the waiting queries of callers with this right take.
+    pub fn query_bytes(&self, right: Right) -> usize {
+        self.queries.bytes(right)
     }
 }

@@ -7,10 +7,13 @@
 
 use std::time::Duration;
 
-use crate::controller::log::edit;
-use crate::controller::{Controller, Pending, TICK};
-use crate::wire::request::{Reply, Request};
-use crate::{Message, Right, Time};
+use super::Callers;
+use crate::controller::TICK;
+use crate::controller::observed::Observed;
+use crate::controller::requests::Pending;
+use crate::controller::waiting::is_store_hung;
+use crate::wire::request::Request;
+use crate::{Right, Time};
 
 /// So many commits are made at once for callers who change nothing. After that they share one for each tick.
 const BURST: u32 = 40;
@@ -30,64 +33,44 @@ impl Confirmations {
     }
 }
 
-impl Controller {
-    /// Asks for a commit that has not begun yet, and returns its version.
-    pub(in crate::controller) fn confirmation(&mut self) -> u64 {
-        edit!(self, marks);
-        self.is_commit_due = self.is_commit_due || self.confirmations.may_commit_at_once(self.now);
-        self.log.next()
+impl Callers {
+    /// Whether a commit that is needed only as proof may be made before the next tick.
+    pub fn may_confirm_at_once(&mut self, now: Time) -> bool {
+        self.confirmations.may_commit_at_once(now)
     }
 
-    pub(in crate::controller) fn hold_query(&mut self, query: Pending) {
-        let version = match query.request {
-            // Gateways ask many times a second, also while the store hangs, and act only through other requests.
-            Request::Probe { .. } | Request::Gateway(_) => self.log.term_began,
-            _ => self.confirmation(),
-        };
-        let (right, is_due) = (self.right_of(query.link), version <= self.log.committed.version());
-        self.queries.hold(right, version, query, is_due && right != Right::Member);
-        if is_due && right == Right::Member {
-            self.release_confirmed();
-        }
+    /// Holds a query until `version` is committed or, if it `is_due`, only until its turn comes.
+    pub fn queue_query(&mut self, right: Right, version: u64, query: Pending, is_due: bool) {
+        self.queries.hold(right, version, query, is_due);
     }
 
-    /// Gives out the first views that need wait no longer, and the answers to such queries of members. Others wait their turn.
-    pub(in crate::controller) fn release_confirmed(&mut self) {
-        let committed = self.log.committed.version();
-        let released = self.callers.iter_mut().filter_map(|(&link, caller)| {
+    /// The query whose turn it is. The time until the next call is charged to its caller's right.
+    pub fn next_query(&mut self, now: Time) -> Option<(Right, u64, Pending)> {
+        self.queries.next(now)
+    }
+
+    /// A member's query that is due. Those need not wait for a turn.
+    pub fn next_query_of_member(&mut self) -> Option<(u64, Pending)> {
+        self.queries.next_of(Right::Member)
+    }
+
+    /// Sends the first views that need wait no longer, and lets such queries have their turn.
+    pub fn release_waiting(&mut self, seen: Observed) {
+        let committed = seen.log.committed.version();
+        let released = self.links.iter_mut().filter_map(|(&link, caller)| {
             caller.first_view.take_if(|version| *version <= committed).map(|_| link)
         });
-        released.collect::<Vec<_>>().into_iter().for_each(|link| self.tell(link));
+        released.collect::<Vec<_>>().into_iter().for_each(|link| self.tell(seen, link));
 
-        let is_hung = committed >= self.log.term_began && self.is_store_hung();
+        let is_hung = committed >= seen.log.term_began && is_store_hung(seen);
         self.queries.release(|_, version, request| {
             version <= committed || (is_hung && matches!(request, Request::LatestStatus))
         });
-        while let Some((version, query)) = self.queries.next_of(Right::Member) {
-            self.answer(Right::Member, version, query);
-        }
     }
 
     /// Lets the metered queries see an inventory poll before the next begins. Their turn comes only after the tick that begins it.
-    pub(in crate::controller) fn release_for_inventory_poll(&mut self) {
-        let committed = self.log.committed.version();
+    pub fn release_for_inventory_poll(&mut self, seen: Observed) {
+        let committed = seen.log.committed.version();
         self.queries.release(|right, version, _| right != Right::Member && version <= committed);
-    }
-
-    /// Takes up the query whose turn it is, and returns whether there was one.
-    pub(in crate::controller) fn answer_query(&mut self, now: Time) -> bool {
-        self.queries.next(now).map(|(right, version, query)| self.answer(right, version, query)).is_some()
-    }
-
-    /// An answer is made only now, so that it shows every request that had acted on the draft when it was asked for.
-    fn answer(&mut self, right: Right, version: u64, mut query: Pending) {
-        let Some(mut reply) = self.carry_out(&mut query).transpose() else {
-            return self.queries.hold(right, version, query, false);
-        };
-        if let Ok(Reply::Status(status)) = &mut reply {
-            status.confirmed = version <= self.log.committed.version();
-        }
-        self.tell(query.link);
-        self.send(query.link, Message::Reply { id: query.id, reply: Box::new(reply) });
     }
 }

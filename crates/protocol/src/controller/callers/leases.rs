@@ -5,48 +5,24 @@
 //! so by then its request has acted or never will, however long the network has held it up. A client that is still there
 //! loses nothing: it is hung up on, and sends its request again.
 
-use crate::controller::{Controller, Pending};
+use super::Callers;
+use crate::controller::observed::Observed;
 use crate::settings::REQUEST_LEASE;
 use crate::{Link, Time};
 
-/// The request for which a switch is being prepared.
-#[derive(Clone, Copy)]
-pub(in crate::controller) struct Asker {
-    /// The client, and the request's number.
-    request: (u64, u64),
-    lease_end: Time,
-}
-
-impl Controller {
+impl Callers {
     /// `None` for a caller that has not been sent a view. No client makes a request before that.
-    fn lease_end(&self, link: Link) -> Option<Time> {
-        Some(self.callers.get(&link)?.heard? + REQUEST_LEASE)
+    pub fn lease_end(&self, link: Link) -> Option<Time> {
+        Some(self.links.get(&link)?.heard? + REQUEST_LEASE)
     }
 
-    pub(in crate::controller) fn has_lease_ended(&self, link: Link) -> bool {
-        self.lease_end(link).is_some_and(|end| self.now >= end)
+    pub fn has_lease_ended(&self, seen: Observed, link: Link) -> bool {
+        self.lease_end(link).is_some_and(|end| seen.now >= end)
     }
 
-    /// Makes the switch under way last as long as the lease of `pending`, if that has asked for it.
-    pub(in crate::controller) fn renew_order(&mut self, pending: &Pending, is_its_own: bool) {
-        let (request, lease_end) = ((pending.origin.client, pending.id), self.lease_end(pending.link));
-        if let Some(order) = &mut self.order
-            && (is_its_own || order.asker.is_some_and(|asker| asker.request == request))
-        {
-            order.asker = lease_end.map(|lease_end| Asker { request, lease_end });
-        }
-    }
-
-    /// Call before anything that could carry a waiting request on.
-    pub(in crate::controller) fn end_leases(&mut self) {
-        while let Some(link) = self.pending.iter().map(|it| it.link).find(|&link| self.has_lease_ended(link))
-        {
-            self.hang_up(link);
-        }
-        if self.order.as_ref().and_then(|order| order.asker).is_some_and(|asker| self.now >= asker.lease_end)
-        {
-            self.drop_switch("whoever asked for it has gone");
-        }
+    /// A link that has a request waiting, although its lease has ended.
+    pub fn lapsed_link(&self, seen: Observed) -> Option<Link> {
+        self.pending.iter().map(|it| it.link).find(|&link| self.has_lease_ended(seen, link))
     }
 }
 
@@ -57,6 +33,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+    use crate::controller::Controller;
     use crate::controller::Effect;
     use crate::machine::ms;
     use crate::model::view::{Head, View};

@@ -1,8 +1,170 @@
 //! The controller's links to nodes and clients, and the requests that wait on them.
+//!
+//! A caller is a node or a client that has connected. [`Callers`] knows what each has been sent, holds its requests
+//! until they can be answered, and queues all that the controller sends. It decides when a view or a reply may go out,
+//! and how much one caller may cost the leader. It does not know what any request means: `steps/callers.rs` hands each
+//! one to `steps/requests.rs`.
 
-pub(super) mod admission;
-pub(super) mod broadcast;
-pub(super) mod confirmation;
-pub(super) mod leases;
-pub(super) mod queries;
-pub(super) mod throttle;
+pub mod admission;
+mod broadcast;
+mod confirmation;
+mod leases;
+mod queries;
+mod sending;
+mod throttle;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use retune_compiler::NodeId;
+
+use self::broadcast::Broadcasts;
+use self::confirmation::Confirmations;
+use self::queries::Queries;
+use self::throttle::Throttle;
+use super::background_jobs::Prepared;
+use super::requests::Pending;
+use crate::model::deals::DealCursor;
+use crate::model::view::Head;
+use crate::wire::request::Reply;
+use crate::{Link, Net, Right, Time};
+
+/// The leader's connections, with what has come in on them and what is to go out.
+#[derive(Default)]
+pub struct Callers {
+    links: BTreeMap<Link, Caller>,
+    /// Of the callers that are no members.
+    rights: BTreeMap<Link, Right>,
+    /// Links that we have hung up on, and that the shell has yet to close. It may still pass on what they had sent.
+    closing: BTreeSet<Link>,
+    broadcasts: Broadcasts,
+    /// The newest committed version for which no broadcast is waiting.
+    announced: u64,
+    pending: Vec<Pending>,
+    throttle: Throttle,
+    confirmations: Confirmations,
+    queries: Queries,
+    /// Replies that wait for a version to be committed.
+    owed: Vec<(u64, Link, u64, Result<Reply, String>)>,
+    out: VecDeque<Net>,
+}
+
+#[derive(Default)]
+struct Caller {
+    /// What it has, or has been sent.
+    have: Head,
+    /// For a client that has no view yet: the version that must be committed before it gets one.
+    first_view: Option<u64>,
+    /// When we sent the last update that it is known to have got, or else the first. Its lease counts from then.
+    heard: Option<Time>,
+    node: Option<NodeId>,
+    /// A node that remembers a history which we lack.
+    dissents: bool,
+    /// How much of the deal log it has been sent, if it follows that.
+    dealt: Option<DealCursor>,
+}
+
+impl Callers {
+    pub fn accepted(&mut self, link: Link, right: Right) {
+        self.rights.extend((right != Right::Member).then_some((link, right)));
+    }
+
+    /// Forgets a link and its requests. Returns the node that had joined on it, if one had.
+    pub fn lost(&mut self, link: Link) -> Option<NodeId> {
+        self.pending.retain(|pending| pending.link != link);
+        self.queries.forget(link);
+        self.rights.remove(&link);
+        self.links.remove(&link)?.node
+    }
+
+    /// Has the shell close a link.
+    pub fn close(&mut self, link: Link) {
+        self.out.push_back(Net::Close(link));
+        self.closing.insert(link);
+    }
+
+    pub fn is_closing(&self, link: Link) -> bool {
+        self.closing.contains(&link)
+    }
+
+    /// Whether a heartbeat or a `Join` has come on this link.
+    pub fn knows(&self, link: Link) -> bool {
+        self.links.contains_key(&link)
+    }
+
+    /// The node that has joined on this link.
+    pub fn node_of(&self, link: Link) -> Option<NodeId> {
+        self.links.get(&link)?.node
+    }
+
+    /// How many nodes stay out, because they remember commits that the control store has lost.
+    pub fn dissenters(&self) -> usize {
+        self.links.values().filter(|caller| caller.dissents).count()
+    }
+
+    /// Records a node's request to join. It `dissents` if it remembers a history which we lack.
+    pub fn hear_join(&mut self, link: Link, have: Head, dissents: bool) {
+        self.greet(link, have).dissents = dissents;
+    }
+
+    /// Records the number under which the caller has joined, or that it was refused.
+    pub fn set_node(&mut self, link: Link, have: Head, node: Option<NodeId>) {
+        self.greet(link, have).node = node;
+    }
+
+    /// Records a node's heartbeat, and returns the node if it has joined on this link.
+    pub fn hear_node(&mut self, link: Link, have: Head) -> Option<NodeId> {
+        self.greet(link, have).node
+    }
+
+    /// Records a client's heartbeat. `heard` is the time on the last update that it got, which renews its lease.
+    pub fn hear_client(&mut self, now: Time, link: Link, have: Head, heard: Option<Time>) {
+        let caller = self.greet(link, have);
+        caller.heard = caller.heard.max(heard.filter(|&heard| heard <= now));
+    }
+
+    /// Sends a new client no view until `version` is committed.
+    pub fn withhold_view(&mut self, link: Link, have: Head, version: u64) {
+        self.greet(link, have).first_view = Some(version);
+    }
+
+    /// The requests that wait, apart from queries.
+    pub fn pending(&self) -> &[Pending] {
+        &self.pending
+    }
+
+    pub fn keep_waiting(&mut self, pending: Pending) {
+        self.pending.push(pending);
+    }
+
+    pub fn take_pending(&mut self) -> Vec<Pending> {
+        std::mem::take(&mut self.pending)
+    }
+
+    /// Takes the request with this link and number, if it still waits.
+    pub fn take_request(&mut self, request: (Link, u64)) -> Option<Pending> {
+        let index = self.pending.iter().position(|it| (it.link, it.id) == request)?;
+        Some(self.pending.remove(index))
+    }
+
+    /// Has the chosen requests refused when they are next tried.
+    pub fn refuse(&mut self, why: &str, is_chosen: impl Fn(&Pending) -> bool) {
+        for pending in self.pending.iter_mut().filter(|pending| is_chosen(pending)) {
+            pending.prepared = Some(Prepared::Refused(why.to_owned()));
+        }
+    }
+
+    /// The links on which these nodes have joined.
+    pub fn links_of(&self, nodes: &BTreeSet<NodeId>) -> Vec<Link> {
+        let theirs = self.links.iter().filter(|(_, it)| it.node.is_some_and(|node| nodes.contains(&node)));
+        theirs.map(|(&link, _)| link).collect()
+    }
+
+    pub fn right_of(&self, link: Link) -> Right {
+        self.rights.get(&link).copied().unwrap_or(Right::Member)
+    }
+
+    fn greet(&mut self, link: Link, have: Head) -> &mut Caller {
+        // Updates arrive in order, so what was sent counts as had.
+        self.links.entry(link).or_insert(Caller { have, ..Caller::default() })
+    }
+}

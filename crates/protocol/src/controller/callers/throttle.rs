@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::controller::Controller;
+use super::Callers;
+use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::wire::bounds::encoded_bytes;
 use crate::{Right, Time};
@@ -18,19 +19,19 @@ const BURST: Duration = ms(4000);
 
 /// A token bucket for each right, kept as the time at which it would be full again.
 #[derive(Default)]
-pub(in crate::controller) struct Throttle(BTreeMap<Right, Time>);
+pub struct Throttle(BTreeMap<Right, Time>);
 
-impl Controller {
+impl Callers {
     /// Whether a request that needs `right` may have a commit of its own. If so, it is charged for that.
-    pub(in crate::controller) fn may_act_at_once(&mut self, right: Right) -> bool {
-        let (view, full_at) = (&self.log.draft.view, self.throttle.0.entry(right).or_default());
+    pub fn may_act_at_once(&mut self, seen: Observed, right: Right) -> bool {
+        let (view, full_at) = (&seen.log.draft.view, self.throttle.0.entry(right).or_default());
         let bytes = match right {
-            _ if *full_at > self.now + BURST => return false,
+            _ if *full_at > seen.now + BURST => return false,
             Right::Feed => encoded_bytes(&(&*view.sources, &*view.feed_ledger)),
             Right::Read => encoded_bytes(&(&*view.subscriptions, &*view.read_ledger)),
             _ => 0,
         };
-        *full_at = self.now.max(*full_at) + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+        *full_at = seen.now.max(*full_at) + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
         true
     }
 }
@@ -40,6 +41,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+    use crate::controller::Controller;
     use crate::controller::Effect;
     use crate::model::view::{Head, RunId, View};
     use crate::wire::report::ClientReport;

@@ -4,11 +4,16 @@
 
 use std::time::Duration;
 
+use retune_compiler::{Circuit, NodeId};
 use retune_graph::Position;
 
 use crate::controller::observed::Observed;
 use crate::controller::progress::flow::Flow;
 use crate::machine::ms;
+use crate::model::view::{Placement, Placements};
+
+/// A source that hears of a placement too late only leaves a few blocks for repair to move.
+const PLACEMENT_LEAD: Duration = ms(250);
 
 /// Covers the age of the reports, the commit, and the news of it. Work begun beyond the cut is wasted.
 const CUT_LEAD: Duration = ms(500);
@@ -18,24 +23,24 @@ const STATE_LEAD: Duration = ms(3000);
 const LEAD_PER_NODE: Duration = ms(2);
 
 /// Where a plan that was committed now would take over.
-pub(super) fn usual_cut(seen: Observed) -> Position {
+pub fn usual_cut(seen: Observed) -> Position {
     let reach = reach_of_state(seen).unwrap_or_default();
     Position(cut_past_the_work(seen).max(reach).0.next_multiple_of(cut_grid(seen)))
 }
 
 /// The same, but for what state may yet do with input that is still to come. A guest may start there.
-pub(super) fn earliest_cut(seen: Observed) -> Position {
+pub fn earliest_cut(seen: Observed) -> Position {
     let reach = reach_of_state(seen).unwrap_or_default().min(seen.view().marks.ingested);
     cut_past_the_work(seen).max(reach)
 }
 
 /// No work can have begun beyond this by the time that a commit is known.
-pub(super) fn earliest_live_cut(seen: Observed) -> Position {
+pub fn earliest_live_cut(seen: Observed) -> Position {
     Position(seen.view().marks.ingested.0 + seen.flow().ingress.over(scaled_lead(seen, CUT_LEAD)))
 }
 
 /// A cut is a multiple of this, so that it suits every plan.
-pub(super) fn cut_grid(seen: Observed) -> u64 {
+pub fn cut_grid(seen: Observed) -> u64 {
     let Some(run) = &seen.log.draft.run else { return 1 };
     let pieces = || {
         run.plans.values().flat_map(|plan| {
@@ -106,7 +111,7 @@ fn reach_at_pace(seen: Observed) -> Option<Position> {
     (state.rate() > 0.0).then(|| Position(state.position().0.saturating_add(ahead)))
 }
 
-pub(super) fn scaled_lead(seen: Observed, least: Duration) -> Duration {
+fn scaled_lead(seen: Observed, least: Duration) -> Duration {
     least.max(LEAD_PER_NODE * seen.view().roster.0.len() as u32)
 }
 
@@ -121,7 +126,32 @@ fn in_flight(seen: Observed) -> u64 {
     spans.max().unwrap_or(0).min(view.marks.window)
 }
 
-pub(super) fn has_lost_none(seen: Observed) -> bool {
+pub fn has_lost_none(seen: Observed) -> bool {
     let view = seen.view();
     view.plans.basis.iter().all(|&node| view.roster.serves(node)) && view.shrunk_nodes().next().is_none()
+}
+
+/// The placements that send new input to these nodes, from a frame ahead of the sources. `None` if nothing changes.
+pub fn placements_for(seen: Observed, nodes: &[NodeId]) -> Option<Placements> {
+    let disk = |node: NodeId| u128::from(seen.view().roster[node].profile.disk_bytes);
+    let largest = nodes.iter().map(|&node| disk(node)).max().unwrap_or(0).max(1);
+    let shares: Vec<_> =
+        nodes.iter().map(|&node| (node, (1000 * disk(node) / largest).max(1) as u32)).collect();
+    let (run, marks) = (seen.log.draft.run.as_ref()?, &seen.view().marks);
+    let plan = seen.view().plans.log.last().and_then(|entry| run.plans.get(&entry.epoch));
+    let circuit = plan.and_then(|plan| plan.circuit).or(Circuit::of(shares.len()));
+    if seen.view().placements.0.last().is_some_and(|last| last.shares == shares && last.circuit == circuit) {
+        return None;
+    }
+    let acknowledged = marks.ingested.0.div_ceil(run.graph.frame);
+    let sent = seen.flow().next_frame.max(acknowledged);
+    let (from, first) = (
+        sent + seen.flow().ingress.over(scaled_lead(seen, PLACEMENT_LEAD)).div_ceil(run.graph.frame),
+        marks.first_frame,
+    );
+    let mut placements = (*seen.view().placements).clone();
+    placements.append(Placement::new(from, shares, circuit));
+    let log = &mut placements.0;
+    log.drain(..log.partition_point(|old| old.from_frame < first).saturating_sub(1));
+    Some(placements)
 }

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use retune_compiler::{Machine, Machines, NodeId};
 
-use super::planner::{Approved, Planner, Refusal, Replan, Replanned};
+use super::Switcher;
+use super::planner::Planner;
 use super::stalls::Traffic;
-use super::switch::Overlap;
-use crate::controller::Controller;
-use crate::controller::background_jobs::{Finished, Purpose};
-use crate::controller::log::edit;
-use crate::controller::requests::STALL_TIMEOUT;
+use super::switch::needed_overlap;
+use crate::Time;
+use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
+use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{PlanEntry, Subscription, View};
@@ -65,10 +65,26 @@ pub fn first_planner(view: View, run: ResolvedRun, nodes: Vec<NodeId>) -> Planne
     }
 }
 
-impl Controller {
+/// What is known of the nodes without measuring.
+pub(super) fn known_machines(seen: Observed, nodes: &[NodeId]) -> Machines {
+    let stated = stated_machines(seen.view(), seen.running(), nodes, |it| seen.consumer_of(it).is_some());
+    Machines { pace: seen.flow().ingress.rate(), floor: seen.view().marks.floor, ..stated }
+}
+
+impl Switcher {
+    /// Whether a plan that nobody has asked for may be made now.
+    pub fn may_replan(&self, now: Time, jobs: &BackgroundJobs) -> bool {
+        self.switching.is_none() && !jobs.is_running(Purpose::Membership) && now >= self.next_replan
+    }
+
+    /// Call when the background job for a first plan has returned, with a plan or without.
+    pub fn made_first_plan(&mut self, now: Time) {
+        self.next_replan = now + JOIN_TIMEOUT;
+    }
+
     /// The nodes that may be given work.
-    pub(in crate::controller) fn eligible(&self) -> Vec<NodeId> {
-        let view = self.view();
+    pub(super) fn eligible(&self, seen: Observed) -> Vec<NodeId> {
+        let view = seen.view();
         let order = self.order.as_ref().filter(|_| !view.plans.log.is_empty());
         let without = order.map_or(&view.plans.without, |order| &order.without);
         let wanted: Vec<NodeId> = view.roster.serving().filter(|node| !without.contains(node)).collect();
@@ -76,62 +92,52 @@ impl Controller {
         if wanted.is_empty() && order.is_none() { view.roster.serving().collect() } else { wanted }
     }
 
-    /// What is known of the nodes without measuring.
-    pub(in crate::controller) fn known_machines(&self, nodes: &[NodeId]) -> Machines {
-        let stated = stated_machines(self.view(), self.observed().running(), nodes, |it| {
-            self.observed().consumer_of(it).is_some()
-        });
-        Machines { pace: self.progress.flow().ingress.rate(), floor: self.view().marks.floor, ..stated }
-    }
-
-    fn measured_machines(&self, nodes: &[NodeId]) -> Machines {
-        let known = self.known_machines(nodes);
+    fn measured_machines(&self, seen: Observed, nodes: &[NodeId]) -> Machines {
+        let known = known_machines(seen, nodes);
         self.tuner.as_ref().map(|tuner| tuner.machines(&known)).unwrap_or(known)
     }
 
     /// A copy of all that planning for these nodes depends on.
-    pub(in crate::controller) fn planner(&self, nodes: Vec<NodeId>) -> Planner {
-        let (view, measured) = (self.view().clone(), self.measured_machines(&nodes));
+    pub(super) fn planner(&self, seen: Observed, nodes: Vec<NodeId>) -> Planner {
+        let (view, measured) = (seen.view().clone(), self.measured_machines(seen, &nodes));
         let traffic = Traffic {
-            ingress: self.progress.flow().ingress.clone(),
-            delivery: self.progress.flow().delivery.clone(),
-            frontier: self.progress.flow().frontier.clone(),
-            consumers: self.observed().connected_consumers().map(|(consumer, _)| consumer.clone()).collect(),
-            has_delivered: self.observed().consumers().any(|(consumer, _)| consumer.delivered > 0),
-            awaits_timings: self.awaits_timings(),
-            is_oldest_plan_needed: self.is_oldest_plan_needed(),
+            ingress: seen.flow().ingress.clone(),
+            delivery: seen.flow().delivery.clone(),
+            frontier: seen.flow().frontier.clone(),
+            consumers: seen.connected_consumers().map(|(consumer, _)| consumer.clone()).collect(),
+            has_delivered: seen.consumers().any(|(consumer, _)| consumer.delivered > 0),
+            awaits_timings: self.awaits_timings(seen),
+            is_oldest_plan_needed: self.is_oldest_plan_needed(seen),
         };
         Planner {
-            run: self.observed().running().clone(),
+            run: seen.running().clone(),
             traffic,
-            machines: if view.plans.tune { measured.clone() } else { self.known_machines(&nodes) },
+            machines: if view.plans.tune { measured.clone() } else { known_machines(seen, &nodes) },
             measured,
-            measured_basis: self.has_timings().then(|| self.measured_machines(&view.plans.basis)),
+            measured_basis: self.has_timings().then(|| self.measured_machines(seen, &view.plans.basis)),
             present_transit: Default::default(),
-            banned: self.trials.banned(self.now),
+            banned: self.trials.banned(seen.now),
             view,
             nodes,
         }
     }
 
     /// The nodes of the present plan that may still be given work, and any others that are ready for it.
-    pub(in crate::controller) fn usable(&self, present: &PlanEntry) -> Vec<NodeId> {
+    pub(super) fn usable(&self, seen: Observed, present: &PlanEntry) -> Vec<NodeId> {
         let is_ready = |node| {
-            !self.observed().is_quiet(node)
-                && self.observed().report(node).is_some_and(|report| report.prepared >= present.epoch)
+            !seen.is_quiet(node) && seen.report(node).is_some_and(|report| report.prepared >= present.epoch)
         };
-        let basis = &self.view().plans.basis;
-        self.eligible()
+        let basis = &seen.view().plans.basis;
+        self.eligible(seen)
             .into_iter()
             .filter(|&node| basis.binary_search(&node).is_ok() || is_ready(node))
             .collect()
     }
 
     /// Starts to plan for nodes that have gone or come.
-    pub(in crate::controller) fn replan(&mut self) {
-        let view = self.view();
-        let is_busy = self.switching.is_some() || self.jobs.is_running(Purpose::Membership);
-        if self.log.draft.run.is_none() || is_busy || self.now < self.next_replan {
+    pub fn replan(&self, seen: Observed, jobs: &mut BackgroundJobs) {
+        let view = seen.view();
+        if seen.log.draft.run.is_none() || !self.may_replan(seen.now, jobs) {
             return;
         }
         let Some(present) = view.plans.log.last() else {
@@ -139,12 +145,12 @@ impl Controller {
                 return;
             }
             // The leader that was preparing the first plan is gone.
-            let planner = self.planner(self.eligible());
-            return self.jobs.start(Purpose::Membership, &self.log.draft.view, move || {
+            let planner = self.planner(seen, self.eligible(seen));
+            return jobs.start(Purpose::Membership, &seen.log.draft.view, move || {
                 Finished::FirstPlan(planner.first_plan(&planner.view.plans.target))
             });
         };
-        let (basis, nodes) = (&view.plans.basis, self.usable(present));
+        let (basis, nodes) = (&view.plans.basis, self.usable(seen, present));
         let names = |from: &[NodeId], not_in: &[NodeId]| {
             let names = from
                 .iter()
@@ -158,7 +164,7 @@ impl Controller {
             _ if nodes.is_empty() => return,
             (true, _) if !shrunk.is_empty() => format!("{shrunk} came back with less memory"),
             (true, true) => return,
-            (true, false) if self.now < self.switched + JOIN_TIMEOUT => return,
+            (true, false) if seen.now < self.switched + JOIN_TIMEOUT => return,
             (true, false) => format!("{come} became available"),
             (false, _) => format!("{gone} went out of service"),
         };
@@ -166,71 +172,28 @@ impl Controller {
         // Stand-ins do the work of a paused node, which costs less than one switch to drop it and one to take it back.
         let may_return = come.is_empty()
             && shrunk.is_empty()
-            && absent.all(|&node| self.membership.detector().may_be_paused(self.now, node));
-        let (planner, overlap) = (self.planner(nodes), self.needed_overlap());
-        self.jobs.start(Purpose::Membership, &self.log.draft.view, move || {
+            && absent.all(|&node| seen.membership.detector().may_be_paused(seen.now, node));
+        let (planner, overlap) = (self.planner(seen, nodes), needed_overlap(seen));
+        jobs.start(Purpose::Membership, &seen.log.draft.view, move || {
             Finished::Replanned(planner.replan(overlap, may_return, reason))
         });
     }
 
-    pub(in crate::controller) fn finish_first_plan(&mut self, approved: Result<Approved, String>) {
-        self.next_replan = self.now + JOIN_TIMEOUT;
-        match approved {
-            Ok(approved) => _ = self.propose(approved),
-            Err(why) => self.decide(None, format!("there is no first plan yet: {why}")),
-        }
-    }
-
-    pub(in crate::controller) fn finish_replan(&mut self, Replanned { nodes, reason, outcome }: Replanned) {
-        let plans = &self.view().plans;
-        let usable = self.usable(plans.log.last().expect("a plan is in force"));
+    /// Returns whether a plan that was made for `nodes` still suits the cluster. If so, the next one must wait a while.
+    pub fn accept_replan(&mut self, seen: Observed, nodes: &[NodeId]) -> bool {
+        let plans = &seen.view().plans;
+        let usable = self.usable(seen, plans.log.last().expect("a plan is in force"));
         let is_in = |nodes: &[NodeId], node: &NodeId| nodes.binary_search(node).is_ok();
         // A node that has joined meanwhile can wait for the next plan. Otherwise none is made while a large cluster starts.
-        let shrunk = Vec::from_iter(self.view().shrunk_nodes());
+        let shrunk = Vec::from_iter(seen.view().shrunk_nodes());
         let is_stale = nodes.iter().any(|node| !is_in(&usable, node))
             || plans
                 .basis
                 .iter()
-                .any(|node| is_in(&usable, node) && !is_in(&nodes, node) && !is_in(&shrunk, node));
-        if is_stale {
-            return self.replan();
+                .any(|node| is_in(&usable, node) && !is_in(nodes, node) && !is_in(&shrunk, node));
+        if !is_stale {
+            self.next_replan = seen.now + JOIN_TIMEOUT / 2;
         }
-        self.next_replan = self.now + JOIN_TIMEOUT / 2;
-        match outcome {
-            Replan::Keep => {
-                self.note_fit(&nodes);
-                self.place(&nodes);
-                self.set_basis(nodes);
-                self.decide(None, format!("{reason}: the plan stays, and new input is shared out again"));
-            }
-            Replan::Wait => {}
-            Replan::Switch(approved) => _ = self.propose(approved),
-            Replan::Obstructed(Refusal { why, is_temporary }) => {
-                self.decide(None, format!("{reason}, but the plan stays: {why}"));
-                self.obstruct_drains(&why, is_temporary);
-            }
-            Replan::NothingFits(why) => {
-                self.decide(None, format!("{reason}, but no plan fits what is left: {why}"));
-                self.obstruct_drains(&why, true);
-            }
-        }
-    }
-
-    /// The present plan has been found to fit these nodes as they are now. Older ones may still be too large.
-    fn note_fit(&mut self, nodes: &[NodeId]) {
-        let present = self.view().plans.log.last().expect("a plan is in force").clone();
-        for &node in nodes {
-            if self.view().roster.has_shrunk(node, &present) {
-                edit!(self, roster)[node].shrunk = present.since - 1;
-            }
-        }
-    }
-
-    /// A drain waits for a better moment as long as an operator's switch would.
-    pub(in crate::controller) fn obstruct_drains(&mut self, why: &str, is_temporary: bool) {
-        let can_wait = is_temporary && self.now < self.membership.drain_began() + STALL_TIMEOUT;
-        if !can_wait && self.needed_overlap() == Overlap::Required {
-            self.refuse_drains(why);
-        }
+        !is_stale
     }
 }

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use retune_compiler::{Compiled, NodeId};
 
+use super::Switcher;
 use super::planner::Approved;
 use super::switch::{MAX_PLANS, SwitchRequest};
 use crate::Time;
-use crate::controller::Controller;
+use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Reader;
 use crate::machine::ms;
 use crate::model::awaited::makers;
@@ -104,44 +105,52 @@ fn helped_plans(log: &[PlanEntry]) -> &[PlanEntry] {
     log.get(1..).filter(|newer| !newer.iter().any(|entry| entry.held)).unwrap_or_default()
 }
 
-impl Controller {
+/// What follows from a reader's complaint about the newest plan.
+pub enum TrialVerdict {
+    /// The complaint stands, so this old plan is to be proposed again.
+    CallOff(Approved),
+    /// Other readers contradict it, so the old plan stays for that reader alone. The text is for `retune why`.
+    KeepOldPlan(String),
+}
+
+impl Switcher {
     /// The readers that have reached the newest plan, and still rely on an older one.
-    fn trying_readers(&self) -> impl Iterator<Item = &ConsumerReport> {
-        let newest = helped_plans(&self.view().plans.log).last();
-        newest.into_iter().flat_map(|entry| self.readers_trying(entry.epoch))
+    fn trying_readers<'a>(&self, seen: Observed<'a>) -> impl Iterator<Item = &'a ConsumerReport> {
+        let newest = helped_plans(&seen.view().plans.log).last();
+        newest.into_iter().flat_map(move |entry| self.readers_trying(seen, entry.epoch))
     }
 
-    fn readers_trying(&self, epoch: u64) -> impl Iterator<Item = &ConsumerReport> {
-        let epoch = Some(epoch).filter(|_| self.now < self.switched + TRIAL_TIMEOUT);
-        self.observed().consumers().filter_map(move |(reader, stream)| {
-            let is_unfinished = reader.delivered < self.observed().running().length(stream);
+    fn readers_trying<'a>(&self, seen: Observed<'a>, epoch: u64) -> impl Iterator<Item = &'a ConsumerReport> {
+        let epoch = Some(epoch).filter(|_| seen.now < self.switched + TRIAL_TIMEOUT);
+        seen.consumers().filter_map(move |(reader, stream)| {
+            let is_unfinished = reader.delivered < seen.running().length(stream);
             reader.trial.is_some_and(|trial| Some(trial.epoch) == epoch && is_unfinished).then_some(reader)
         })
     }
 
     /// Whether this old plan must stay, for a trial or for a reader that has come out of one still needing it.
-    pub(in crate::controller) fn stands_by(&self, old: &PlanEntry) -> bool {
-        let tried = helped_plans(&self.view().plans.log).iter();
-        let mut trying = tried.flat_map(|entry| self.readers_trying(entry.epoch));
+    pub(super) fn stands_by(&self, seen: Observed, old: &PlanEntry) -> bool {
+        let tried = helped_plans(&seen.view().plans.log).iter();
+        let mut trying = tried.flat_map(|entry| self.readers_trying(seen, entry.epoch));
         trying.any(|reader| reader.epoch == old.epoch)
-            || (self.kept_plan() == Some(old.epoch) && self.may_stay(old))
+            || (self.kept_plan(seen) == Some(old.epoch) && self.may_stay(seen, old))
     }
 
     /// Whether a reader beyond the cut can no longer keep an old plan by saying that it needs it. The trial is over, and
     /// a drain waits, or the view has no room for another plan. A liar could otherwise put those off for ever.
-    pub(in crate::controller) fn must_clear_old_plans(&self) -> bool {
-        let view = self.view();
+    pub(super) fn must_clear_old_plans(&self, seen: Observed) -> bool {
+        let view = seen.view();
         let is_draining = || view.roster.iter().any(|(_, member)| member.state == State::Draining);
-        self.now > self.switched + TRIAL_TIMEOUT && (view.plans.log.len() >= MAX_PLANS || is_draining())
+        seen.now > self.switched + TRIAL_TIMEOUT && (view.plans.log.len() >= MAX_PLANS || is_draining())
     }
 
     /// Whether nothing waits for this old plan to go, as a drain, an amendment or a stopped world does.
-    fn may_stay(&self, old: &PlanEntry) -> bool {
-        let view = self.view();
+    fn may_stay(&self, seen: Observed, old: &PlanEntry) -> bool {
+        let view = seen.view();
         let teams = old.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
         let mut owners = teams.flat_map(|team| &team.shards).filter_map(|shard| shard.nodes.first());
         helped_plans(&view.plans.log).last().is_some_and(|newest| newest.revision == old.revision)
-            && !self.must_clear_old_plans()
+            && !self.must_clear_old_plans(seen)
             && owners.all(|&node| view.roster.serves(node))
             && view
                 .roster
@@ -149,97 +158,107 @@ impl Controller {
                 .all(|(node, member)| member.state != State::Draining && !view.roster.has_shrunk(node, old))
     }
 
-    fn subscription_of(&self, reader: &ConsumerReport) -> Option<&Subscription> {
-        let mut subscriptions = self.view().subscriptions.iter();
-        subscriptions.find(|it| it.name == reader.subscription && it.output == reader.output)
-    }
-
     /// Whether the reader says that the newest plan has failed. One that still needs help as the trial ends does.
-    fn complains(&self, reader: &ConsumerReport) -> bool {
-        let is_ending = self.now + RETIRE_TIMEOUT > self.switched + TRIAL_TIMEOUT;
+    fn complains(&self, seen: Observed, reader: &ConsumerReport) -> bool {
+        let is_ending = seen.now + RETIRE_TIMEOUT > self.switched + TRIAL_TIMEOUT;
         reader.trial.is_some_and(|trial| trial.helps > if is_ending { 0 } else { MAX_HELPS })
     }
 
-    fn is_old_plan(&self, epoch: u64) -> bool {
-        self.view().plans.log.iter().rev().skip(1).any(|entry| entry.epoch == epoch)
-    }
-
     /// The epoch of the plan that is kept, while it is in force and a reader relies on it.
-    fn kept_plan(&self) -> Option<u64> {
-        let kept = self.trials.kept.filter(|&kept| self.is_old_plan(kept))?;
+    fn kept_plan(&self, seen: Observed) -> Option<u64> {
+        let kept = self.trials.kept.filter(|&kept| is_old_plan(seen, kept))?;
         let relies_on_it = |(reader, stream): Reader| {
             reader.epoch == kept
                 && reader.trial.is_some()
-                && reader.delivered < self.observed().running().length(stream)
-                && self.subscription_of(reader).is_some()
+                && reader.delivered < seen.running().length(stream)
+                && subscription_of(seen, reader).is_some()
         };
-        self.observed().consumers().any(relies_on_it).then_some(kept)
+        seen.consumers().any(relies_on_it).then_some(kept)
     }
 
     /// The subscription of a reader whose complaint stands: some shard works for it, and for no reader that has no
     /// complaint. One that trails does not count, since it gets what was made long ago. A complaint also stands if its
     /// reader's old plan cannot be kept, because another one is.
-    fn upheld_complaint(&self) -> Option<&Subscription> {
-        let mut complaining = self.trying_readers().filter(|reader| self.complains(reader)).peekable();
+    fn upheld_complaint<'a>(&self, seen: Observed<'a>) -> Option<&'a Subscription> {
+        let mut complaining =
+            self.trying_readers(seen).filter(|reader| self.complains(seen, reader)).peekable();
         complaining.peek()?;
-        let (view, run) = (self.view(), self.observed().running());
+        let (view, run) = (seen.view(), seen.running());
         let plan = run.plans.get(&view.plans.log.last()?.epoch)?;
         let reading = |reader: &ConsumerReport| {
             let (subscription, stream) =
-                (self.subscription_of(reader)?, run.graph.outputs[reader.output].stream);
+                (subscription_of(seen, reader)?, run.graph.outputs[reader.output].stream);
             let shards = makers(plan, stream, &subscription.slice).map(move |shard| (stream, shard));
             Some((subscription, shards, run.graph.position_of(stream, reader.delivered).0))
         };
         // For each shard, how far its foremost reader without a complaint has got.
         let mut witnessed = HashMap::new();
         let content =
-            self.observed().consumers().map(|(reader, _)| reader).filter(|reader| !self.complains(reader));
+            seen.consumers().map(|(reader, _)| reader).filter(|reader| !self.complains(seen, reader));
         for (_, shards, at) in content.filter_map(reading) {
             shards.for_each(|shard| {
                 _ = witnessed.entry(shard).and_modify(|far| *far = at.max(*far)).or_insert(at)
             });
         }
-        let kept = self.kept_plan();
+        let kept = self.kept_plan(seen);
         complaining.find_map(|reader| {
             let (subscription, mut shards, at) = reading(reader)?;
             let is_witnessed =
                 |shard| witnessed.get(&shard).is_some_and(|far| far + view.marks.window / 2 >= at);
-            let can_keep = kept.is_none_or(|kept| kept == reader.epoch) || !self.is_old_plan(reader.epoch);
+            let can_keep = kept.is_none_or(|kept| kept == reader.epoch) || !is_old_plan(seen, reader.epoch);
             (!can_keep || !shards.all(is_witnessed)).then_some(subscription)
         })
     }
 
     /// Whether the last switch may yet be called off, or is being. Nobody waits for the verdict of a stream at rest.
-    pub(in crate::controller) fn is_on_trial(&self) -> bool {
-        let is_tried =
-            self.trying_readers().any(|it| !self.complains(it)) || self.upheld_complaint().is_some();
-        (is_tried && self.progress.flow().is_moving())
+    pub fn is_on_trial(&self, seen: Observed) -> bool {
+        let is_tried = self.trying_readers(seen).any(|it| !self.complains(seen, it))
+            || self.upheld_complaint(seen).is_some();
+        (is_tried && seen.flow().is_moving())
             || self.order.as_ref().is_some_and(|order| order.undoes.is_some())
     }
 
-    pub(in crate::controller) fn judge_trial(&mut self) {
-        let view = self.view();
-        let (Some(way_back), [.., old, new]) = (&self.trials.way_back, &view.plans.log[..]) else { return };
+    /// For a reader whose complaint about the plan of `epoch` does not stand.
+    fn keep_old_plan(&mut self, seen: Observed, epoch: u64) -> Option<TrialVerdict> {
+        let complaint = self
+            .trying_readers(seen)
+            .filter(|reader| self.complains(seen, reader) && is_old_plan(seen, reader.epoch))
+            .find_map(|reader| Some((reader.epoch, &subscription_of(seen, reader)?.name)));
+        let (old, name) = complaint.filter(|_| self.kept_plan(seen).is_none())?;
+        let reason = format!(
+            "a reader of the subscription `{name}` finds epoch {epoch} late, and so far others of that output \
+             do not; epoch {old} stays for as long as that reader needs it"
+        );
+        self.trials.kept = Some(old);
+        Some(TrialVerdict::KeepOldPlan(reason))
+    }
+
+    /// Weighs the readers' complaints about the newest plan. `None` if nothing is to be done.
+    pub fn review_trial(&mut self, seen: Observed) -> Option<TrialVerdict> {
+        let view = seen.view();
+        let (Some(way_back), [.., old, new]) = (&self.trials.way_back, &view.plans.log[..]) else {
+            return None;
+        };
         let can_return = (way_back.from, way_back.epoch) == (Some(old.epoch), new.epoch)
             && old.revision == view.amendments.log.len()
             && way_back
                 .nodes
                 .iter()
                 .all(|&node| view.roster.serves(node) && !view.roster.has_shrunk(node, old));
-        if !can_return || !self.progress.flow().is_moving() || self.switching.is_some() {
-            return;
+        if !can_return || !seen.flow().is_moving() || self.switching.is_some() {
+            return None;
         }
-        let Some(subscription) = self.upheld_complaint() else {
-            return self.keep_old_plan(new.epoch);
+        let Some(subscription) = self.upheld_complaint(seen) else {
+            return self.keep_old_plan(seen, new.epoch);
         };
         let why = format!(
             "the new plan kept being late with its outputs, which the old one made instead, \
              says a reader of the subscription `{}`",
             subscription.name
         );
-        let plans = &self.observed().running().plans;
+        let plans = &seen.running().plans;
         let (Some(plan), Some(tried)) = (plans.get(&old.epoch).cloned(), plans.get(&new.epoch)) else {
-            return;
+            return None;
         };
         let (summary, tried_on) = (tried.summary(), view.plans.basis.clone());
         let WayBack { epoch, nodes, without, target, last_ordered, .. } =
@@ -247,23 +266,17 @@ impl Controller {
         let reason = format!("epoch {epoch} is called off, because {why}");
         let undoes = Some(Failed { epoch, summary, nodes: tried_on, last_ordered, why });
         self.order = Some(SwitchRequest { undoes, ..SwitchRequest::new(without, target) });
-        self.propose(Approved { plan, nodes, held: false, reason });
+        Some(TrialVerdict::CallOff(Approved { plan, nodes, held: false, reason }))
     }
+}
 
-    /// For a reader whose complaint about the plan of `epoch` does not stand.
-    fn keep_old_plan(&mut self, epoch: u64) {
-        let complaint = self
-            .trying_readers()
-            .filter(|reader| self.complains(reader) && self.is_old_plan(reader.epoch))
-            .find_map(|reader| Some((reader.epoch, &self.subscription_of(reader)?.name)));
-        let Some((old, name)) = complaint.filter(|_| self.kept_plan().is_none()) else { return };
-        let reason = format!(
-            "a reader of the subscription `{name}` finds epoch {epoch} late, and so far others of that output \
-             do not; epoch {old} stays for as long as that reader needs it"
-        );
-        self.trials.kept = Some(old);
-        self.decide(None, reason);
-    }
+fn subscription_of<'a>(seen: Observed<'a>, reader: &ConsumerReport) -> Option<&'a Subscription> {
+    let mut subscriptions = seen.view().subscriptions.iter();
+    subscriptions.find(|it| it.name == reader.subscription && it.output == reader.output)
+}
+
+fn is_old_plan(seen: Observed, epoch: u64) -> bool {
+    seen.view().plans.log.iter().rev().skip(1).any(|entry| entry.epoch == epoch)
 }
 
 #[cfg(test)]

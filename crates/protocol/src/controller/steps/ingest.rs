@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use retune_compiler::NodeId;
 
+use super::requests::DONE;
+use crate::controller::Controller;
 use crate::controller::callers::admission::check_sources;
 use crate::controller::ingest::disks::check_new_source;
 use crate::controller::ingest::sources::{check_gaps, credible, find_source, vouched};
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
-use crate::controller::requests::{DONE, Outcome};
-use crate::controller::{Controller, Pending};
+use crate::controller::requests::{Outcome, Pending};
 use crate::limits::MAX_FILLS;
 use crate::model::block::SourceId;
 use crate::model::deals::DealCursor;
@@ -19,7 +20,7 @@ use crate::model::view::{Jury, Roster, RunId, SourceEntry};
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::Load;
 use crate::wire::request::{Adoption, Reply, Request};
-use crate::{Link, Message, Secret, Time};
+use crate::{Link, Secret, Time};
 
 impl Controller {
     pub(in crate::controller) fn open(
@@ -254,43 +255,39 @@ impl Controller {
     }
 
     fn is_stopping(&self) -> bool {
-        self.pending.iter().any(|pending| matches!(pending.request, Request::Stop { .. }))
+        self.callers.pending().iter().any(|pending| matches!(pending.request, Request::Stop { .. }))
     }
 
     fn ask_nodes(&mut self) {
         let Some((question, links)) = self.ingest.due_questions(observed!(self)) else { return };
-        for link in links {
-            if self.callers.get(&link).is_some_and(|caller| caller.have.version < question.version) {
-                self.tell(link);
-            }
-            self.send(link, Message::Count(question.clone()));
-        }
+        links.into_iter().for_each(|link| self.callers.send_question(observed!(self), link, &question));
     }
 
     pub(in crate::controller) fn hear_inventory_poll(&mut self, link: Link, answer: Answer) {
-        let node = self.callers.get(&link).and_then(|caller| caller.node);
+        let node = self.callers.node_of(link);
         let node = node.filter(|&node| self.membership.detector().link(node) == Some(link));
         if node.is_some_and(|node| self.ingest.hear_answer(node, answer)) {
             self.end_leases();
             self.retry_pending();
-            self.release_for_inventory_poll();
+            self.callers.release_for_inventory_poll(observed!(self));
         }
     }
 
     pub(in crate::controller) fn follow(&mut self, link: Link, run: RunId, have: DealCursor, sent: Time) {
         let dealer = self.ingest.dealer().filter(|dealer| dealer.run() == run && self.log.has_term_begun());
-        let (Some(dealer), Some(caller)) = (dealer, self.callers.get_mut(&link)) else { return };
-        caller.dealt = Some(dealer.cursor());
-        let message =
-            Message::Dealt { batch: dealer.batch_for(have), echo: dealer.is_dealing().then_some(sent) };
-        self.send(link, message);
+        if let Some(dealer) = dealer {
+            self.callers.follow_deals(link, dealer, have, sent);
+        }
     }
 
     pub(in crate::controller) fn hear_load(&mut self, link: Link, load: Load) {
-        let node = self.callers.get(&link).and_then(|caller| caller.node);
+        let node = self.callers.node_of(link);
         if let Some(needs_deals) = node.and_then(|node| self.ingest.hear_load(self.now, node, load)) {
-            if needs_deals && self.log.has_term_begun() {
-                self.tell_deals(link);
+            if needs_deals
+                && self.log.has_term_begun()
+                && let Some(dealer) = self.ingest.dealer()
+            {
+                self.callers.tell_deals(link, dealer);
             }
             self.deal();
         }
@@ -299,19 +296,8 @@ impl Controller {
     /// Holds a round, if one is due.
     pub(in crate::controller) fn deal(&mut self) {
         let Some(audience) = self.ingest.hold_round(observed!(self)) else { return };
-        for link in self.nodes_first(|caller| caller.node.is_none_or(|node| audience.contains(&node))) {
-            self.tell_deals(link);
-        }
-    }
-
-    /// Sends a follower the deals that it has not been sent.
-    fn tell_deals(&mut self, link: Link) {
-        let (Some(dealer), Some(caller)) = (self.ingest.dealer(), self.callers.get_mut(&link)) else {
-            return;
-        };
-        if let Some(have) = caller.dealt.filter(|&have| have < dealer.cursor()) {
-            caller.dealt = Some(dealer.cursor());
-            self.send(link, Message::Dealt { batch: dealer.batch_for(have), echo: None });
+        if let Some(dealer) = self.ingest.dealer() {
+            self.callers.announce_deals(dealer, &audience);
         }
     }
 }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use crate::controller::Controller;
-use crate::controller::background_jobs::Prepared;
 use crate::controller::callers::admission::check_room_for_node;
 use crate::controller::log::edit;
 use crate::controller::membership::doubts::{new_doubt, settled_doubts};
 use crate::controller::membership::failed_disks::failed_disks;
 use crate::controller::membership::joining::{Joining, judge_join};
 use crate::controller::membership::leaving::{DrainStep, next_drain_step, standing_once_forgotten};
+use crate::controller::observed::observed;
 use crate::model::view::{Member, Profile, Standing, State};
 use crate::wire::bounds::Checked;
 use crate::wire::report::NodeReport;
@@ -72,8 +72,7 @@ impl Controller {
             edit!(self, plans).without.retain(|node| !freed.contains(node));
         }
         // One that still runs must join again, or its next heartbeat would bring the free number up.
-        let callers = self.callers.iter().filter(|(_, it)| it.node.is_some_and(|node| freed.contains(&node)));
-        Vec::from_iter(callers.map(|(&link, _)| link)).into_iter().for_each(|link| self.hang_up(link));
+        self.callers.links_of(&freed).into_iter().for_each(|link| self.hang_up(link));
         check_room_for_node(self.view(), profile)
     }
 
@@ -81,7 +80,7 @@ impl Controller {
         if self.view().roster[node].standing == Standing::Expelled {
             return;
         }
-        self.measure_node(node, &report);
+        self.switcher.measure_node(observed!(self), node, &report);
         self.membership.hear(self.now, node, as_of, report);
         if !self.view().roster.is_alive(node) && self.membership.readmit(self.now, node) {
             let since = self.log.next();
@@ -176,11 +175,10 @@ impl Controller {
                 "{name} stays in service, since without it {why}. To accept a stall, first run \
                  `retune switch --without {name} --stop-the-world`"
             );
-            for pending in &mut self.pending {
-                if matches!(&pending.request, Request::Drain { node, undo: false } if *node == name) {
-                    pending.prepared = Some(Prepared::Obstructed(why.clone()));
-                }
-            }
+            self.callers.refuse(
+                &why,
+                |pending| matches!(&pending.request, Request::Drain { node, undo: false } if *node == name),
+            );
             self.decide(None, why);
         }
     }

@@ -2,7 +2,9 @@
 
 use retune_graph::{Position, Slice};
 
+use super::requests::DONE;
 use crate::Time;
+use crate::controller::Controller;
 use crate::controller::ingest::sources::{credible, vouched};
 use crate::controller::log::edit;
 use crate::controller::progress::followers::{is_followed, is_kept_for_followers, may_wait_for_followers};
@@ -12,8 +14,7 @@ use crate::controller::progress::tables::{
     tables_with, too_late, unused_tables,
 };
 use crate::controller::progress::watermarks::{furthest_delivered, furthest_state, move_bounds, move_live};
-use crate::controller::requests::{DONE, Outcome};
-use crate::controller::{Controller, Pending};
+use crate::controller::requests::{Outcome, Pending};
 use crate::limits::MAX_GUEST_TABLES;
 use crate::model::view::{RunId, Subscription, TableEntry};
 use crate::wire::report::ClientReport;
@@ -162,7 +163,7 @@ impl Controller {
     pub(in crate::controller) fn drop_abandoned_tables(&mut self) {
         let staged = self.log.draft.view.tables.iter().filter(|entry| entry.from.is_none());
         let is_awaited = |update: u64| {
-            self.pending.iter().any(|pending| match &pending.request {
+            self.callers.pending().iter().any(|pending| match &pending.request {
                 Request::SetTable { update: theirs, .. } => *theirs == update,
                 Request::Add(addition) => addition.tables.contains(&update),
                 _ => false,

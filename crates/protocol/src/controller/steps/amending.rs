@@ -1,0 +1,182 @@
+//! Adds guests to the running program, and removes outputs from it. The decisions are made in `plans/amending.rs`.
+
+use retune_graph::{Fault, Position, StageId};
+
+use crate::controller::Controller;
+use crate::controller::callers::admission::check_room_to_subscribe;
+use crate::controller::ingest::endings::end_of_finished;
+use crate::controller::log::edit;
+use crate::controller::observed::observed;
+use crate::controller::plans::amending::{
+    Amending, Baggage, End, are_stored, can_start_at, find_end, shortened,
+};
+use crate::controller::plans::planner::Refusal;
+use crate::controller::requests::{Outcome, Pending};
+use crate::model::view::{Amendment, AmendmentEntry, GuestEntry};
+use crate::wire::bounds::check_amendments;
+use crate::wire::request::{Addition, Reply};
+
+impl Controller {
+    pub(super) fn add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
+        self.observed().current(pending.origin.run)?;
+        let tables = addition.tables.clone();
+        self.try_to_add(addition, pending).inspect_err(|_| self.unstage(&tables))
+    }
+
+    fn try_to_add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
+        if let Some(guest) = self.view().amendments.guests().find(|guest| guest.id == addition.id) {
+            return Ok(Some(Reply::Amended { at: guest.from }));
+        }
+        if let Some((amending, baggage)) =
+            self.switcher.prepare_guest(observed!(self), addition, pending, &mut self.jobs)?
+        {
+            pending.attempts += 1;
+            self.propose_amendment(amending, Some(baggage));
+            pending.last_attempt = Some(self.view().plans.last_epoch);
+        }
+        Ok(None)
+    }
+
+    fn propose_amendment(&mut self, Amending { amendment, approved }: Amending, baggage: Option<Baggage>) {
+        self.switcher.order_amendment(observed!(self), baggage);
+        if let (Amendment::Add(guest), Some(run)) = (&amendment, &mut self.log.draft.run) {
+            run.propose_guest(guest, approved.plan.graph.clone());
+        }
+        edit!(self, amendments).proposed = Some(amendment);
+        self.propose(approved);
+    }
+
+    /// Commits the amendment that is proposed, if there is one. Returns the latest cut that its plan may have.
+    pub(super) fn commit_amendment(&mut self) -> Result<Position, String> {
+        let Some(amendment) = self.view().amendments.proposed.clone() else { return Ok(Position(u64::MAX)) };
+        let latest_cut = match &amendment {
+            Amendment::Add(guest) => self.admit(guest).map(|()| guest.from)?,
+            _ => Position(u64::MAX),
+        };
+        edit!(self, amendments).proposed = None;
+        self.amend(amendment);
+        let graph = self.observed().running().graph.clone();
+        // A best-effort reader that returns must still learn what it has missed.
+        let floor = self.observed().running().floor.clone();
+        edit!(self, subscriptions).retain(|it| {
+            let has_missed = it.is_best_effort && it.confirmed < graph.output_before(&floor, it.output);
+            has_missed || !graph.outputs[it.output].life.is_retired()
+        });
+        Ok(latest_cut)
+    }
+
+    fn admit(&mut self, guest: &GuestEntry) -> Result<(), String> {
+        let Baggage { tables, subscriptions } = self.switcher.take_baggage();
+        if !can_start_at(self.observed(), guest.from) {
+            return Err(format!(
+                "the stream reached the start of `{}` before the nodes were ready",
+                guest.name
+            ));
+        }
+        if !are_stored(self.observed(), &tables)? {
+            return Err(format!("the tables of `{}` are no longer on two nodes", guest.name));
+        }
+        check_room_to_subscribe(self.observed(), &subscriptions)?;
+        for entry in edit!(self, tables).iter_mut().filter(|entry| tables.contains(&entry.update)) {
+            entry.from = Some(Position(0));
+        }
+        edit!(self, subscriptions).extend(subscriptions);
+        Ok(())
+    }
+
+    fn amend(&mut self, amendment: Amendment) {
+        let version = self.log.next();
+        edit!(self, amendments).log.push(AmendmentEntry { version, amendment });
+        self.log.draft.refresh();
+        self.switcher.tell_tuner_of_amendment(observed!(self));
+    }
+
+    pub(in crate::controller) fn remove(
+        &mut self,
+        name: &str,
+        at: Option<Position>,
+        discard_unread: bool,
+        pending: &mut Pending,
+    ) -> Outcome {
+        let graph = self.observed().current(None)?.graph.clone();
+        let outputs = graph.outputs_called(name);
+        if outputs.is_empty() {
+            return Err(format!("the program has no output or guest `{name}`; `retune status` lists them"));
+        }
+        let (floor, since) = (self.view().marks.floor, *pending.since.get_or_insert(self.now));
+        let finished = if discard_unread {
+            floor
+        } else {
+            let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
+                return self.ingest.await_inventory_poll(self.observed(), since);
+            };
+            end_of_finished(self.observed(), &outputs, &stored)
+        };
+        let wanted = match find_end(self.observed(), &outputs, finished, at, discard_unread)? {
+            End::Already(at) => return Ok(Some(Reply::Amended { at })),
+            End::New(at) => at,
+        };
+        self.remove_outputs(outputs, wanted, None)?;
+        self.decide(None, format!("the operator removed `{name}` at position {}", wanted.0));
+        Ok(Some(Reply::Amended { at: wanted }))
+    }
+
+    fn remove_outputs(
+        &mut self,
+        outputs: Vec<usize>,
+        at: Position,
+        fault: Option<Fault>,
+    ) -> Result<(), String> {
+        let amendment = Amendment::Remove { outputs, at, fault };
+        check_amendments(&self.view().amendments, &amendment, 0).map_err(|error| error.to_string())?;
+        if self.view().amendments.proposed.is_some() {
+            self.drop_switch("the program was amended meanwhile");
+        }
+        self.amend(amendment);
+        Ok(())
+    }
+
+    /// A fault in a guest's stage ends the outputs that depend on that stage, just before it. Any other halts the run.
+    pub(in crate::controller) fn notice_faults(&mut self) {
+        let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return };
+        // Nodes forget their faults with each amendment, and report again any that it did not cure.
+        let reports = view.roster.alive().filter_map(|node| self.observed().report(node));
+        let fault =
+            reports.filter(|it| it.version >= view.amendments.changed).find_map(|it| it.fault.clone());
+        let Some(fault) = fault.filter(|_| view.marks.fault.is_none()) else { return };
+        let (graph, floor) = (run.graph.clone(), view.marks.floor);
+        let stage = graph.stages.iter().position(|it| it.name == fault.stage && it.life.guest.is_some());
+        let fault = shortened(fault);
+        if let Some(stage) = stage.map(StageId) {
+            let (outputs, write) = (graph.outputs_after(stage), &graph[stage].writes[0]);
+            let at = graph.position_of(write.stream, fault.firing.saturating_mul(write.push)).max(floor);
+            if graph[stage].life.removal.is_some_and(|it| it.at <= at || it.count <= fault.firing) {
+                return;
+            }
+            if self.remove_outputs(outputs, at, Some(fault.clone())).is_ok() {
+                return self.decide(None, format!("a guest's outputs end at position {}, as {fault}", at.0));
+            }
+        }
+        edit!(self, marks).fault = Some(fault);
+    }
+
+    /// Frees what removed stages still take up: their tables, and their places in the plan.
+    pub(in crate::controller) fn retire_removed(&mut self) {
+        if self.view().amendments.log.is_empty() || self.log.draft.run.is_none() {
+            return;
+        }
+        self.expire_unused_tables();
+        self.switcher.plan_retirement(observed!(self), &mut self.jobs);
+    }
+
+    pub(in crate::controller) fn finish_retirement(&mut self, amending: Result<Box<Amending>, Refusal>) {
+        let has_room = |it: &Amending| check_amendments(&self.view().amendments, &it.amendment, 0).is_ok();
+        match amending {
+            Ok(amending) if self.switcher.can_amend(self.observed()) && has_room(&amending) => {
+                self.propose_amendment(*amending, None)
+            }
+            Ok(_) => {}
+            Err(Refusal { why, .. }) => tracing::info!("removed stages stay in the plan for now: {why}"),
+        }
+    }
+}

@@ -1,0 +1,304 @@
+//! Edits the view's plans: proposes, commits, drops and retires them. The decisions are made in `plans/`.
+
+use std::sync::Arc;
+
+use retune_compiler::NodeId;
+use retune_graph::Position;
+use retune_tuner::Tuner;
+
+use crate::controller::Controller;
+use crate::controller::background_jobs::Purpose;
+use crate::controller::log::edit;
+use crate::controller::observed::observed;
+use crate::controller::plans::cut::{cut_grid, placements_for, usual_cut};
+use crate::controller::plans::orders::{STALL_TIMEOUT, is_too_early_to_judge};
+use crate::controller::plans::panics::failure_to_build;
+use crate::controller::plans::planner::{Approved, Refusal, Replan, Replanned};
+use crate::controller::plans::switch::{Advance, Committed, Overlap, Placed, needed_overlap};
+use crate::controller::plans::trial::TrialVerdict;
+use crate::controller::plans::tuning::Verdict;
+use crate::controller::requests::{Outcome, Pending};
+use crate::model::view::{Amendment, PlanEntry};
+use crate::wire::request::{Request, Switch, Target};
+use crate::wire::status::DecisionKind;
+
+impl Controller {
+    pub(super) fn switch(&mut self, switch: Switch, pending: &mut Pending) -> Outcome {
+        self.observed().current(pending.origin.run)?;
+        if let Some(epoch) = pending.epoch {
+            return self.switcher.await_takeover(self.observed(), epoch, pending);
+        }
+        if !self.switcher.can_switch(self.observed()) {
+            return Ok(None);
+        }
+        let since = *pending.since.get_or_insert(self.now);
+        self.switcher.check_attempts(pending.last_attempt, since)?;
+        if !is_too_early_to_judge(self.observed(), &switch.to, since) {
+            let approved =
+                self.switcher.plan_switch(observed!(self), switch, pending, since, &mut self.jobs)?;
+            pending.epoch = approved.map(|approved| self.propose(approved));
+            pending.last_attempt = pending.epoch.or(pending.last_attempt);
+            self.switcher.hold_tuner(observed!(self));
+        }
+        Ok(None)
+    }
+
+    /// Returns the plan's epoch.
+    pub(super) fn propose(&mut self, approved: Approved) -> u64 {
+        let Approved { plan, nodes, held, reason } = approved;
+        let amendments = &self.view().amendments;
+        let revision = amendments.log.len() + usize::from(amendments.proposed.is_some());
+        let (since, plans) = (self.log.next(), edit!(self, plans));
+        plans.last_epoch += 1;
+        let epoch = plans.last_epoch;
+        plans.proposed = Some(PlanEntry {
+            epoch,
+            since,
+            cut: Position(0),
+            plan: Arc::new(plan.plan.clone()),
+            revision,
+            held,
+        });
+        self.log.draft.run.as_mut().expect("plans belong to a run").plans.insert(epoch, plan);
+        self.switcher.begin_preparation(observed!(self), epoch, nodes, reason);
+        self.log.draft.refresh();
+        if held {
+            self.switcher.note_plan_before_stop(observed!(self));
+            self.commit_plan();
+        }
+        epoch
+    }
+
+    pub(in crate::controller) fn advance_switch(&mut self) {
+        self.retire();
+        match self.switcher.advance(observed!(self), &mut self.jobs) {
+            Advance::Wait => {}
+            Advance::Commit => self.commit_plan(),
+            Advance::Drop(why) => self.drop_switch(&why),
+        }
+    }
+
+    pub(in crate::controller) fn finish_leaving_out(&mut self, approved: Result<Approved, String>) {
+        match self.switcher.judge_placing(observed!(self), approved) {
+            Placed::Unchanged => {}
+            Placed::Propose(approved) => _ = self.propose(approved),
+            Placed::Wait(why) => {
+                self.decide(None, format!("a switch waits for slow nodes; without them, {why}"))
+            }
+            Placed::Drop { why, refuses_drains } => {
+                self.drop_switch(&why);
+                refuses_drains.inspect(|why| self.obstruct_drains(why, false));
+            }
+        }
+    }
+
+    pub(in crate::controller) fn withdraw_proposal(&mut self) {
+        self.switcher.withdraw();
+        edit!(self, plans).proposed = None;
+        if self.view().amendments.proposed.is_some() {
+            edit!(self, amendments).proposed = None;
+        }
+        self.log.draft.refresh();
+    }
+
+    pub(super) fn drop_switch(&mut self, why: &str) {
+        self.withdraw_proposal();
+        self.decide(None, format!("a switch was dropped, because {why}"));
+    }
+
+    fn commit_plan(&mut self) {
+        let (usual, grid, is_amending) = (
+            usual_cut(self.observed()),
+            cut_grid(self.observed()),
+            self.view().amendments.proposed.is_some(),
+        );
+        let cut = match self.commit_amendment() {
+            Ok(latest) => usual.min(Position(latest.0 - latest.0 % grid)),
+            Err(why) => return self.drop_switch(&why),
+        };
+        let Committed { epoch, nodes, reason } =
+            self.switcher.commit(self.now, edit!(self, plans), cut, is_amending);
+        self.place(&nodes);
+        self.set_basis(nodes);
+        self.decide(Some(epoch), reason);
+    }
+
+    /// `basis` is the nodes that the plan now counts on.
+    fn set_basis(&mut self, basis: Vec<NodeId>) {
+        if self.view().plans.basis != basis {
+            edit!(self, plans).basis = basis;
+        }
+        self.log.draft.refresh();
+    }
+
+    /// Has new input go to these nodes, from a frame ahead of the sources.
+    pub(super) fn place(&mut self, nodes: &[NodeId]) {
+        if self.log.draft.run.is_none() {
+            return;
+        }
+        if let Some(placements) = placements_for(self.observed(), nodes) {
+            match placements.check_budget() {
+                Ok(()) => *edit!(self, placements) = placements,
+                Err(error) => tracing::warn!("input stays shared out as it was: {error}"),
+            }
+        }
+        self.log.draft.refresh();
+    }
+
+    fn retire(&mut self) {
+        if let Some(epoch) = self.switcher.plan_to_retire(observed!(self)) {
+            edit!(self, plans).log.retain(|entry| entry.epoch != epoch);
+            self.log.draft.refresh();
+        }
+    }
+
+    pub(in crate::controller) fn judge_trial(&mut self) {
+        match self.switcher.review_trial(observed!(self)) {
+            Some(TrialVerdict::CallOff(way_back)) => _ = self.propose(way_back),
+            Some(TrialVerdict::KeepOldPlan(reason)) => self.decide(None, reason),
+            None => {}
+        }
+    }
+
+    pub(in crate::controller) fn finish_first_plan(&mut self, approved: Result<Approved, String>) {
+        self.switcher.made_first_plan(self.now);
+        match approved {
+            Ok(approved) => _ = self.propose(approved),
+            Err(why) => self.decide(None, format!("there is no first plan yet: {why}")),
+        }
+    }
+
+    pub(in crate::controller) fn finish_replan(&mut self, Replanned { nodes, reason, outcome }: Replanned) {
+        if !self.switcher.accept_replan(observed!(self), &nodes) {
+            return self.switcher.replan(observed!(self), &mut self.jobs);
+        }
+        match outcome {
+            Replan::Keep => {
+                self.note_fit(&nodes);
+                self.place(&nodes);
+                self.set_basis(nodes);
+                self.decide(None, format!("{reason}: the plan stays, and new input is shared out again"));
+            }
+            Replan::Wait => {}
+            Replan::Switch(approved) => _ = self.propose(approved),
+            Replan::Obstructed(Refusal { why, is_temporary }) => {
+                self.decide(None, format!("{reason}, but the plan stays: {why}"));
+                self.obstruct_drains(&why, is_temporary);
+            }
+            Replan::NothingFits(why) => {
+                self.decide(None, format!("{reason}, but no plan fits what is left: {why}"));
+                self.obstruct_drains(&why, true);
+            }
+        }
+    }
+
+    /// The present plan has been found to fit these nodes as they are now. Older ones may still be too large.
+    fn note_fit(&mut self, nodes: &[NodeId]) {
+        let present = self.view().plans.log.last().expect("a plan is in force").clone();
+        for &node in nodes {
+            if self.view().roster.has_shrunk(node, &present) {
+                edit!(self, roster)[node].shrunk = present.since - 1;
+            }
+        }
+    }
+
+    /// A drain waits for a better moment as long as an operator's switch would.
+    fn obstruct_drains(&mut self, why: &str, is_temporary: bool) {
+        let can_wait = is_temporary && self.now < self.membership.drain_began() + STALL_TIMEOUT;
+        if !can_wait && needed_overlap(self.observed()) == Overlap::Required {
+            self.refuse_drains(why);
+        }
+    }
+
+    /// Carries out the tuner's decision, unless things have changed. Then it is asked again.
+    pub(in crate::controller) fn heed_tuner(&mut self, tuner: Tuner, verdict: Option<Verdict>) {
+        if !self.switcher.adopt_tuner(observed!(self), tuner) {
+            return;
+        }
+        match verdict {
+            None => {}
+            Some(Verdict::Stay(reason)) => self.decisions.note(self.now, DecisionKind::Stay, None, reason),
+            Some(Verdict::SwitchSeen(reason)) => self.decide(None, reason),
+            Some(Verdict::Switch(Approved { reason, .. })) if self.switcher.is_on_trial(self.observed()) => {
+                self.decisions.note(
+                    self.now,
+                    DecisionKind::Stay,
+                    None,
+                    format!("{reason}; but the last switch is still on trial"),
+                )
+            }
+            Some(Verdict::Switch(approved)) => {
+                self.propose(approved);
+                edit!(self, plans).target = Target::Best;
+            }
+        }
+    }
+
+    /// Drops the switch that is under way if a node could not build its kernels, and tells whoever asked for it.
+    pub(in crate::controller) fn refuse_unbuildable_plan(&mut self) {
+        let view = self.view();
+        let Some(proposed) = &view.plans.proposed else { return };
+        let Some((why, fault)) = failure_to_build(self.observed(), proposed.epoch) else { return };
+        let guest = match &view.amendments.proposed {
+            Some(Amendment::Add(guest)) => Some(guest.id),
+            _ => None,
+        };
+        let is_ordered = self.switcher.is_ordered() && view.amendments.proposed.is_none();
+        let (is_first, last_ordered) = (view.plans.log.is_empty(), view.plans.last_ordered);
+        self.callers.refuse(&why, |pending| match &pending.request {
+            Request::Add(addition) => Some(addition.id) == guest,
+            _ => is_ordered && pending.epoch.is_some_and(|epoch| epoch > last_ordered),
+        });
+        // With no old plan to run on, the run cannot begin, and `submit` is waiting to hear that.
+        if is_first {
+            edit!(self, marks).fault = Some(fault);
+        }
+        self.drop_switch(&why);
+        self.switcher.back_off(self.now);
+        self.switcher.hold_tuner(observed!(self));
+    }
+
+    /// Replaces a plan that has stopped the world, if a node could not build its kernels.
+    pub(in crate::controller) fn replace_unbuildable_plan(&mut self) {
+        let log = &self.view().plans.log;
+        let mut held = log.iter().filter(|entry| entry.held);
+        let Some((epoch, (why, _))) =
+            held.find_map(|it| Some((it.epoch, failure_to_build(self.observed(), it.epoch)?)))
+        else {
+            return;
+        };
+        let Some(last) = log.last().filter(|last| last.epoch == epoch).cloned() else {
+            // The plan after it then serves from the floor.
+            edit!(self, plans).log.retain(|entry| entry.epoch != epoch);
+            return self.log.draft.refresh();
+        };
+        self.callers.refuse(&why, |pending| pending.epoch == Some(epoch));
+        if !self.switcher.may_replan(self.now, &self.jobs) {
+            return;
+        }
+        if !matches!(self.view().plans.target, Target::Best) {
+            edit!(self, plans).target = Target::Best;
+        }
+        self.switcher.hold_tuner(observed!(self));
+        self.switcher.plan_replacement(observed!(self), &last, why, &mut self.jobs);
+    }
+
+    /// For a background job that has panicked, and that served no request.
+    pub(in crate::controller) fn give_up_job(&mut self, purpose: Purpose, why: &str) {
+        self.decide(None, format!("no plan could be made, as {why}"));
+        match purpose {
+            Purpose::Membership => {
+                if self.view().plans.proposed.is_some() {
+                    self.drop_switch("no plan could be made without the slow nodes");
+                }
+                self.switcher.back_off(self.now);
+            }
+            Purpose::Tuning => {
+                self.switcher.end_deliberation();
+                self.switcher.start_tuner(observed!(self));
+                self.switcher.hold_tuner(observed!(self));
+            }
+            Purpose::Request | Purpose::Retirement => {}
+        }
+    }
+}

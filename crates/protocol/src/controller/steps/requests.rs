@@ -1,0 +1,208 @@
+//! What the controller does for each kind of request, and the start and the stop of a run.
+
+use std::time::Duration;
+
+use crate::controller::Controller;
+use crate::controller::background_jobs::{Prepared, Purpose};
+use crate::controller::callers::admission::check_room;
+use crate::controller::decisions::Decisions;
+use crate::controller::ingest::sources::check_opener;
+use crate::controller::log::edit;
+use crate::controller::membership::leaving::may_wait_for_repair;
+use crate::controller::observed::observed;
+use crate::controller::plans::orders::nodes_for;
+use crate::controller::progress::followers::is_history_being_saved;
+use crate::controller::requests::{Outcome, Pending, check_run};
+use crate::controller::submission::Accepted;
+use crate::model::view::State;
+use crate::wire::request::{Reply, Request, Submission};
+
+pub const DONE: Outcome = Ok(Some(Reply::Done));
+
+impl Controller {
+    pub(super) fn carry_out(&mut self, pending: &mut Pending) -> Outcome {
+        check_run(self.observed(), pending)?;
+        check_opener(self.observed(), &pending.request)?;
+        if let Some(Prepared::Refused(why)) = &pending.prepared {
+            return Err(why.clone());
+        }
+        check_room(self.view(), &pending.request).map_err(|error| error.to_string())?;
+        let outcome = match pending.request.clone() {
+            Request::Submit(submission) => self.submit(submission, pending),
+            Request::Submitting { run } => {
+                self.submitters.hear(self.now, run);
+                DONE
+            }
+            Request::Stop { discard_unread: true } => self.stop(),
+            Request::Stop { discard_unread: false } if is_history_being_saved(self.observed(), pending) => {
+                Ok(None)
+            }
+            Request::Stop { discard_unread: false } => {
+                if self.ingest.may_stop(observed!(self), pending)? {
+                    self.stop()
+                } else {
+                    Ok(None)
+                }
+            }
+            Request::Switch(switch) => self.switch(switch, pending),
+            Request::Add(addition) => self.add(addition, pending),
+            Request::Remove { name, at, discard_unread } => self.remove(&name, at, discard_unread, pending),
+            Request::Tune { on } => {
+                self.observed().current(None)?;
+                edit!(self, plans).tune = on;
+                self.switcher.overrule_tuner();
+                self.decide(
+                    None,
+                    format!("the operator {} the tuner", if on { "released" } else { "paused" }),
+                );
+                DONE
+            }
+            Request::StageTable { run, entry } => self.stage_table(run, entry, pending),
+            Request::FollowTables { saved } => return self.hear_follower(pending, saved),
+            Request::SetTable { run, update, at } => self.set_table(run, update, at, &mut pending.since),
+            Request::Drain { node, undo: false } => {
+                let node = self.observed().node_named(&node)?;
+                if pending.has_begun && self.view().roster[node].state == State::Up {
+                    return Err("the drain was undone, or the node was restarted".into());
+                }
+                Ok(self.drain(node)?.then_some(Reply::Done))
+            }
+            Request::Drain { node: name, undo: true } => {
+                self.undo_drain(self.observed().node_named(&name)?);
+                DONE
+            }
+            Request::Forget { node, accept_loss } => {
+                let node = self.observed().node_named(&node)?;
+                match self.forget(node, accept_loss) {
+                    Err(_) if may_wait_for_repair(self.observed(), node, pending.arrived) => return Ok(None),
+                    outcome => outcome.and(DONE),
+                }
+            }
+            Request::Status | Request::LatestStatus => {
+                return Ok(Some(Reply::Status(Box::new(self.status()))));
+            }
+            Request::Why => return Ok(Some(Reply::Why(self.why()))),
+            Request::Probe { range, notice } => {
+                return Ok(Some(Reply::Probed(self.ingest.probe(
+                    observed!(self),
+                    pending,
+                    range,
+                    notice,
+                )?)));
+            }
+            Request::Gateway(report) => {
+                let reply = self.ingest.hear_gateway(observed!(self), pending.link, *report)?;
+                return Ok(Some(Reply::Gateway(reply)));
+            }
+            Request::Stored { input, range } => {
+                return self.ingest.stored(observed!(self), input, &range, pending);
+            }
+            Request::DeclareAbsent { input, range } => self.declare_absent(input, range),
+            Request::Open { run, input, range, is_filler, secret } => {
+                self.open(run, input, range, is_filler, secret)
+            }
+            Request::Renew { run, source, incarnation, is_stuck, secret } => {
+                self.renew(run, (source, incarnation), is_stuck, secret)
+            }
+            Request::Fill { run, source, incarnation, gaps, .. } => {
+                self.fill(run, source, incarnation, &gaps)
+            }
+            Request::Rejoin { run, source, incarnation, at, .. } => self.rejoin(run, source, incarnation, at),
+            Request::Adopt { run, source, adoption, .. } => {
+                self.adopt(run, source, adoption, &mut pending.since)
+            }
+            Request::Mark { run, source, incarnation, acknowledged, note, end, .. } => {
+                self.mark(pending, run, (source, incarnation), acknowledged, note, end)
+            }
+            Request::Subscribe { run, name, output, slice, from, is_best_effort } => {
+                self.subscribe(run, name, output, slice, from, is_best_effort)
+            }
+            Request::Confirm { run, name, output, confirmed } => {
+                self.observed().current(Some(run))?;
+                let version = self.progress.clients().get(&pending.link).map_or(0, |client| client.version);
+                Ok(self.confirm(&name, output, confirmed, version).then_some(Reply::Done))
+            }
+            Request::Unsubscribe { name } => {
+                edit!(self, subscriptions).retain(|subscription| subscription.name != name);
+                DONE
+            }
+        };
+        if matches!(outcome, Ok(Some(_))) {
+            self.log.draft.refresh();
+        }
+        outcome
+    }
+
+    fn submit(&mut self, submission: Submission, pending: &mut Pending) -> Outcome {
+        match &*self.view().run {
+            Some(old) if old.id == submission.run.id => return DONE,
+            Some(old) => {
+                let file = &old.program.file;
+                return Err(match self.observed().state() {
+                    "ended" => format!("{file} has ended, but its run stays until `retune stop` discards it"),
+                    "halted" => {
+                        format!("{file} has halted, but its run stays until `retune stop` discards it")
+                    }
+                    state => format!("{file} is {state}; `retune stop` ends it"),
+                });
+            }
+            None => {}
+        }
+        let Some(Prepared::Submission(accepted)) = pending.prepared.take() else {
+            if !self.jobs.is_running(Purpose::Request) {
+                let nodes = match self.view().roster.serving().count() {
+                    0 | 1 => Err("input is kept on two nodes, and fewer than two are up".into()),
+                    _ => nodes_for(self.observed(), &submission.first_plan).map(|(_, nodes)| nodes),
+                };
+                let (request, view, build) =
+                    ((pending.link, pending.id), self.view().clone(), self.log.draft.build);
+                self.jobs.prepare(request, &self.log.draft.view, move || {
+                    let accepted = Accepted::new(submission, view, build, nodes).map(Box::new);
+                    Prepared::Submission(accepted)
+                });
+            }
+            return Ok(None);
+        };
+        let Accepted { run, tables, subscriptions, running, first_plan } = *accepted?;
+        let (without, _) = nodes_for(self.observed(), &submission.first_plan)?;
+        tracing::info!(run = run.id.to_string(), program = run.program.file, "submitted");
+        *edit!(self, run) = Some(run);
+        *edit!(self, tables) = tables;
+        *edit!(self, subscriptions) = subscriptions;
+        // These enter the view at once, so that a new leader would make the first plan in the same way.
+        let plans = edit!(self, plans);
+        (plans.tune, plans.without, plans.target) = (submission.tune, without, submission.first_plan.to);
+        self.log.draft.run = Some(running);
+        self.switcher.start_tuner(observed!(self));
+        let nodes = first_plan.nodes.clone();
+        self.propose(first_plan);
+        self.place(&nodes);
+        DONE
+    }
+
+    pub(in crate::controller) fn drop_abandoned_run(&mut self, pause: Duration) {
+        if self.submitters.has_abandoned_run(observed!(self), pause) {
+            tracing::warn!("the submitter has gone before the tables reached the nodes");
+            _ = self.stop();
+        }
+    }
+
+    fn stop(&mut self) -> Outcome {
+        tracing::info!("stopped the run");
+        *edit!(self, run) = None;
+        *edit!(self, amendments) = Default::default();
+        *edit!(self, plans) = Default::default();
+        *edit!(self, placements) = Default::default();
+        *edit!(self, marks) = Default::default();
+        edit!(self, sources).clear();
+        edit!(self, tables).clear();
+        edit!(self, subscriptions).clear();
+        self.reset_roster();
+        self.ingest.end_run();
+        self.progress.end_run();
+        self.switcher.end_run();
+        self.decisions = Decisions::default();
+        self.log.draft.refresh();
+        DONE
+    }
+}
