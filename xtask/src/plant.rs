@@ -1,15 +1,40 @@
-//! `cargo xtask plant`: shows that the simulator's checks can fail.
+//! `cargo xtask plant`: shows that the checks of the simulators can fail.
+
+mod gateway;
 
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
+/// Some code, the seeded test that checks it, and the bugs that the test must catch.
+struct Subject {
+    name: &'static str,
+    source: &'static str,
+    package: &'static str,
+    test: &'static str,
+    /// What the test prints once it has run all its seeds.
+    summary: &'static str,
+    bugs: &'static [Bug],
+}
+
+const SUBJECTS: [Subject; 2] = [
+    gateway::SUBJECT,
+    Subject {
+        name: "protocol",
+        source: "crates/protocol/src",
+        package: "retune-sim",
+        test: "the_first_seeds",
+        summary: "outputs checked",
+        bugs: BUGS,
+    },
+];
+
 struct Bug {
     name: &'static str,
     /// The promise that the observer must find broken.
     breaks: &'static str,
-    /// Within the protocol's source.
+    /// Within the subject's source.
     file: &'static str,
     sound: &'static str,
     broken: &'static str,
@@ -165,10 +190,6 @@ const BUGS: &[Bug] = &[
 ];
 
 impl Bug {
-    fn path(&self, root: &Path) -> std::path::PathBuf {
-        root.join("crates/protocol/src").join(self.file)
-    }
-
     fn plant(&self, text: &str) -> Result<String> {
         let (name, file) = (self.name, self.file);
         ensure!(
@@ -180,23 +201,28 @@ impl Bug {
 }
 
 /// Works in `scratch`, so that no broken file or binary is ever mistaken for a sound one.
-pub fn run(sh: &Shell, scratch: &Path) -> Result<()> {
+pub fn run(sh: &Shell, scratch: &Path, only: Option<&str>) -> Result<()> {
     sh.remove_path(scratch.join("source"))?;
     let copy = sh.create_dir(scratch.join("source"))?;
     cmd!(sh, "cp -r Cargo.toml Cargo.lock bench crates programs python scenarios xtask {copy}")
         .quiet()
         .run()?;
     let (_inside, _target) = (sh.push_dir(&copy), sh.push_env("CARGO_TARGET_DIR", scratch));
-    let failures = failing_seeds(sh)?;
+    SUBJECTS.iter().filter(|it| only.is_none_or(|name| name == it.name)).try_for_each(|it| plant_each(sh, it))
+}
+
+fn plant_each(sh: &Shell, subject: &Subject) -> Result<()> {
+    let failures = failing_seeds(sh, subject)?;
     ensure!(failures.is_empty(), "seeds fail with no bug planted: {failures:#?}");
     println!("no bug: every seed passes");
 
     let mut missed = Vec::new();
-    for bug in BUGS {
-        let sound = sh.read_file(bug.path(&copy))?;
-        sh.write_file(bug.path(&copy), bug.plant(&sound)?)?;
-        let failures = failing_seeds(sh).with_context(|| format!("with `{}` planted", bug.name))?;
-        sh.write_file(bug.path(&copy), sound)?;
+    for bug in subject.bugs {
+        let path = Path::new(subject.source).join(bug.file);
+        let sound = sh.read_file(&path)?;
+        sh.write_file(&path, bug.plant(&sound)?)?;
+        let failures = failing_seeds(sh, subject).with_context(|| format!("with `{}` planted", bug.name))?;
+        sh.write_file(&path, sound)?;
 
         // A panic or a hang would be noticed anywhere, and says nothing of the checks.
         let caught: Vec<_> =
@@ -215,17 +241,21 @@ pub fn run(sh: &Shell, scratch: &Path) -> Result<()> {
     Ok(())
 }
 
-fn failing_seeds(sh: &Shell) -> Result<Vec<String>> {
-    let test = cmd!(sh, "cargo test --quiet --package retune-sim --test main the_first_seeds -- --nocapture");
+fn failing_seeds(sh: &Shell, subject: &Subject) -> Result<Vec<String>> {
+    let Subject { package, test, summary, .. } = subject;
+    let test = cmd!(sh, "cargo test --quiet --package {package} --test main {test} -- --nocapture");
     let output = test.quiet().ignore_status().output()?;
     let report = String::from_utf8_lossy(&output.stdout);
-    ensure!(report.contains("outputs checked"), "{}", String::from_utf8_lossy(&output.stderr));
+    ensure!(report.contains(summary), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(report.lines().filter(|line| line.starts_with("seed ")).map(String::from).collect())
 }
 
 #[test]
 fn every_bug_still_has_its_place() {
-    for bug in BUGS {
-        bug.plant(&std::fs::read_to_string(bug.path(crate::root())).unwrap()).unwrap();
+    for subject in SUBJECTS {
+        for bug in subject.bugs {
+            let path = crate::root().join(subject.source).join(bug.file);
+            bug.plant(&std::fs::read_to_string(path).unwrap()).unwrap();
+        }
     }
 }

@@ -211,3 +211,54 @@ impl ArrayClock {
         vote.antennas.start..vote.antennas.end.min(self.ballots.len())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A prompt report in the first moment of a leader, with a fresh vote for each position.
+    fn report(positions: &[u64]) -> Report {
+        let vote =
+            |(antenna, &position)| Vote { antennas: antenna..antenna + 1, position, age: Duration::ZERO };
+        Report {
+            sample_rate: 1000.0,
+            tolerance: Duration::from_millis(200),
+            votes: positions.iter().enumerate().map(vote).collect(),
+            echo: Some(LeaderTime { epoch: Duration::ZERO, time: Duration::ZERO }),
+            ..Report::default()
+        }
+    }
+
+    #[test]
+    fn it_moves_only_as_far_as_most_antennas_demand_and_otherwise_coasts() {
+        let mut clock = ArrayClock::new(4);
+        let mut read = |seconds, positions: &[u64]| {
+            let reading = clock.exchange(Duration::from_secs(seconds), &report(positions), 100).reading;
+            (reading.min_position, reading.state)
+        };
+        assert_eq!(read(0, &[]), (100, State::Unstarted));
+        assert_eq!(read(0, &[9000, 9000]), (100, State::Unset));
+        assert_eq!(read(0, &[9000, 9000, 5000]), (5000, State::Unset));
+        assert_eq!(read(0, &[9000, 4020, 4010, 4000]), (4020, State::Set));
+        assert_eq!(read(2, &[9000]), (6020, State::Set));
+    }
+
+    #[test]
+    fn no_report_makes_it_panic() {
+        for antennas in [0, 3] {
+            let mut clock = ArrayClock::new(antennas);
+            for sample_rate in [f64::NAN, f64::INFINITY, f64::MAX, -1.0, 0.0] {
+                let votes = [Duration::ZERO, Duration::MAX].map(|age| Vote {
+                    antennas: 1..usize::MAX,
+                    position: u64::MAX,
+                    age,
+                });
+                let report =
+                    Report { sample_rate, tolerance: Duration::MAX, votes: votes.into(), ..report(&[]) };
+                for now in [Duration::ZERO, Duration::from_secs(1)] {
+                    assert_eq!(clock.exchange(now, &report, u64::MAX).at.time, now);
+                }
+            }
+        }
+    }
+}

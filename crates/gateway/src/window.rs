@@ -303,7 +303,7 @@ impl Window {
         for (known, told) in self.real.iter_mut().zip(&summary.real) {
             told.iter().for_each(|range| known.insert(range.clone()));
         }
-        self.release(summary.acknowledged);
+        self.release(summary.acknowledged.min(i64::MAX as u64 / self.settings.cell_bytes()));
     }
 
     /// Takes holes out of the summary until it has a message's worth of samples for them.

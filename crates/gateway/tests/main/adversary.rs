@@ -185,10 +185,11 @@ fn no_seed_breaks_an_invariant() {
             *tally.entry(what).or_default() += 1;
         }
         failures
-            .extend(oracle.broken.iter().map(|(invariant, how)| format!("seed {seed}: {invariant}: {how}")));
+            .extend(oracle.broken.iter().map(|(invariant, how)| format!("seed {seed}: {invariant} {how}")));
     }
     println!("Seeds in which each thing happened: {tally:#?}");
-    assert!(failures.is_empty(), "{} failures: {:#?}", failures.len(), &failures[..failures.len().min(20)]);
+    failures.iter().for_each(|it| println!("{it}"));
+    assert!(failures.is_empty(), "invariants were broken {} times", failures.len());
 
     let hazards = [
         "Late",

@@ -48,7 +48,7 @@ impl Oracle {
 
     pub fn demand(&mut self, invariant: &'static str, holds: bool, culprit: impl std::fmt::Debug) {
         if !holds {
-            self.broken.entry(invariant).or_insert_with(|| format!("{culprit:?} at {}", self.truth));
+            self.broken.entry(invariant).or_insert_with(|| format!("at {}: {culprit:?}", self.truth));
         }
     }
 

@@ -263,3 +263,22 @@ fn a_full_buffer_salvages_the_furthest_samples() {
     let overflowed = oracle.salvage.iter().filter(|it| *it.1 == Cause::Overflowed);
     assert_eq!(overflowed.map(|it| it.0.label).min(), Some(2 * SECOND));
 }
+
+#[test]
+fn whole_frames_close_at_once_and_zeros_soon_after_the_wait() {
+    for (loss, dead) in [(0.0, 0), (0.01, 0), (0.0, 4), (0.0, 11)] {
+        let mut world = World::new(Setup { frame: STRETCH, ..Setup::of(&[4, 4, 4]) });
+        world.run(SECOND).silence(0..dead, FOR_EVER);
+        world.network.loss = loss;
+        // The votes of digitisers that have just died hold the front back for one more wait.
+        let at_first = std::mem::take(&mut world.run(SECOND).around.oracle.delays);
+        assert!(at_first[0].iter().all(|it| *it <= 2 * WAIT + 2 * REPORT));
+        let is_sound = loss == 0.0 && dead == 0;
+        let delays = &mut world.run(20 * SECOND).around.oracle.delays[usize::from(is_sound)];
+        delays.sort();
+        let (median, worst) = (delays[delays.len() / 2], delays[delays.len() - 1]);
+        println!("Loss {loss}, {dead} of 12 dead: median {:?}, worst {:?}", time(median), time(worst));
+        // A process may look for closed frames just before it reads its socket, which costs a tick.
+        assert!(worst <= if is_sound { 1 } else { WAIT + 2 * REPORT });
+    }
+}
