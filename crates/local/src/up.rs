@@ -134,14 +134,8 @@ impl Charge {
     async fn rejoin(&mut self, mut rejoin: Rejoin) -> Result<()> {
         rejoin.readmit().await?;
         self.process = self.process.clone().flag("initial-cluster-state", "existing");
-        let deadline = Instant::now() + PATIENCE;
-        loop {
-            self.keep_running()?;
-            match rejoin.promote().await {
-                Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(100)).await,
-                outcome => return outcome,
-            }
-        }
+        self.keep_running()?;
+        rejoin.promote(|| self.keep_running()).await
     }
 
     fn keep_running(&mut self) -> Result<()> {

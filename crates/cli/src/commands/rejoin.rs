@@ -1,7 +1,7 @@
 //! `retune rejoin`
 
+use std::convert::Infallible;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use retune_controller::store::{EtcdMembers, set_aside_in};
@@ -9,8 +9,6 @@ use retune_controller::store::{EtcdMembers, set_aside_in};
 use crate::cluster::runtime;
 use crate::etcd::EtcdArgs;
 use crate::log::say;
-
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(mut_arg("etcd", |etcd| etcd.required(true)))]
@@ -34,9 +32,7 @@ impl Rejoin {
             say!("replacing {member}; if this is cut short, run it again for {peer_urls}");
             members.readmit(&peer_urls, &data_dir).await.into_diagnostic()?;
             say!("waiting for it to start, with --initial-cluster-state existing, and to catch up");
-            while members.promote(&peer_urls).await.is_err() {
-                tokio::time::sleep(RETRY_INTERVAL).await;
-            }
+            let Ok(()) = members.promote(&peer_urls, async |_, _| Ok::<_, Infallible>(())).await;
             say!("{member} votes again");
             if set_aside_in(&data_dir).exists() {
                 say!("its old data can be deleted: {}", set_aside_in(&data_dir).display());

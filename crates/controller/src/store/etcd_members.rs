@@ -156,8 +156,22 @@ impl EtcdMembers {
         self.apply(Operation::delete(&mark_of(peer_urls))).await
     }
 
-    /// Gives a learner its vote. etcd refuses, with the reason that is returned, until it has caught up.
-    pub async fn promote(&mut self, peer_urls: &str) -> Result<(), RejoinError> {
+    /// Gives a learner its vote, which etcd refuses until the learner has caught up.
+    ///
+    /// `on_refusal` runs between attempts. It can restart the learner's process, or give up by returning an error.
+    pub async fn promote<E>(
+        &mut self,
+        peer_urls: &str,
+        mut on_refusal: impl AsyncFnMut(&mut Self, RejoinError) -> Result<(), E>,
+    ) -> Result<(), E> {
+        while let Err(refusal) = self.try_promote(peer_urls).await {
+            sleep(RETRY_INTERVAL).await;
+            on_refusal(self, refusal).await?;
+        }
+        Ok(())
+    }
+
+    async fn try_promote(&mut self, peer_urls: &str) -> Result<(), RejoinError> {
         let attempt = async {
             match find(&mut self.client, peer_urls).await? {
                 Some(member) if member.is_learner => self.client.promote_member(member.id).await,

@@ -1,7 +1,7 @@
 //! Imposes each fault at its time, and undoes it.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
@@ -20,7 +20,6 @@ use crate::who::{Role, Who};
 
 /// Seconds until the operator notices that a member of etcd has come back with an old disk.
 const UNNOTICED: f64 = 2.0;
-const PROMOTION_TIMEOUT: Duration = Duration::from_secs(60);
 /// After this a fault strikes although it is not safe, so that a repair which never ends shows as a loss.
 const SAFETY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -217,13 +216,7 @@ impl Saboteur<'_> {
         rejoin.readmit().await?;
         self.rig.member(who).start(&["--initial-cluster-state", "existing"])?;
         self.rig.member(who).excused = false;
-        let deadline = Instant::now() + PROMOTION_TIMEOUT;
-        loop {
-            match rejoin.promote().await {
-                Err(_) if Instant::now() < deadline => sleep(0.2).await,
-                outcome => return Ok(outcome?),
-            }
-        }
+        Ok(rejoin.promote(|| Ok(())).await?)
     }
 
     /// Turns a lasting condition of a disk or a clock on or off.

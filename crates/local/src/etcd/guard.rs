@@ -199,14 +199,14 @@ impl Guard {
         etcd: &mut Option<Child>,
     ) -> Result<()> {
         let etcd = etcd.insert(self.start_learner(members, peer_url).await?);
-        while members.promote(peer_url).await.is_err() {
-            sleep(RETRY_INTERVAL).await;
-            // It gives up if the member that it asks has yet to hear that it was added.
+        // It exits if the member that it asks has yet to hear that it was added.
+        let keep_running = async |members: &mut EtcdMembers, _| {
             if etcd.try_wait().map_err(at(&self.data_dir))?.is_some() {
                 *etcd = self.start_learner(members, peer_url).await?;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        members.promote(peer_url, keep_running).await
     }
 
     async fn await_impasse(&self) -> Result<()> {

@@ -9,6 +9,7 @@ mod wal;
 
 use std::fs::{self, File};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use retune_controller::store::{EtcdAccess, EtcdMembers, set_aside_in};
 
@@ -18,6 +19,8 @@ use crate::{Error, Lineup, Process, Result, Role, at};
 
 /// A member keeps so many commits in memory, and 5,000 more. By default it is 100,000, and each may have 100 kB.
 pub(crate) const SNAPSHOT_COUNT: u32 = 1000;
+/// How long a learner may take to catch up.
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The return of one member. A marker file lasts as long as that does, so the next `up` knows if it was cut short.
 pub struct Rejoin {
@@ -43,9 +46,13 @@ impl Rejoin {
         Ok(self.members.readmit(&self.peer_url, &self.process.dir).await?)
     }
 
-    /// Gives it its vote back. This fails for as long as it has not caught up.
-    pub async fn promote(&mut self) -> Result<()> {
-        self.members.promote(&self.peer_url).await?;
+    /// Gives the member its vote back once it has caught up, and calls `keep_running` meanwhile.
+    pub async fn promote(&mut self, mut keep_running: impl FnMut() -> Result<()>) -> Result<()> {
+        let deadline = Instant::now() + PROMOTION_TIMEOUT;
+        let on_refusal = async |_: &mut EtcdMembers, refusal| {
+            if Instant::now() < deadline { keep_running() } else { Err(Error::from(refusal)) }
+        };
+        self.members.promote(&self.peer_url, on_refusal).await?;
         let (marker, _) = (marker(&self.process), fs::remove_dir_all(set_aside_in(&self.process.dir)));
         fs::remove_file(&marker).map_err(at(&marker))
     }
