@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and what failed.
 Figures are those of the day and the machine that each file names. [docs/performance.md](../docs/performance.md) has the present ones,
-and [docs/architecture.md](../docs/architecture.md) the words. In reading order:
+and [words.md](words.md) explains the words of older entries. In reading order:
 
 ## Programs and their arithmetic
 
