@@ -216,7 +216,7 @@ impl Client {
         });
         match answer.await.map_err(|error| error.giving_up(in_flight.withdraw()))? {
             Ok(Reply::OutcomeUnknown) => Err(Failure::OutcomeUnknown.into()),
-            reply => reply.map_err(Error::Rejected),
+            reply => reply.map_err(|error| Error::Rejected(error.to_string())),
         }
     }
 

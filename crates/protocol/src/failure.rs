@@ -4,19 +4,19 @@ use retune_graph::Fault;
 
 use crate::agent::Agent;
 use crate::model::view::RunId;
-use crate::wire::request::Reply;
+use crate::wire::request::{Reply, RequestError};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Failure {
-    #[error("no program is running; start one with `retune submit`")]
+    #[error("{}", RequestError::NoRun)]
     NoRun,
-    #[error("the program was stopped")]
+    #[error("{}", RequestError::Stopped)]
     Stopped,
     #[error("the program has halted: {0}")]
     Halted(Fault),
     #[error("this output ends here, as {0}")]
     GuestFailed(Fault),
-    #[error("a later source has taken over this part of the input")]
+    #[error("{}", RequestError::Fenced)]
     Fenced,
     #[error(
         "this source was taken to be absent, so zeros are recorded for all that it had not had acknowledged; \
@@ -39,8 +39,24 @@ pub enum Failure {
         "the outcome is unknown: the request was so long on its way that the controller has no record of it"
     )]
     OutcomeUnknown,
+    /// The controller has refused a request, for a cause that has no variant here.
+    #[error(transparent)]
+    Rejected(RequestError),
+    /// The client itself has found that it cannot do what it was asked to.
     #[error("{0}")]
     Refused(String),
+}
+
+/// A client fails in the same way whether it learns of the cause from a reply or from its view.
+impl From<RequestError> for Failure {
+    fn from(error: RequestError) -> Failure {
+        match error {
+            RequestError::NoRun => Failure::NoRun,
+            RequestError::Stopped => Failure::Stopped,
+            RequestError::Fenced => Failure::Fenced,
+            error => Failure::Rejected(error),
+        }
+    }
 }
 
 /// Fails once a client's run is no longer the one that is running. `None` until there is a view.
@@ -57,7 +73,7 @@ pub(crate) fn check_run(agent: &Agent, mine: RunId) -> Result<Option<RunId>, Fai
 
 /// The controller's reply to a request, once it has come.
 pub(crate) fn granted(agent: &mut Agent, request: u64) -> Result<Option<Reply>, Failure> {
-    match agent.reply(request).transpose().map_err(Failure::Refused)? {
+    match agent.reply(request).transpose()? {
         Some(Reply::OutcomeUnknown) => Err(Failure::OutcomeUnknown),
         reply => Ok(reply),
     }

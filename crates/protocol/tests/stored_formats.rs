@@ -172,6 +172,25 @@ fn the_control_store_is_written_and_read_as_it_always_was() {
 }
 
 #[test]
+fn refusals_with_a_cause_are_written_as_they_always_were() {
+    let refusals = [
+        json!("NoRun"),
+        json!("Stopped"),
+        json!("Fenced"),
+        json!("NotAbsent"),
+        json!({"InputLost": {"acknowledged": 301, "extent": 302}}),
+        json!({"DisksTooSmall": "no"}),
+        json!({"Unprepared": "no"}),
+        json!({"Unbuildable": "no"}),
+        json!({"CalledOff": "no"}),
+    ];
+    let entries =
+        refusals.map(|it| json!({"client": 311, "id": 312, "version": 313, "progress": {"Refused": it}}));
+    let view = View { feed_ledger: section(json!({"entries": entries, "evicted": 0})), ..View::default() };
+    assert_golden("refusals/", view.update_since(0).entries());
+}
+
+#[test]
 fn labels_are_written_and_read_as_they_always_were() {
     let input = json!({"Input": {"frame": 301, "source": 302}});
     let labels = [

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::{Agent, News, TICK};
 use crate::machine::{Spawn, ms};
-use crate::model::revisions::Revisions;
+use crate::model::revisions::{ProgramError, Revisions};
 use crate::model::view::{RunId, View};
 use crate::{Link, Message, Time};
 
@@ -24,7 +24,7 @@ pub(super) struct Checking {
 struct Check {
     run: RunId,
     began: Time,
-    outcome: Receiver<Result<Revisions, String>>,
+    outcome: Receiver<Result<Revisions, ProgramError>>,
 }
 
 impl Default for Checking {

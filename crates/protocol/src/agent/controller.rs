@@ -11,7 +11,7 @@ use crate::machine::ms;
 use crate::model::view::{Profile, RunId};
 use crate::settings::CONTACT_TIMEOUT;
 use crate::wire::report::ClientReport;
-use crate::wire::request::{Reply, Request};
+use crate::wire::request::{Reply, Request, RequestError};
 use crate::{Link, Message, Time};
 
 const CLIENT_HEARTBEAT: Duration = ms(100);
@@ -208,7 +208,7 @@ impl Agent {
         }
     }
 
-    pub fn reply(&mut self, id: u64) -> Option<Result<Reply, String>> {
+    pub fn reply(&mut self, id: u64) -> Option<Result<Reply, RequestError>> {
         self.outbox.take_reply(id)
     }
 

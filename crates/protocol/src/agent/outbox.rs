@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use crate::Message;
 use crate::model::view::{RunId, View};
-use crate::wire::request::{Origin, Reply, Request};
+use crate::wire::request::{Origin, Reply, Request, RequestError};
 
 pub(super) struct Outbox {
     client: u64,
     last_id: u64,
     unanswered: BTreeMap<u64, Unanswered>,
-    replies: BTreeMap<u64, Result<Reply, String>>,
+    replies: BTreeMap<u64, Result<Reply, RequestError>>,
 }
 
 struct Unanswered {
@@ -41,7 +41,7 @@ impl Outbox {
         match request.check_bounds() {
             Ok(()) => _ = self.unanswered.insert(self.last_id, Unanswered { request, state }),
             // The controller would say the same, or hang up if the request is too large to read.
-            Err(error) => _ = self.replies.insert(self.last_id, Err(error.to_string())),
+            Err(error) => _ = self.replies.insert(self.last_id, Err(error.into())),
         }
         self.last_id
     }
@@ -67,13 +67,13 @@ impl Outbox {
         messages.collect()
     }
 
-    pub fn answer(&mut self, id: u64, reply: Result<Reply, String>) {
+    pub fn answer(&mut self, id: u64, reply: Result<Reply, RequestError>) {
         if self.unanswered.remove(&id).is_some() {
             self.replies.insert(id, reply);
         }
     }
 
-    pub fn take_reply(&mut self, id: u64) -> Option<Result<Reply, String>> {
+    pub fn take_reply(&mut self, id: u64) -> Option<Result<Reply, RequestError>> {
         self.replies.remove(&id)
     }
 

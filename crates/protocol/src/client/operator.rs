@@ -13,7 +13,7 @@ use crate::model::block::{Hash, Item, Key, Label, TABLE_CHUNK};
 use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::view::RunId;
 use crate::settings::{FETCHES_IN_FLIGHT, TRANSFER_TIMEOUT, upload_time};
-use crate::wire::request::{Reply, Request};
+use crate::wire::request::{Reply, Request, RequestError};
 use crate::{Link, Message, Time};
 
 const CHUNKS_IN_FLIGHT: usize = 2 * FETCHES_IN_FLIGHT;
@@ -75,7 +75,7 @@ impl Operator {
         self.agent.leave_controller();
     }
 
-    pub fn reply(&mut self, id: u64) -> Option<Result<Reply, String>> {
+    pub fn reply(&mut self, id: u64) -> Option<Result<Reply, RequestError>> {
         self.agent.reply(id)
     }
 

@@ -13,8 +13,9 @@ use super::plans::planner::{Approved, Refusal, Replanned};
 use super::plans::tuning::Verdict;
 use super::submission::Accepted;
 use crate::Link;
-use crate::containment::contain;
+use crate::containment::{Panicked, contain};
 use crate::model::view::{RunId, View};
+use crate::wire::request::RequestError;
 
 pub struct BackgroundJob {
     purpose: Purpose,
@@ -43,9 +44,9 @@ pub(super) enum Purpose {
 pub(super) enum Finished {
     /// For the request with this link and number.
     Request((Link, u64), Prepared),
-    FirstPlan(Result<Approved, String>),
+    FirstPlan(Result<Approved, RequestError>),
     Replanned(Replanned),
-    WithoutStragglers(Result<Approved, String>),
+    WithoutStragglers(Result<Approved, RequestError>),
     Retirement(Result<Box<Amending>, Refusal>),
     /// The tuner as it is after deciding.
     Decision(Box<Tuner>, Option<Verdict>),
@@ -55,11 +56,11 @@ pub(super) enum Finished {
 
 /// The slow part of a request.
 pub(super) enum Prepared {
-    Submission(Result<Box<Accepted>, String>),
+    Submission(Result<Box<Accepted>, RequestError>),
     Switch(Result<Approved, Refusal>),
     Addition(Result<Box<Amending>, Refusal>),
     /// Its plan caused a panic, or the switch that it needs cannot be made.
-    Refused(String),
+    Refused(RequestError),
 }
 
 /// What a background job takes for granted: the run and its revision, the last epoch that was proposed, whether that is still
@@ -82,10 +83,11 @@ impl BackgroundJob {
     /// The same, but a panic becomes a refusal. Otherwise a request that provokes one would end each leader in turn.
     pub fn run_contained(self) -> JobOutcome {
         let BackgroundJob { purpose, premise, request, work } = self;
-        let finished = contain(work).unwrap_or_else(|why| match request {
-            Some(request) => {
-                Finished::Request(request, Prepared::Refused(format!("no plan could be made, as {why}")))
-            }
+        let finished = contain(work).unwrap_or_else(|Panicked(why)| match request {
+            Some(request) => Finished::Request(
+                request,
+                Prepared::Refused(format!("no plan could be made, as {why}").into()),
+            ),
             None => Finished::Panicked(purpose, why),
         });
         JobOutcome { purpose, premise, finished }
@@ -165,7 +167,7 @@ mod tests {
         let Some(Finished::Request((_, 7), Prepared::Refused(why))) = jobs.finish(&view, outcome) else {
             panic!("the request was not refused");
         };
-        assert!(why.ends_with("no reads") && !jobs.is_running(Purpose::Request));
+        assert!(why.to_string().ends_with("no reads") && !jobs.is_running(Purpose::Request));
     }
 
     #[test]

@@ -13,6 +13,7 @@ use super::progress::flow::Flow;
 use crate::Time;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{RunId, View};
+use crate::wire::request::RequestError;
 
 /// A message names at most so many nodes, and counts the rest.
 const MAX_NAMES: usize = 8;
@@ -50,11 +51,11 @@ impl<'a> Observed<'a> {
     }
 
     /// The run, if there is one and it is the one that the client means.
-    pub(super) fn current(self, meant: Option<RunId>) -> Result<&'a ResolvedRun, String> {
+    pub(super) fn current(self, meant: Option<RunId>) -> Result<&'a ResolvedRun, RequestError> {
         match &self.log.draft.run {
             Some(run) if meant.is_none_or(|meant| meant == run.id) => Ok(run),
-            None if meant.is_none() => Err("no program is running; start one with `retune submit`".into()),
-            _ => Err("the program was stopped".into()),
+            None if meant.is_none() => Err(RequestError::NoRun),
+            _ => Err(RequestError::Stopped),
         }
     }
 
@@ -74,11 +75,11 @@ impl<'a> Observed<'a> {
         }
     }
 
-    pub(super) fn node_named(self, name: &str) -> Result<NodeId, String> {
+    pub(super) fn node_named(self, name: &str) -> Result<NodeId, RequestError> {
         self.view()
             .roster
             .find(name)
-            .ok_or_else(|| format!("there is no node `{name}`; `retune status` lists them"))
+            .ok_or_else(|| format!("there is no node `{name}`; `retune status` lists them").into())
     }
 
     pub(super) fn names(self, nodes: impl IntoIterator<Item = NodeId>) -> String {

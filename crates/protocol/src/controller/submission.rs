@@ -14,10 +14,10 @@ use super::waiting::is_store_hung;
 use crate::Time;
 use crate::machine::ms;
 use crate::model::resolved_view::{Build, ResolvedRun};
-use crate::model::revisions::Revisions;
+use crate::model::revisions::{ProgramError, Revisions};
 use crate::model::view::{Run, RunId, Subscription, TableEntry, View};
 use crate::wire::bounds::{check_axes, check_packed_run};
-use crate::wire::request::Submission;
+use crate::wire::request::{RequestError, Submission};
 
 /// A submitter that has been silent for this long has gone.
 const SUBMITTER_TIMEOUT: Duration = ms(8000);
@@ -37,12 +37,12 @@ impl Accepted {
         submission: Submission,
         mut view: View,
         build: Build,
-        nodes: Result<Vec<NodeId>, String>,
-    ) -> Result<Accepted, String> {
+        nodes: Result<Vec<NodeId>, RequestError>,
+    ) -> Result<Accepted, RequestError> {
         let Submission { run, tables, subscriptions, first_plan, .. } = submission;
-        let graph = build(&run.program)?;
+        let graph = build(&run.program).map_err(ProgramError::Invalid)?;
         let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
-        check_axes(axes.unwrap_or(0)).map_err(|error| error.to_string())?;
+        check_axes(axes.unwrap_or(0))?;
         let sizes = graph.tables.iter().enumerate().map(|(index, table)| (index, table.shape.bytes()));
         if !sizes.eq(tables.iter().map(|entry| (entry.table, entry.bytes)))
             || subscriptions.iter().any(|&(_, output)| output >= graph.outputs.len())
@@ -50,7 +50,7 @@ impl Accepted {
             return Err("the tables or subscriptions do not match the program".into());
         }
         let run = run.packed();
-        check_packed_run(&run).map_err(|error| error.to_string())?;
+        check_packed_run(&run)?;
         let tables =
             tables.into_iter().map(|entry| TableEntry { from: Some(Position(0)), expired: false, ..entry });
         let tables: Vec<_> = tables.collect();

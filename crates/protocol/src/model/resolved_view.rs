@@ -13,7 +13,7 @@ use crate::model::deals::DealLog;
 use crate::model::frames::{
     frame_tokens, least_lead, snapshot_names, source_token_bytes, span_to_hold, standing_bytes,
 };
-use crate::model::revisions::{Revisions, amended};
+use crate::model::revisions::{ProgramError, Revisions, amended};
 use crate::model::view::{Amendment, Amendments, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View};
 use crate::wire::status::Filled;
 
@@ -113,17 +113,17 @@ impl ResolvedView {
     }
 
     /// The slow work of checking the programs of a view that has a run. Its outcome is for [`ResolvedView::learn`].
-    pub(crate) fn check_for(&self, view: View) -> impl FnOnce() -> Result<Revisions, String> + use<> {
+    pub(crate) fn check_for(&self, view: View) -> impl FnOnce() -> Result<Revisions, ProgramError> + use<> {
         let (known, build) = (view.run_id().and_then(|run| self.revisions(run)).cloned(), self.build);
         move || Revisions::for_view(&view, view.run.as_ref().as_ref().expect("it has a run"), known, build)
     }
 
-    pub(crate) fn learn(&mut self, run: RunId, outcome: Result<Revisions, String>) {
+    pub(crate) fn learn(&mut self, run: RunId, outcome: Result<Revisions, ProgramError>) {
         match (outcome, self.run.as_mut().filter(|running| running.id == run)) {
             (Ok(revisions), Some(running)) => running.revisions.merge(revisions),
             (Ok(revisions), None) => self.next_run = Some(revisions),
             (Err(error), _) => {
-                tracing::error!(error, "this build of retune cannot run the cluster's program");
+                tracing::error!(%error, "this build of retune cannot run the cluster's program");
                 self.refused = Some(run);
             }
         }
@@ -202,7 +202,7 @@ impl ResolvedRun {
         mut revisions: Revisions,
         mut compiled: BTreeMap<u64, Arc<Compiled>>,
         build: Build,
-    ) -> Result<ResolvedRun, String> {
+    ) -> Result<ResolvedRun, ProgramError> {
         let Amendments { log, proposed } = &*view.amendments;
         let graph = revisions.after(log, build)?;
         let mut graph_of = |entry: &PlanEntry| match log.get(..entry.revision) {

@@ -9,7 +9,24 @@ use std::sync::Arc;
 use retune_graph::{Graph, Guest};
 
 use crate::model::resolved_view::Build;
-use crate::model::view::{Amendment, AmendmentEntry, GuestEntry, Run, RunId, View};
+use crate::model::view::{Amendment, AmendmentEntry, GuestEntry, PackedProgram, Run, RunId, View};
+use crate::wire::request::RequestError;
+
+/// Why the graph of a run's program, or of a guest's, cannot be made.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ProgramError {
+    #[error("the program is damaged")]
+    Damaged,
+    /// The text is the compiler's diagnostic.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl From<ProgramError> for RequestError {
+    fn from(error: ProgramError) -> RequestError {
+        RequestError::Other(error.to_string())
+    }
+}
 
 /// Keeps the first graph and those that are in use, so that following the view applies each amendment once.
 #[derive(Clone)]
@@ -24,7 +41,7 @@ pub(crate) struct Revisions {
 struct Proposal {
     revision: usize,
     guest: Arc<GuestEntry>,
-    graph: Result<Arc<Graph>, String>,
+    graph: Result<Arc<Graph>, ProgramError>,
 }
 
 impl Revisions {
@@ -38,10 +55,10 @@ impl Revisions {
         run: &Run,
         known: Option<Revisions>,
         build: Build,
-    ) -> Result<Revisions, String> {
+    ) -> Result<Revisions, ProgramError> {
         let mut revisions = match known {
             Some(known) => known,
-            None => Revisions::new(run.id, build(&run.program.unpack().ok_or("it is damaged")?)?),
+            None => Revisions::new(run.id, graph_of(&run.program, build)?),
         };
         let log = &view.amendments.log;
         for revision in in_force(view) {
@@ -66,7 +83,7 @@ impl Revisions {
     }
 
     /// The graph after all of `log`.
-    pub fn after(&mut self, log: &[AmendmentEntry], build: Build) -> Result<Arc<Graph>, String> {
+    pub fn after(&mut self, log: &[AmendmentEntry], build: Build) -> Result<Arc<Graph>, ProgramError> {
         let (known, graph) = self.nearest(log.len());
         let graph = (known..log.len()).try_fold(graph.clone(), |graph, revision| {
             let amendment = &log[revision].amendment;
@@ -81,12 +98,16 @@ impl Revisions {
     }
 
     /// Keeps what came of adding `guest` to a revision, for when that is committed.
-    pub fn propose(&mut self, revision: usize, guest: &GuestEntry, graph: Result<Arc<Graph>, String>) {
+    pub fn propose(&mut self, revision: usize, guest: &GuestEntry, graph: Result<Arc<Graph>, ProgramError>) {
         self.proposal = Some(Proposal { revision, guest: Arc::new(guest.clone()), graph });
     }
 
     /// `None` if that has not been tried.
-    pub fn with_guest(&self, revision: usize, guest: &GuestEntry) -> Option<Result<Arc<Graph>, String>> {
+    pub fn with_guest(
+        &self,
+        revision: usize,
+        guest: &GuestEntry,
+    ) -> Option<Result<Arc<Graph>, ProgramError>> {
         let proposal = self.proposal.as_ref().filter(|it| it.revision == revision && *it.guest == *guest)?;
         Some(proposal.graph.clone())
     }
@@ -117,13 +138,17 @@ fn in_force(view: &View) -> impl Iterator<Item = usize> {
     view.plans.log.iter().map(move |entry| entry.revision.min(newest)).chain([newest])
 }
 
+fn graph_of(program: &PackedProgram, build: Build) -> Result<Arc<Graph>, ProgramError> {
+    build(&program.unpack().ok_or(ProgramError::Damaged)?).map_err(ProgramError::Invalid)
+}
+
 /// For a guest this checks its program, which may take seconds.
-pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc<Graph>, String> {
+pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc<Graph>, ProgramError> {
     Ok(Arc::new(match amendment {
         Amendment::Add(GuestEntry { id, name, program, taps, from }) => {
-            let alone = build(&program.unpack().ok_or("the guest's program is damaged")?)?;
+            let alone = graph_of(program, build)?;
             let guest = Guest { id: *id, name, graph: &alone, taps, from: *from };
-            graph.with_guest(&guest).map_err(|diagnostic| diagnostic.in_one_line())?
+            graph.with_guest(&guest).map_err(|diagnostic| ProgramError::Invalid(diagnostic.in_one_line()))?
         }
         Amendment::Remove { outputs, at, fault: None } => graph.with_removal(outputs, *at),
         Amendment::Remove { outputs, at, fault: Some(fault) } => graph.with_fault(outputs, *at, fault),

@@ -9,6 +9,7 @@ use crate::Footprint;
 use crate::model::block::TABLE_CHUNK;
 use crate::model::frames::input_width;
 use crate::model::view::{Profile, TableEntry, View};
+use crate::wire::request::RequestError;
 
 /// The part of each disk that blocks are meant to fill. The rest is the node's disk reserve of 5%, and slack.
 const DISK_SHARE: f64 = 0.93;
@@ -43,6 +44,31 @@ pub(crate) struct StorageNeeds {
     pub frame_bytes: u64,
     /// A block that replaces another needs room beside it for a moment.
     pub largest_block: u64,
+}
+
+/// Why the nodes cannot hold as much input as a program needs at once.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum NoRoom {
+    #[error("the nodes' disks are too small for this program; give each --disk {megabytes}MB or more")]
+    Disks { megabytes: f64 },
+    #[error("the nodes have too little memory to keep track of so many blocks; raise --memory")]
+    Memory,
+}
+
+impl NoRoom {
+    /// The refusal of a request for this cause. `message` says what the request has to do with it.
+    pub(crate) fn refusal(self, message: String) -> RequestError {
+        match self {
+            NoRoom::Disks { .. } => RequestError::DisksTooSmall(message),
+            NoRoom::Memory => RequestError::Other(message),
+        }
+    }
+}
+
+impl From<NoRoom> for RequestError {
+    fn from(cause: NoRoom) -> RequestError {
+        cause.refusal(cause.to_string())
+    }
 }
 
 impl StorageNeeds {
@@ -121,7 +147,7 @@ impl StorageNeeds {
         positions: u64,
         nodes: impl Iterator<Item = &'a Profile> + Clone,
         lost: usize,
-    ) -> Result<(), String> {
+    ) -> Result<(), NoRoom> {
         let positions = positions as f64;
         let filled = self.rooms_to_fill(positions, nodes.clone(), lost);
         let two_hold_all = filled.first().is_some_and(|&second| second >= positions);
@@ -130,14 +156,10 @@ impl StorageNeeds {
                 + WHOLE_FRAMES * self.frame_bytes as f64;
             let each = share.min(self.bytes(positions));
             let megabytes = ((each + self.fixed_disk) / ADVISED_FILL / 1e6).ceil();
-            return Err(format!(
-                "the nodes' disks are too small for this program; give each --disk {megabytes}MB or more"
-            ));
+            return Err(NoRoom::Disks { megabytes });
         }
         if nodes.map(|profile| self.in_memory(profile)).sum::<f64>() < 2.0 * positions {
-            return Err(
-                "the nodes have too little memory to keep track of so many blocks; raise --memory".into()
-            );
+            return Err(NoRoom::Memory);
         }
         Ok(())
     }

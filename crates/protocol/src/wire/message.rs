@@ -13,7 +13,7 @@ use crate::model::view::{Head, Profile, RunId, Update};
 use crate::wire::inventory::Page;
 use crate::wire::inventory_poll;
 use crate::wire::report::{ClientReport, Load, NodeReport};
-use crate::wire::request::{Origin, Reply, Request};
+use crate::wire::request::{Origin, Reply, Request, RequestError};
 use crate::{Right, Secret, SignedReceipt, Time, Vote};
 
 pub type Nodes = SmallVec<[NodeId; 3]>;
@@ -213,7 +213,7 @@ pub enum Message {
     },
     Reply {
         id: u64,
-        reply: Box<Result<Reply, String>>,
+        reply: Box<Result<Reply, RequestError>>,
     },
     /// In place of a client's first update, until the controller has shown that it still leads.
     NoViewYet,
@@ -262,7 +262,7 @@ pub enum Message {
 impl Message {
     /// Raise it with any change to how a message, or the body of a gateway's notice, is encoded.
     /// Peers that differ refuse each other.
-    pub const VERSION: u32 = 26;
+    pub const VERSION: u32 = 27;
 
     /// The right that a caller needs in order to send this.
     pub fn right(&self) -> Right {

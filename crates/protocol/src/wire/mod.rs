@@ -7,5 +7,6 @@ pub mod inventory_poll;
 pub(crate) mod message;
 pub mod report;
 pub mod request;
+mod request_error;
 pub(crate) mod secret;
 pub mod status;

@@ -17,6 +17,8 @@ use crate::wire::gateway::{GatewayReply, GatewayReport};
 use crate::wire::status::{Decision, Status};
 use crate::{Right, Secret};
 
+pub use super::request_error::RequestError;
+
 /// Who made a request, and what they knew. Every copy of the request carries the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use retune_protocol::request::{Reply, Request};
+use retune_protocol::request::{Reply, Request, RequestError};
 use retune_protocol::view::RunId;
 
 use super::{Observer, Promise};
@@ -20,7 +20,7 @@ impl Observer {
     }
 
     /// A request that acted twice has two answers: another epoch or incarnation, or success after a refusal.
-    pub fn answered(&mut self, sender: Pid, id: u64, reply: &Result<Reply, String>) {
+    pub fn answered(&mut self, sender: Pid, id: u64, reply: &Result<Reply, RequestError>) {
         let Some(first) = self.answers.0.get_mut(&(sender, id)) else { return };
         let answer = reply.as_ref().map_or("a refusal".into(), |reply| format!("{reply:?}"));
         let first = first.get_or_insert_with(|| answer.clone());

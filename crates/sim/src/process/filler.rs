@@ -1,5 +1,6 @@
 //! A filler: it writes zeros for an absent source until a later incarnation fences it.
 
+use retune_protocol::request::RequestError;
 use retune_protocol::{Failure, Packing, Source, StateMachine, Time};
 
 use super::{Input, SECRET, Seat, Shell, Turn, build};
@@ -50,7 +51,7 @@ impl Shell for FillerShell {
         turn.trace(format_args!("fails: {failure}"));
         let is_fair = match failure {
             Failure::Fenced | Failure::Absent | Failure::Ended { .. } | Failure::Stopped => true,
-            Failure::Refused(why) => why.contains("is not absent") || *why == Failure::Fenced.to_string(),
+            Failure::Rejected(RequestError::NotAbsent) => true,
             _ => false,
         };
         if !is_fair {

@@ -244,7 +244,7 @@ impl Consumer {
         while let Some(&(id, covers)) = reading.commits.first()
             && let Some(reply) = self.agent.reply(id)
         {
-            reply.map_err(Failure::Refused)?;
+            reply?;
             reading.commits.remove(0);
             reading.committed = covers;
         }

@@ -9,7 +9,7 @@ use super::Callers;
 use crate::controller::observed::Observed;
 use crate::model::view::{Fills, Profile, SourceEntry, Subscription, TableEntry, View};
 use crate::wire::bounds::{Checked, at_most};
-use crate::wire::request::Request;
+use crate::wire::request::{Request, RequestError};
 use crate::{Link, Right};
 
 /// Whether the view would stay within its budgets if the request were carried out.
@@ -73,9 +73,9 @@ pub fn check_room_for_node(view: &View, profile: &Profile) -> Checked {
     at_most("the size in bytes of the list of nodes", bytes, MAX_ROSTER_BYTES)
 }
 
-pub fn check_room_to_subscribe(seen: Observed, added: &[Subscription]) -> Result<(), String> {
+pub fn check_room_to_subscribe(seen: Observed, added: &[Subscription]) -> Result<(), RequestError> {
     let all = seen.view().subscriptions.iter().chain(added);
-    check_subscriptions(all.map(|it| (&it.name, &it.slice))).map_err(|error| error.to_string())
+    check_subscriptions(all.map(|it| (&it.name, &it.slice))).map_err(RequestError::from)
 }
 
 impl Callers {

@@ -25,7 +25,7 @@ use super::background_jobs::Prepared;
 use super::requests::Pending;
 use crate::model::deals::DealCursor;
 use crate::model::view::Head;
-use crate::wire::request::Reply;
+use crate::wire::request::{Reply, RequestError};
 use crate::{Link, Net, Right, Time};
 
 /// The leader's connections, with what has come in on them and what is to go out.
@@ -44,7 +44,7 @@ pub struct Callers {
     confirmations: Confirmations,
     queries: Queries,
     /// Replies that wait for a version to be committed.
-    owed: Vec<(u64, Link, u64, Result<Reply, String>)>,
+    owed: Vec<(u64, Link, u64, Result<Reply, RequestError>)>,
     out: VecDeque<Net>,
 }
 
@@ -147,9 +147,9 @@ impl Callers {
     }
 
     /// Has the chosen requests refused when they are next tried.
-    pub fn refuse(&mut self, why: &str, is_chosen: impl Fn(&Pending) -> bool) {
+    pub fn refuse(&mut self, why: &RequestError, is_chosen: impl Fn(&Pending) -> bool) {
         for pending in self.pending.iter_mut().filter(|pending| is_chosen(pending)) {
-            pending.prepared = Some(Prepared::Refused(why.to_owned()));
+            pending.prepared = Some(Prepared::Refused(why.clone()));
         }
     }
 

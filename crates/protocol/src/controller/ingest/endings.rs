@@ -11,12 +11,12 @@ use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
 use crate::model::frames::input_position;
 use crate::model::view::{Adopted, RunId};
-use crate::wire::request::Adoption;
+use crate::wire::request::{Adoption, RequestError};
 
 impl Ingest {
     /// Whether a plain `stop` may act now. It is refused if it would discard finished output which nobody has confirmed,
     /// or input that is kept for a guest.
-    pub fn may_stop(&mut self, seen: Observed, pending: &mut Pending) -> Result<bool, String> {
+    pub fn may_stop(&mut self, seen: Observed, pending: &mut Pending) -> Result<bool, RequestError> {
         let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return Ok(true) };
         let holds_no_output = run.has_subscribers(view) && view.holding_subscriptions().next().is_none();
         if holds_no_output && run.graph.last_removal().is_none() {
@@ -48,7 +48,7 @@ impl Ingest {
         source: SourceId,
         end: u64,
         since: Time,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, RequestError> {
         let refusal = || format!("the stream cannot end after {end} tokens, since more were acknowledged");
         let (run, entry) = (seen.running(), &seen.view().sources[source]);
         if entry.end.is_some() || end >= run.bounds.ends[entry.input] {
@@ -58,7 +58,7 @@ impl Ingest {
             return Err("a source must adopt what earlier ones left before it ends the stream".into());
         }
         if end < seen.acknowledged(run, source).max(entry.adoptions.inherited()) {
-            return Err(refusal());
+            return Err(refusal().into());
         }
         self.want_probe(seen, source, end, since);
         let Some(inventory_poll) = self.inventory_poll(seen, since).filter(|it| it.probes(source, end))
@@ -72,7 +72,7 @@ impl Ingest {
             0 => Ok(inventory_poll.has_heard_the_living(&seen.view().roster)),
             // An earlier incarnation may have left a block on one node, which was never acknowledged.
             1 => Ok(inventory_poll.uncertain().is_subset(&holders)),
-            _ => Err(refusal()),
+            _ => Err(refusal().into()),
         }
     }
 
@@ -85,7 +85,7 @@ impl Ingest {
         source: SourceId,
         adoption: &Adoption,
         since: &mut Option<Time>,
-    ) -> Result<Option<bool>, String> {
+    ) -> Result<Option<bool>, RequestError> {
         let Adoption { ref found, roster: scanned, write_offs, .. } = *adoption;
         let (roster, extent) = (&seen.view().roster, found.extent);
         let is_first = seen.view().sources[source].adoptions.latest().is_none();
@@ -98,10 +98,7 @@ impl Ingest {
         // Outputs of these tokens may have been delivered, so they must not be given other bytes.
         let acknowledged = seen.acknowledged(seen.current(Some(run))?, source);
         if extent < acknowledged {
-            return Err(format!(
-                "{acknowledged} tokens were acknowledged, but no node in service has token {extent}, and a position \
-                 keeps its content for ever; bring back a node that has it, or `retune stop --discard-unread` and submit again"
-            ));
+            return Err(RequestError::InputLost { acknowledged, extent });
         }
         Ok(if is_first {
             Some(true)
@@ -166,7 +163,7 @@ pub fn end_of_finished(seen: Observed, outputs: &[usize], stored: &[u64]) -> Pos
 }
 
 /// Refuses if output that `stored` finishes has yet to be confirmed, however long its reader has waited for it.
-fn check_all_is_read(seen: Observed, stored: &[u64]) -> Result<(), String> {
+fn check_all_is_read(seen: Observed, stored: &[u64]) -> Result<(), RequestError> {
     let (view, run, front) = (seen.view(), seen.running(), finished_front(seen, stored));
     let held = view.holding_subscriptions().map(|it| (it.output, it.confirmed, Some(&it.name)));
     // With no subscription, all output above the floor is held for the first.
@@ -180,14 +177,15 @@ fn check_all_is_read(seen: Observed, stored: &[u64]) -> Result<(), String> {
                 "{tokens} tokens of `{}` have not been read by {reader}; {how} first, or discard them with \
                      `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
                 run.graph.outputs[output].name
-            ));
+            )
+            .into());
         }
     }
     check_no_input_is_kept(seen, stored)
 }
 
 /// Refuses if `stored` goes beyond the end of the last output. Nothing has been made of that input yet.
-fn check_no_input_is_kept(seen: Observed, stored: &[u64]) -> Result<(), String> {
+fn check_no_input_is_kept(seen: Observed, stored: &[u64]) -> Result<(), RequestError> {
     let graph = &seen.running().graph;
     let Some(last) = graph.last_removal() else { return Ok(()) };
     for (input, tokens) in stored.iter().enumerate() {
@@ -196,7 +194,7 @@ fn check_no_input_is_kept(seen: Observed, stored: &[u64]) -> Result<(), String> 
                 "no output is left from position {}, and {tokens} tokens of `{}` are kept for a guest; add one \
                      there, or discard them with `retune stop --discard-unread` (`discard_unread` in Python and HTTP)",
                 last.0, graph.inputs[input].name
-            ));
+            ).into());
         }
     }
     Ok(())

@@ -270,7 +270,7 @@ impl Ingest {
             "it is not known how much input was acknowledged, since no word has come from {}; try again when the \
              nodes are back",
             silent.as_deref().unwrap_or("some nodes")
-        ))
+        ).into())
     }
 
     fn begin_inventory_poll(

@@ -15,7 +15,7 @@ use crate::machine::ms;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{RunId, Watermarks};
 use crate::wire::report::ClientReport;
-use crate::wire::request::{Notice, PostedNotice, Probe, SourceProgress};
+use crate::wire::request::{Notice, PostedNotice, Probe, RequestError, SourceProgress};
 use crate::{Link, Time};
 
 /// Longer than any gateway waits for another.
@@ -76,7 +76,7 @@ impl Ingest {
         pending: &Pending,
         range: Range<usize>,
         notice: Option<Notice>,
-    ) -> Result<Probe, String> {
+    ) -> Result<Probe, RequestError> {
         let (view, run) = (seen.view(), seen.current(None)?);
         let ids: Vec<_> =
             (0..view.sources.len()).filter(|&source| view.sources[source].range == range).collect();

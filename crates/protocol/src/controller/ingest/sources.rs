@@ -4,19 +4,22 @@ use std::ops::Range;
 
 use retune_graph::overlap;
 
-use crate::Failure;
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
 use crate::model::frames::{frame_tokens, input_width};
 use crate::model::view::{OPEN_END, RunId, SourceEntry};
 use crate::settings::MAX_UNSEEN_FRAMES;
-use crate::wire::request::Request;
+use crate::wire::request::{Request, RequestError};
 
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
 const UNREPORTED_FRAMES: u64 = 2 * MAX_UNSEEN_FRAMES;
 
 /// The source of exactly this range, if there is one. A range that overlaps another source's is refused.
-pub fn find_source(seen: Observed, input: usize, range: &Range<usize>) -> Result<Option<SourceId>, String> {
+pub fn find_source(
+    seen: Observed,
+    input: usize,
+    range: &Range<usize>,
+) -> Result<Option<SourceId>, RequestError> {
     let graph = &seen.current(None)?.graph;
     let (name, width) = graph
         .inputs
@@ -24,7 +27,7 @@ pub fn find_source(seen: Observed, input: usize, range: &Range<usize>) -> Result
         .map(|endpoint| (&endpoint.name, input_width(graph, input)))
         .ok_or("no such input")?;
     if range.is_empty() || range.end > width {
-        return Err(format!("cannot feed {range:?} of `{name}`, whose first axis is 0..{width}"));
+        return Err(format!("cannot feed {range:?} of `{name}`, whose first axis is 0..{width}").into());
     }
     let sources = &seen.view().sources;
     let old =
@@ -32,13 +35,14 @@ pub fn find_source(seen: Observed, input: usize, range: &Range<usize>) -> Result
     match old.map(|old| &sources[old].range).filter(|&theirs| theirs != range) {
         Some(theirs) => Err(format!(
             "`{name}` already has a source for {theirs:?}; a later one must take exactly that, or none of it"
-        )),
+        )
+        .into()),
         None => Ok(old),
     }
 }
 
 /// Refuses a request in the name of an incarnation, unless that is the newest and its sender opened it.
-pub fn check_opener(seen: Observed, request: &Request) -> Result<(), String> {
+pub fn check_opener(seen: Observed, request: &Request) -> Result<(), RequestError> {
     let (Request::Adopt { run, source, incarnation, secret, .. }
     | Request::Fill { run, source, incarnation, secret, .. }
     | Request::Rejoin { run, source, incarnation, secret, .. }
@@ -55,10 +59,10 @@ fn source_entry(
     run: RunId,
     source: SourceId,
     incarnation: u32,
-) -> Result<&SourceEntry, String> {
+) -> Result<&SourceEntry, RequestError> {
     seen.current(Some(run))?;
     let entry = seen.view().sources.get(source).filter(|entry| entry.incarnation == incarnation);
-    entry.ok_or_else(|| Failure::Fenced.to_string())
+    entry.ok_or(RequestError::Fenced)
 }
 
 /// No source is let beyond the limit, and to believe one that says so would set the nodes endless work.
@@ -68,12 +72,14 @@ pub fn vouched(
     source: SourceId,
     incarnation: u32,
     acknowledged: u64,
-) -> Result<(), String> {
+) -> Result<(), RequestError> {
     let (input, graph) =
         (source_entry(seen, run, source, incarnation)?.input, &seen.current(Some(run))?.graph);
     let last_frame = seen.view().marks.limit.0.div_ceil(graph.frame);
     let is_possible = acknowledged <= frame_tokens(graph, input, last_frame).end;
-    is_possible.then_some(()).ok_or_else(|| format!("{acknowledged} tokens cannot have been stored yet"))
+    is_possible
+        .then_some(())
+        .ok_or_else(|| format!("{acknowledged} tokens cannot have been stored yet").into())
 }
 
 /// The most tokens that a source can have stored, going by what the nodes last said they hold.
@@ -89,7 +95,7 @@ pub fn check_gaps(
     source: SourceId,
     incarnation: u32,
     gaps: &[Range<u64>],
-) -> Result<(), String> {
+) -> Result<(), RequestError> {
     let (entry, running) = (source_entry(seen, run, source, incarnation)?, seen.current(Some(run))?);
     let mut fills = entry.fills.clone();
     let stored = seen.acknowledged(running, source).max(entry.adoptions.inherited());

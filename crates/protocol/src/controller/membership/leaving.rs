@@ -10,6 +10,7 @@ use crate::Time;
 use crate::controller::observed::Observed;
 use crate::model::view::{PlanEntry, Standing, State};
 use crate::wire::report::NodeReport;
+use crate::wire::request::RequestError;
 
 /// How long `forget` waits for a lost node's blocks to be copied again.
 const FORGET_TIMEOUT: Duration = Duration::from_secs(8);
@@ -38,16 +39,17 @@ impl Membership {
 }
 
 /// What the drain of this node is to do now, or why it is refused.
-pub fn next_drain_step(seen: Observed, node: NodeId) -> Result<DrainStep, String> {
+pub fn next_drain_step(seen: Observed, node: NodeId) -> Result<DrainStep, RequestError> {
     let view = seen.view();
     let (name, state) = (view.roster.name(node), view.roster[node].state);
     let step = match state {
-        State::Down => return Err(format!("{name} is down; its copies are being restored without it")),
+        State::Down => return Err(format!("{name} is down; its copies are being restored without it").into()),
         State::Drained => DrainStep::AlreadyDone,
         State::Up if view.roster.serving().count() <= 2 => {
             return Err(format!(
                 "{name} is one of the last two nodes, and input needs two; add a node first"
-            ));
+            )
+            .into());
         }
         State::Up => DrainStep::Begin,
         State::Draining => {
@@ -80,11 +82,15 @@ pub fn next_drain_step(seen: Observed, node: NodeId) -> Result<DrainStep, String
 }
 
 /// The standing that `forget` gives a node, or why it is refused.
-pub fn standing_once_forgotten(seen: Observed, node: NodeId, accept_loss: bool) -> Result<Standing, String> {
+pub fn standing_once_forgotten(
+    seen: Observed,
+    node: NodeId,
+    accept_loss: bool,
+) -> Result<Standing, RequestError> {
     let roster = &seen.view().roster;
     let (name, member) = (roster.name(node), &roster[node]);
     if roster.is_alive(node) {
-        return Err(format!("{name} is not down; to take it out of service, drain it"));
+        return Err(format!("{name} is not down; to take it out of service, drain it").into());
     }
     let is_needed = member.is_awaited() && member.standing < Standing::WrittenOff;
     if !accept_loss && member.standing == Standing::Member {
@@ -102,7 +108,7 @@ pub fn may_wait_for_repair(seen: Observed, node: NodeId, arrived: Time) -> bool 
 
 /// An operator may scrap the disk of a node that is forgotten, so it takes the others' word that they have all
 /// its blocks twice. That no second loss is known is not enough: it may not have been noticed yet.
-fn check_dispensable(seen: Observed, node: NodeId) -> Result<(), String> {
+fn check_dispensable(seen: Observed, node: NodeId) -> Result<(), RequestError> {
     let roster = &seen.view().roster;
     let (what, why) = if roster[node].is_awaited() && !is_all_input_freed(seen) {
         let is_unreadable = |&it: &NodeId| seen.report(it).is_some_and(|it| it.unreadable_copies > 0);
@@ -125,7 +131,8 @@ fn check_dispensable(seen: Observed, node: NodeId) -> Result<(), String> {
         "{} may have the last copy of {what}, since {why}; bring it back with its disk, or give that up \
              with --accept-loss",
         roster.name(node)
-    ))
+    )
+    .into())
 }
 
 /// How many of the tables in force, and of the snapshot at the floor, are not on two of `nodes` that

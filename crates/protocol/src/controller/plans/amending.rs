@@ -27,7 +27,7 @@ use crate::model::view::{Amendment, GuestEntry, PackedProgram, Subscription, Tab
 use crate::settings::CONTACT_TIMEOUT;
 use crate::wire::bounds::{check_amendments, check_axes};
 use crate::wire::report::ClientReport;
-use crate::wire::request::{Addition, Target};
+use crate::wire::request::{Addition, RequestError, Target};
 
 /// Unless it is told otherwise, a guest starts this far ahead of the input, which is the time for planning and preparing.
 /// Each time that this proves too little, it is doubled.
@@ -71,7 +71,7 @@ impl Amending {
     ) -> Result<Amending, Refusal> {
         let graph = amended(&planner.run.graph, &amendment, build)?;
         let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
-        check_axes(axes.unwrap_or(0)).map_err(|error| error.to_string())?;
+        check_axes(axes.unwrap_or(0))?;
         let reason = match &amendment {
             Amendment::Add(guest) => format!("`{}` joins at position {}", guest.name, guest.from.0),
             _ => "what was removed has finished, and is left out".into(),
@@ -92,7 +92,7 @@ impl Switcher {
         addition: Addition,
         pending: &mut Pending,
         jobs: &mut BackgroundJobs,
-    ) -> Result<Option<(Amending, Baggage)>, String> {
+    ) -> Result<Option<(Amending, Baggage)>, RequestError> {
         // Once it is proposed it may yet be committed, so nothing may be refused until it has been dropped.
         if self.switching.is_some() {
             return Ok(None);
@@ -105,7 +105,8 @@ impl Switcher {
             return Err(format!(
                 "too late to start at {}; the earliest position that will do is {earliest}",
                 at.0
-            ));
+            )
+            .into());
         }
         let since = *pending.since.get_or_insert(seen.now);
         self.check_attempts(pending.last_attempt, since)?;
@@ -191,7 +192,11 @@ impl Switcher {
 }
 
 /// Checks what the request brings against the amended graph, and that there is room for it all.
-fn checked_baggage(seen: Observed, addition: &Addition, amending: &Amending) -> Result<Baggage, String> {
+fn checked_baggage(
+    seen: Observed,
+    addition: &Addition,
+    amending: &Amending,
+) -> Result<Baggage, RequestError> {
     let (view, old, new) = (seen.view(), &seen.running().graph, &amending.approved.plan.graph);
     let staged =
         addition.tables.iter().map(|&update| staged_table(seen, update).map(|it| (it.table, it.bytes)));
@@ -210,7 +215,7 @@ fn checked_baggage(seen: Observed, addition: &Addition, amending: &Amending) -> 
             is_best_effort: addition.is_best_effort,
         })
     });
-    let subscriptions = subscriptions.collect::<Result<Vec<_>, String>>()?;
+    let subscriptions = subscriptions.collect::<Result<Vec<_>, RequestError>>()?;
     check_room_to_subscribe(seen, &subscriptions)?;
     check_amendments(&view.amendments, &amending.amendment, new.outputs.len())
         .map_err(|error| format!("this run has had as many guests as it has room for: {error}"))?;
@@ -220,7 +225,7 @@ fn checked_baggage(seen: Observed, addition: &Addition, amending: &Amending) -> 
     Ok(Baggage { tables: addition.tables.clone(), subscriptions })
 }
 
-fn staged_table(seen: Observed<'_>, update: u64) -> Result<&TableEntry, String> {
+fn staged_table(seen: Observed<'_>, update: u64) -> Result<&TableEntry, RequestError> {
     let entry = seen.view().tables.iter().find(|entry| entry.update == update && entry.from.is_none());
     entry.ok_or_else(|| "another guest came in between; try again".into())
 }
@@ -242,7 +247,7 @@ pub fn can_start_at(seen: Observed, from: Position) -> bool {
 }
 
 /// Whether these staged versions are on two nodes. Fails if one has been displaced.
-pub fn are_stored(seen: Observed, updates: &[u64]) -> Result<bool, String> {
+pub fn are_stored(seen: Observed, updates: &[u64]) -> Result<bool, RequestError> {
     let view = seen.view();
     let report = |node| seen.report(node).filter(|report| report.version >= view.tables.changed);
     updates.iter().try_fold(true, |are_stored, &update| {
@@ -269,7 +274,7 @@ pub fn find_end(
     finished: Position,
     at: Option<Position>,
     discard_unread: bool,
-) -> Result<End, String> {
+) -> Result<End, RequestError> {
     let (graph, floor) = (&seen.running().graph, seen.view().marks.floor);
     let reached = finished.max(seen.view().marks.ingested);
     let soonest = Position(reached.0 + seen.flow().ingress.over(END_LEAD));
@@ -287,7 +292,8 @@ pub fn find_end(
         return Err(format!(
             "too late to end at {}; the earliest position that will do is {earliest}",
             wanted.0
-        ));
+        )
+        .into());
     }
     check_inputs_stay_read(graph, outputs, wanted, discard_unread)?;
     Ok(End::New(wanted))
@@ -299,14 +305,15 @@ fn check_inputs_stay_read(
     outputs: &[usize],
     at: Position,
     discard_unread: bool,
-) -> Result<(), String> {
+) -> Result<(), RequestError> {
     let after = graph.with_removal(outputs, at);
     let are_guests = outputs.iter().all(|&output| graph.outputs[output].life.guest.is_some());
     let frees_others = discard_unread && are_guests && after.last_removal().is_none_or(|last| last > at);
     let was_read = |input: &&Endpoint| graph.unread_inputs().all(|unread| unread.stream != input.stream);
     match after.unread_inputs().find(was_read).filter(|_| !frees_others) {
         Some(input) => {
-            Err(format!("no output would be left of the input `{}`; `retune stop` ends a run", input.name))
+            Err(format!("no output would be left of the input `{}`; `retune stop` ends a run", input.name)
+                .into())
         }
         None => Ok(()),
     }

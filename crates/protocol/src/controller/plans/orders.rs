@@ -14,7 +14,7 @@ use crate::controller::background_jobs::{BackgroundJobs, Prepared, Purpose};
 use crate::controller::observed::Observed;
 use crate::controller::requests::{Outcome, Pending};
 use crate::machine::ms;
-use crate::wire::request::{Reply, Switch, Target};
+use crate::wire::request::{Reply, RequestError, Switch, Target};
 
 /// A switch has taken over when output passes its cut, or after this long if none does.
 const TAKEOVER_TIMEOUT: Duration = ms(1000);
@@ -44,7 +44,7 @@ impl Switcher {
         pending: &mut Pending,
         since: Time,
         jobs: &mut BackgroundJobs,
-    ) -> Result<Option<Approved>, String> {
+    ) -> Result<Option<Approved>, RequestError> {
         let can_wait = seen.now < since + STALL_TIMEOUT;
         let (without, nodes) = nodes_for(seen, &switch)?;
         match pending.prepared.take() {
@@ -70,7 +70,7 @@ impl Switcher {
     /// The reply to a request whose plan was proposed with `epoch`, once that has taken over or been called off.
     pub fn await_takeover(&self, seen: Observed, epoch: u64, pending: &mut Pending) -> Outcome {
         if let Some(why) = self.trials.why_called_off(epoch) {
-            return Err(format!("the switch was called off, because {why}"));
+            return Err(RequestError::CalledOff(why.into()));
         }
         let plans = &seen.view().plans;
         let Some(entry) = plans.log.iter().find(|entry| entry.epoch >= epoch && plans.last_ordered >= epoch)
@@ -102,7 +102,7 @@ pub fn is_too_early_to_judge(seen: Observed, target: &Target, since: Time) -> bo
 }
 
 /// The nodes that a switch leaves out, and those that it uses.
-pub fn nodes_for(seen: Observed, switch: &Switch) -> Result<(Vec<NodeId>, Vec<NodeId>), String> {
+pub fn nodes_for(seen: Observed, switch: &Switch) -> Result<(Vec<NodeId>, Vec<NodeId>), RequestError> {
     let without = switch.without.iter().map(|name| seen.node_named(name)).collect::<Result<Vec<_>, _>>()?;
     let nodes: Vec<NodeId> = seen.view().roster.serving().filter(|node| !without.contains(node)).collect();
     if nodes.is_empty() { Err("that leaves no node to do the work".into()) } else { Ok((without, nodes)) }

@@ -22,7 +22,7 @@ use crate::model::kernels::kernels_on;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::View;
 use crate::wire::bounds::check_plan;
-use crate::wire::request::{Switch, Target};
+use crate::wire::request::{RequestError, Switch, Target};
 
 /// A smaller gain than this is not worth a switch.
 const NEEDLESS: f64 = 1.02;
@@ -59,7 +59,7 @@ pub(in crate::controller) struct Approved {
 
 /// Why a switch cannot be made.
 pub(in crate::controller) struct Refusal {
-    pub why: String,
+    pub why: RequestError,
     /// Whether it may become possible by itself.
     pub is_temporary: bool,
 }
@@ -78,12 +78,12 @@ pub(in crate::controller) enum Replan {
     Wait,
     Switch(Approved),
     Obstructed(Refusal),
-    NothingFits(String),
+    NothingFits(RequestError),
 }
 
-impl From<String> for Refusal {
-    fn from(why: String) -> Refusal {
-        Refusal { why, is_temporary: false }
+impl<E: Into<RequestError>> From<E> for Refusal {
+    fn from(why: E) -> Refusal {
+        Refusal { why: why.into(), is_temporary: false }
     }
 }
 
@@ -124,9 +124,9 @@ fn carry_bytes(plan: &Compiled, position: Position) -> impl Iterator<Item = (Nod
 }
 
 /// Refuses a plan that is too large for the view.
-fn storable(proposal: Result<Proposal, PlanError>) -> Result<Proposal, String> {
-    let proposal = proposal.map_err(|error| error.to_string())?;
-    check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+fn storable(proposal: Result<Proposal, PlanError>) -> Result<Proposal, RequestError> {
+    let proposal = proposal.map_err(|PlanError(why)| why)?;
+    check_plan(proposal.plan())?;
     Ok(proposal)
 }
 
@@ -137,8 +137,8 @@ impl Planner {
         proposal: Proposal,
         overlap: Overlap,
         mut reason: String,
-    ) -> Result<Approved, String> {
-        check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+    ) -> Result<Approved, RequestError> {
+        check_plan(proposal.plan())?;
         let held = match overlap {
             Overlap::Required => self.obstacle(&proposal).map_or(Ok(false), Err)?,
             Overlap::IfItFits => self.crowded_node(&proposal).is_some(),
@@ -151,7 +151,7 @@ impl Planner {
         Ok(Approved { plan: Arc::new(proposal.compiled), nodes: self.nodes.clone(), held, reason })
     }
 
-    pub fn first_plan(&self, target: &Target) -> Result<Approved, String> {
+    pub fn first_plan(&self, target: &Target) -> Result<Approved, RequestError> {
         let (mut proposal, mut reason) = (self.plan_for(target)?, "the first plan".to_owned());
         // Nothing shows yet how long its units would take to fill, and every switch away from it would inherit their gaps.
         if let Some(shorter) = self.with_units_of_a_frame(&proposal) {
@@ -177,7 +177,7 @@ impl Planner {
             proposal = shorter;
             reason += "; its spans were cut to a frame, as longer ones would stall output";
         }
-        check_plan(proposal.plan()).map_err(|error| error.to_string())?;
+        check_plan(proposal.plan())?;
         self.check_units_fit(&proposal.compiled)?;
         if let Some(why) = self.shortfall(&proposal.compiled).filter(|_| !switch.force) {
             return Err(why.into());
@@ -307,7 +307,7 @@ impl Planner {
     }
 
     /// A plan for what the operator asked. `Best` moves real work, if any plan that does can run.
-    fn plan_for(&self, target: &Target) -> Result<Proposal, String> {
+    fn plan_for(&self, target: &Target) -> Result<Proposal, RequestError> {
         let (graph, machines, nodes) = (&self.run.graph, &self.machines, &self.nodes);
         let search = Search::new(graph.clone(), machines.clone());
         let present = self.view.plans.log.last().filter(|_| self.view.plans.basis == *nodes);
@@ -373,7 +373,7 @@ impl Planner {
     pub fn obstacle(&self, new: &Proposal) -> Option<String> {
         let too_large = check_plan(new.plan()).err().map(|error| error.to_string());
         too_large
-            .or_else(|| self.check_units_fit(&new.compiled).err())
+            .or_else(|| self.check_units_fit(&new.compiled).err().map(|error| error.to_string()))
             .or_else(|| self.too_many_plans())
             .or_else(|| self.lagging_state(&new.compiled))
             .or_else(|| self.long_units(&new.compiled))
@@ -383,13 +383,13 @@ impl Planner {
     }
 
     /// A unit needs all its input on the disks at once. Those that are no longer than the present ones make nothing worse.
-    fn check_units_fit(&self, new: &Compiled) -> Result<(), String> {
+    fn check_units_fit(&self, new: &Compiled) -> Result<(), RequestError> {
         let span = span_to_hold(new);
         if span <= self.run.longest_span() {
             return Ok(());
         }
         check_disks(&self.view, &self.run.graph, span)
-            .map_err(|why| format!("with these units {why}, or use shorter spans"))
+            .map_err(|why| why.refusal(format!("with these units {why}, or use shorter spans")))
     }
 
     /// While plans overlap, a node keeps the kernels of all, and the carry that each old one hands over.
@@ -431,7 +431,7 @@ impl Planner {
     }
 
     /// The structure of a plan that is in force, on other nodes; or else whatever fits them.
-    pub fn place_again(&self, epoch: u64) -> Result<Proposal, String> {
+    pub fn place_again(&self, epoch: u64) -> Result<Proposal, RequestError> {
         let (plan, machines) = (self.run.plans.get(&epoch), &self.machines);
         // One that is proposed may bring an amendment with it.
         let graph = plan.map_or(&self.run.graph, |plan| &plan.graph);

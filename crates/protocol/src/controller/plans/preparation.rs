@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::Time;
 use crate::machine::ms;
 use crate::settings::RETRY_INTERVAL;
+use crate::wire::request::RequestError;
 
 /// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
 const MIN_TIMEOUT: Duration = ms(3000);
@@ -25,13 +26,13 @@ pub(in crate::controller) struct Unprepared {
     /// The epoch with which it began.
     pub attempt: u64,
     pub at: Time,
-    pub why: String,
+    pub why: RequestError,
 }
 
 impl Unprepared {
     /// A switch that was dropped is begun again. This ends that for a request that was made at `since`, if its own
     /// attempts have been timing out. One that has only waited behind them may need none of those nodes.
-    pub fn check(&self, last_attempt: Option<u64>, since: Time) -> Result<(), String> {
+    pub fn check(&self, last_attempt: Option<u64>, since: Time) -> Result<(), RequestError> {
         let is_last = last_attempt == Some(self.attempt) && self.at >= since + ATTEMPTS_TIMEOUT;
         if is_last { Err(self.why.clone()) } else { Ok(()) }
     }

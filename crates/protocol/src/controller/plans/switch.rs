@@ -15,7 +15,7 @@ use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
 use crate::controller::observed::Observed;
 use crate::controller::requests::Pending;
 use crate::model::view::{PlanEntry, Plans};
-use crate::wire::request::Target;
+use crate::wire::request::{RequestError, Target};
 
 pub const MAX_PLANS: usize = 3;
 
@@ -75,11 +75,11 @@ pub enum Placed {
     Unchanged,
     Propose(Approved),
     /// It does not fit the other nodes, for this reason, so the stragglers get more time.
-    Wait(String),
+    Wait(RequestError),
     Drop {
-        why: String,
+        why: RequestError,
         /// The reason to give any drains, if this was their last attempt.
-        refuses_drains: Option<String>,
+        refuses_drains: Option<RequestError>,
     },
 }
 
@@ -170,7 +170,7 @@ impl Switcher {
     ///
     /// Fewer nodes each need more memory. If that is too much, the proposal stands as it is, since the stragglers may
     /// yet get ready.
-    pub fn judge_placing(&mut self, seen: Observed, approved: Result<Approved, String>) -> Placed {
+    pub fn judge_placing(&mut self, seen: Observed, approved: Result<Approved, RequestError>) -> Placed {
         let switching = self.switching.as_ref().expect("a switch is under way");
         let has_timed_out = switching.preparation.has_timed_out(seen.now);
         let all_serve = switching.nodes.iter().all(|&node| seen.view().roster.serves(node));
@@ -184,7 +184,8 @@ impl Switcher {
             Ok(approved) => Placed::Propose(approved),
             Err(why) if all_serve && !has_timed_out => Placed::Wait(why),
             Err(why) => {
-                let why = format!("some nodes never got ready, and without them {why}");
+                let why =
+                    RequestError::Unprepared(format!("some nodes never got ready, and without them {why}"));
                 let (is_ordered, attempt) = (self.order.is_some(), switching.attempt);
                 // Without a node that has gone, the next attempt is for another plan.
                 if all_serve {
@@ -212,7 +213,7 @@ impl Switcher {
     }
 
     /// See [`Unprepared::check`].
-    pub fn check_attempts(&self, last_attempt: Option<u64>, since: Time) -> Result<(), String> {
+    pub fn check_attempts(&self, last_attempt: Option<u64>, since: Time) -> Result<(), RequestError> {
         self.unprepared.as_ref().map_or(Ok(()), |it| it.check(last_attempt, since))
     }
 

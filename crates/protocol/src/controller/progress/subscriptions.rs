@@ -2,6 +2,7 @@
 
 use crate::controller::observed::Observed;
 use crate::model::resolved_view::ResolvedRun;
+use crate::wire::request::RequestError;
 
 /// Where a reader starts, in tokens of its output.
 pub struct Start {
@@ -20,7 +21,7 @@ pub fn find_start(
     output: usize,
     from: Option<u64>,
     is_best_effort: bool,
-) -> Result<Start, String> {
+) -> Result<Start, RequestError> {
     let oldest = run.graph.output_before(&run.floor, output);
     let old = seen.view().subscriptions.iter().position(|old| old.name == name && old.output == output);
     let confirmed = old.map_or(oldest, |old| seen.view().subscriptions[old].confirmed);
@@ -31,12 +32,12 @@ pub fn find_start(
             true => format!("`{name}` is best-effort, so nothing was held for it; read it as such"),
             false => format!("all before {oldest} were confirmed, and their input was released"),
         };
-        return Err(format!("output {from} is gone: {why}"));
+        return Err(format!("output {from} is gone: {why}").into());
     }
     // A start confirms all that lies before it, so a mistaken one would release output that nobody has read.
     let length = run.length(run.graph.outputs[output].stream);
     if from > length.max(confirmed) {
-        return Err(format!("cannot start at token {from}: the output has only {length}"));
+        return Err(format!("cannot start at token {from}: the output has only {length}").into());
     }
     let confirmed = if old.is_some() { confirmed.min(from) } else { from };
     Ok(Start { old, from, confirmed })

@@ -17,6 +17,7 @@ use crate::model::block::Hash;
 use crate::model::storage::table_bytes;
 use crate::model::view::TableEntry;
 use crate::settings::upload_time;
+use crate::wire::request::RequestError;
 
 /// How long an update waits for the last nodes, so that it does not stall them when it takes effect.
 const TABLE_TIMEOUT: Duration = ms(5000);
@@ -52,7 +53,7 @@ impl StreamProgress {
 pub fn tables_with(
     seen: Observed,
     entry: &TableEntry,
-) -> Result<(Vec<TableEntry>, Option<Position>), String> {
+) -> Result<(Vec<TableEntry>, Option<Position>), RequestError> {
     if !has_room_for(seen, entry) {
         let problem =
             "the nodes hold as many versions as they have room for; try again once output has passed one";
@@ -65,12 +66,14 @@ pub fn tables_with(
     tables.push(TableEntry { from: None, expired: false, ..entry.clone() });
     let forgotten = forget_oldest(tables);
     check_disks(&view, &seen.running().graph, seen.running().longest_span()).map_err(|why| {
-        format!("with one more version of a table {why}, or try again once output has passed an older one")
+        why.refusal(format!(
+            "with one more version of a table {why}, or try again once output has passed an older one"
+        ))
     })?;
     Ok((view.tables.to_vec(), forgotten))
 }
 
-pub fn check_is_live(seen: Observed, table: usize) -> Result<(), String> {
+pub fn check_is_live(seen: Observed, table: usize) -> Result<(), RequestError> {
     let mut stages = seen.current(None)?.graph.stages.iter();
     if !stages.any(|stage| stage.tables.contains(&TableId(table))) {
         return Err("no stage of the running program uses that table".into());
@@ -117,9 +120,9 @@ fn horizon_after(seen: Observed, time: Duration) -> Position {
     Position(marks.horizon.0.max(marks.ingested.0 + ingress.at_pace(lead)) + ingress.at_pace(time))
 }
 
-pub fn too_late(seen: Observed) -> String {
+pub fn too_late(seen: Observed) -> RequestError {
     let earliest = earliest_update(seen).unwrap_or_default().0;
-    format!("too late: tables are final up to there; the earliest position that will do is {earliest}")
+    format!("too late: tables are final up to there; the earliest position that will do is {earliest}").into()
 }
 
 /// The indices of the versions that only a follower can still want.

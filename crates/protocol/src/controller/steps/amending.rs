@@ -14,7 +14,7 @@ use crate::controller::plans::planner::Refusal;
 use crate::controller::requests::{Outcome, Pending};
 use crate::model::view::{Amendment, AmendmentEntry, GuestEntry};
 use crate::wire::bounds::check_amendments;
-use crate::wire::request::{Addition, Reply};
+use crate::wire::request::{Addition, Reply, RequestError};
 
 impl Controller {
     pub(super) fn add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
@@ -47,7 +47,7 @@ impl Controller {
     }
 
     /// Commits the amendment that is proposed, if there is one. Returns the latest cut that its plan may have.
-    pub(super) fn commit_amendment(&mut self) -> Result<Position, String> {
+    pub(super) fn commit_amendment(&mut self) -> Result<Position, RequestError> {
         let Some(amendment) = self.view().amendments.proposed.clone() else { return Ok(Position(u64::MAX)) };
         let latest_cut = match &amendment {
             Amendment::Add(guest) => self.admit(guest).map(|()| guest.from)?,
@@ -65,16 +65,17 @@ impl Controller {
         Ok(latest_cut)
     }
 
-    fn admit(&mut self, guest: &GuestEntry) -> Result<(), String> {
+    fn admit(&mut self, guest: &GuestEntry) -> Result<(), RequestError> {
         let Baggage { tables, subscriptions } = self.switcher.take_baggage();
         if !can_start_at(self.observed(), guest.from) {
             return Err(format!(
                 "the stream reached the start of `{}` before the nodes were ready",
                 guest.name
-            ));
+            )
+            .into());
         }
         if !are_stored(self.observed(), &tables)? {
-            return Err(format!("the tables of `{}` are no longer on two nodes", guest.name));
+            return Err(format!("the tables of `{}` are no longer on two nodes", guest.name).into());
         }
         check_room_to_subscribe(self.observed(), &subscriptions)?;
         for entry in edit!(self, tables).iter_mut().filter(|entry| tables.contains(&entry.update)) {
@@ -101,7 +102,9 @@ impl Controller {
         let graph = self.observed().current(None)?.graph.clone();
         let outputs = graph.outputs_called(name);
         if outputs.is_empty() {
-            return Err(format!("the program has no output or guest `{name}`; `retune status` lists them"));
+            return Err(
+                format!("the program has no output or guest `{name}`; `retune status` lists them").into()
+            );
         }
         let (floor, since) = (self.view().marks.floor, *pending.since.get_or_insert(self.now));
         let finished = if discard_unread {
@@ -126,9 +129,9 @@ impl Controller {
         outputs: Vec<usize>,
         at: Position,
         fault: Option<Fault>,
-    ) -> Result<(), String> {
+    ) -> Result<(), RequestError> {
         let amendment = Amendment::Remove { outputs, at, fault };
-        check_amendments(&self.view().amendments, &amendment, 0).map_err(|error| error.to_string())?;
+        check_amendments(&self.view().amendments, &amendment, 0)?;
         if self.view().amendments.proposed.is_some() {
             self.drop_switch("the program was amended meanwhile");
         }

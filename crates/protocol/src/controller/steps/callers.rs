@@ -27,7 +27,8 @@ impl Controller {
         }
         let right = pending.request.right();
         match self.log.request_log(right).progress(&pending.origin, pending.id) {
-            Some(Progress::Answered(reply)) => return reply.map(Some),
+            Some(Progress::Answered(reply)) => return Ok(Some(reply?)),
+            Some(Progress::Refused(error)) => return Err(error),
             Some(Progress::Begun { epoch }) => (pending.has_begun, pending.epoch) = (true, epoch),
             None => {}
         }
@@ -35,7 +36,7 @@ impl Controller {
         let outcome = self.carry_out(pending);
         // A refusal is recorded too, or a late copy might act after its caller had been told that it failed.
         let progress = match outcome.clone().transpose() {
-            Some(reply) => Progress::Answered(reply),
+            Some(reply) => Progress::answered(reply),
             None if pending.has_begun && pending.epoch == epoch => return outcome,
             None => Progress::Begun { epoch: pending.epoch },
         };

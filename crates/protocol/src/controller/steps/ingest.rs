@@ -19,7 +19,7 @@ use crate::model::frames::frame_tokens;
 use crate::model::view::{Jury, Roster, RunId, SourceEntry};
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::Load;
-use crate::wire::request::{Adoption, Reply, Request};
+use crate::wire::request::{Adoption, Reply, Request, RequestError};
 use crate::{Link, Secret, Time};
 
 impl Controller {
@@ -34,7 +34,7 @@ impl Controller {
         self.observed().current(Some(run))?;
         let old = find_source(self.observed(), input, &range)?;
         if is_filler && !old.is_some_and(|old| self.view().sources[old].is_absent) {
-            return Err("the source is not absent".into());
+            return Err(RequestError::NotAbsent);
         }
         // A first incarnation scans nobody. Only a node's joining shows that our store has not forgotten others.
         if self.membership.reports().is_empty() {
@@ -54,7 +54,7 @@ impl Controller {
         Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
     }
 
-    fn add_source(&mut self, input: usize, range: Range<usize>) -> Result<SourceId, String> {
+    fn add_source(&mut self, input: usize, range: Range<usize>) -> Result<SourceId, RequestError> {
         check_new_source(self.observed(), input, range.len())?;
         edit!(self, sources).push(SourceEntry::new(input, range));
         Ok(self.view().sources.len() - 1)
@@ -98,8 +98,7 @@ impl Controller {
         let Adoption { found, write_offs, needs_jury, .. } = adoption;
         let jury_bytes =
             if needs_jury && self.view().sources[source].jury.is_none() { Jury::MAX_BYTES } else { 0 };
-        check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes)
-            .map_err(|error| error.to_string())?;
+        check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes)?;
         if write_offs.is_some() {
             self.expel_written_off();
         }
@@ -131,7 +130,7 @@ impl Controller {
             return Ok(None);
         }
         let added = note.len().saturating_sub(self.view().sources[source].note.len());
-        check_sources(self.view(), added).map_err(|error| error.to_string())?;
+        check_sources(self.view(), added)?;
         let entry = &mut edit!(self, sources)[source];
         (entry.acknowledged, entry.note) = (entry.acknowledged.max(acknowledged), note);
         entry.last_mark = pending.id;
@@ -223,7 +222,7 @@ impl Controller {
             }
         }
         if is_full(self) {
-            return Err(format!("the input that is still held has {MAX_FILLS} fills already"));
+            return Err(format!("the input that is still held has {MAX_FILLS} fills already").into());
         }
         edit!(self, sources)[source].fills.extend(gaps);
         DONE

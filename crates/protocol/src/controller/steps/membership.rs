@@ -16,7 +16,7 @@ use crate::controller::observed::observed;
 use crate::model::view::{Member, Profile, Standing, State};
 use crate::wire::bounds::Checked;
 use crate::wire::report::NodeReport;
-use crate::wire::request::Request;
+use crate::wire::request::{Request, RequestError};
 use crate::{Link, Time};
 
 impl Controller {
@@ -129,7 +129,11 @@ impl Controller {
         }
     }
 
-    pub(in crate::controller) fn forget(&mut self, node: NodeId, accept_loss: bool) -> Result<(), String> {
+    pub(in crate::controller) fn forget(
+        &mut self,
+        node: NodeId,
+        accept_loss: bool,
+    ) -> Result<(), RequestError> {
         let standing = standing_once_forgotten(self.observed(), node, accept_loss)?;
         edit!(self, roster)[node].standing = standing;
         Ok(())
@@ -164,7 +168,7 @@ impl Controller {
     }
 
     /// Undoes the drain of every node that the plan counts on, as no switch can leave them out, and tells whoever asked.
-    pub(in crate::controller) fn refuse_drains(&mut self, why: &str) {
+    pub(in crate::controller) fn refuse_drains(&mut self, cause: &RequestError) {
         for node in self.view().plans.basis.clone() {
             if self.view().roster[node].state != State::Draining {
                 continue;
@@ -172,11 +176,15 @@ impl Controller {
             self.undo_drain(node);
             let name = self.view().roster.name(node).to_owned();
             let why = format!(
-                "{name} stays in service, since without it {why}. To accept a stall, first run \
+                "{name} stays in service, since without it {cause}. To accept a stall, first run \
                  `retune switch --without {name} --stop-the-world`"
             );
+            let refusal = match cause {
+                RequestError::Unprepared(_) => RequestError::Unprepared(why.clone()),
+                _ => RequestError::Other(why.clone()),
+            };
             self.callers.refuse(
-                &why,
+                &refusal,
                 |pending| matches!(&pending.request, Request::Drain { node, undo: false } if *node == name),
             );
             self.decide(None, why);
@@ -184,7 +192,7 @@ impl Controller {
     }
 
     /// Returns whether the node is drained by now.
-    pub(in crate::controller) fn drain(&mut self, node: NodeId) -> Result<bool, String> {
+    pub(in crate::controller) fn drain(&mut self, node: NodeId) -> Result<bool, RequestError> {
         let step = next_drain_step(self.observed(), node)?;
         self.membership.note_drain(self.now, self.log.next(), step);
         let next = match step {
@@ -319,7 +327,7 @@ mod tests {
         assert!(forget(&mut cluster).is_err());
         let run = cluster.0.view().run_id();
         cluster.0.heartbeat(N1, None, NodeReport { run, unreadable_copies: 1, ..NodeReport::default() });
-        assert!(forget(&mut cluster).unwrap_err().contains("n1 has copies that cannot be read"));
+        assert!(forget(&mut cluster).unwrap_err().to_string().contains("n1 has copies that cannot be read"));
         cluster.report(N1);
         assert_eq!(forget(&mut cluster), Ok(()));
     }
@@ -331,7 +339,7 @@ mod tests {
         edit!(cluster.0, marks).snapshot = vec![N0];
         edit!(cluster.0, roster)[N0].state = State::Down;
         cluster.report(N1);
-        assert!(cluster.0.forget(N0, false).unwrap_err().contains("a snapshot"));
+        assert!(cluster.0.forget(N0, false).unwrap_err().to_string().contains("a snapshot"));
         let (run, snapshots) = (cluster.0.view().run_id(), vec![Position(0)]);
         cluster.0.heartbeat(N1, None, NodeReport { run, snapshots, ..NodeReport::default() });
         assert_eq!(cluster.0.forget(N0, false), Ok(()));

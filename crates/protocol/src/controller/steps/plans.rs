@@ -1,5 +1,6 @@
 //! Edits the view's plans: proposes, commits, drops and retires them. The decisions are made in `plans/`.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use retune_compiler::NodeId;
@@ -19,7 +20,7 @@ use crate::controller::plans::trial::TrialVerdict;
 use crate::controller::plans::tuning::Verdict;
 use crate::controller::requests::{Outcome, Pending};
 use crate::model::view::{Amendment, PlanEntry};
-use crate::wire::request::{Request, Switch, Target};
+use crate::wire::request::{Request, RequestError, Switch, Target};
 use crate::wire::status::DecisionKind;
 
 impl Controller {
@@ -74,11 +75,11 @@ impl Controller {
         match self.switcher.advance(observed!(self), &mut self.jobs) {
             Advance::Wait => {}
             Advance::Commit => self.commit_plan(),
-            Advance::Drop(why) => self.drop_switch(&why),
+            Advance::Drop(why) => self.drop_switch(why),
         }
     }
 
-    pub(in crate::controller) fn finish_leaving_out(&mut self, approved: Result<Approved, String>) {
+    pub(in crate::controller) fn finish_leaving_out(&mut self, approved: Result<Approved, RequestError>) {
         match self.switcher.judge_placing(observed!(self), approved) {
             Placed::Unchanged => {}
             Placed::Propose(approved) => _ = self.propose(approved),
@@ -86,7 +87,7 @@ impl Controller {
                 self.decide(None, format!("a switch waits for slow nodes; without them, {why}"))
             }
             Placed::Drop { why, refuses_drains } => {
-                self.drop_switch(&why);
+                self.drop_switch(why);
                 refuses_drains.inspect(|why| self.obstruct_drains(why, false));
             }
         }
@@ -101,7 +102,7 @@ impl Controller {
         self.log.draft.refresh();
     }
 
-    pub(super) fn drop_switch(&mut self, why: &str) {
+    pub(super) fn drop_switch(&mut self, why: impl Display) {
         self.withdraw_proposal();
         self.decide(None, format!("a switch was dropped, because {why}"));
     }
@@ -114,7 +115,7 @@ impl Controller {
         );
         let cut = match self.commit_amendment() {
             Ok(latest) => usual.min(Position(latest.0 - latest.0 % grid)),
-            Err(why) => return self.drop_switch(&why),
+            Err(why) => return self.drop_switch(why),
         };
         let Committed { epoch, nodes, reason } =
             self.switcher.commit(self.now, edit!(self, plans), cut, is_amending);
@@ -160,7 +161,7 @@ impl Controller {
         }
     }
 
-    pub(in crate::controller) fn finish_first_plan(&mut self, approved: Result<Approved, String>) {
+    pub(in crate::controller) fn finish_first_plan(&mut self, approved: Result<Approved, RequestError>) {
         self.switcher.made_first_plan(self.now);
         match approved {
             Ok(approved) => _ = self.propose(approved),
@@ -203,7 +204,7 @@ impl Controller {
     }
 
     /// A drain waits for a better moment as long as an operator's switch would.
-    fn obstruct_drains(&mut self, why: &str, is_temporary: bool) {
+    fn obstruct_drains(&mut self, why: &RequestError, is_temporary: bool) {
         let can_wait = is_temporary && self.now < self.membership.drain_began() + STALL_TIMEOUT;
         if !can_wait && needed_overlap(self.observed()) == Overlap::Required {
             self.refuse_drains(why);
@@ -245,7 +246,7 @@ impl Controller {
         };
         let is_ordered = self.switcher.is_ordered() && view.amendments.proposed.is_none();
         let (is_first, last_ordered) = (view.plans.log.is_empty(), view.plans.last_ordered);
-        self.callers.refuse(&why, |pending| match &pending.request {
+        self.callers.refuse(&RequestError::Unbuildable(why.clone()), |pending| match &pending.request {
             Request::Add(addition) => Some(addition.id) == guest,
             _ => is_ordered && pending.epoch.is_some_and(|epoch| epoch > last_ordered),
         });
@@ -253,7 +254,7 @@ impl Controller {
         if is_first {
             edit!(self, marks).fault = Some(fault);
         }
-        self.drop_switch(&why);
+        self.drop_switch(why);
         self.switcher.back_off(self.now);
         self.switcher.hold_tuner(observed!(self));
     }
@@ -272,7 +273,7 @@ impl Controller {
             edit!(self, plans).log.retain(|entry| entry.epoch != epoch);
             return self.log.draft.refresh();
         };
-        self.callers.refuse(&why, |pending| pending.epoch == Some(epoch));
+        self.callers.refuse(&RequestError::Unbuildable(why.clone()), |pending| pending.epoch == Some(epoch));
         if !self.switcher.may_replan(self.now, &self.jobs) {
             return;
         }

@@ -26,7 +26,7 @@ impl Controller {
         if let Some(Prepared::Refused(why)) = &pending.prepared {
             return Err(why.clone());
         }
-        check_room(self.view(), &pending.request).map_err(|error| error.to_string())?;
+        check_room(self.view(), &pending.request)?;
         let outcome = match pending.request.clone() {
             Request::Submit(submission) => self.submit(submission, pending),
             Request::Submitting { run } => {
@@ -144,7 +144,8 @@ impl Controller {
                         format!("{file} has halted, but its run stays until `retune stop` discards it")
                     }
                     state => format!("{file} is {state}; `retune stop` ends it"),
-                });
+                }
+                .into());
             }
             None => {}
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_LEDGER_BYTES;
 use crate::wire::bounds::encoded_bytes;
-use crate::wire::request::{Origin, Reply};
+use crate::wire::request::{Origin, Reply, RequestError};
 
 /// A longer reason for a refusal is cut short.
 const MAX_REASON_BYTES: usize = 512;
@@ -35,10 +35,25 @@ struct Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Progress {
     /// It has been taken up, and is waiting. A switch has an `epoch` once its plan is proposed.
-    Begun {
-        epoch: Option<u64>,
-    },
+    Begun { epoch: Option<u64> },
+    /// It was granted, or refused with the text of a [`RequestError::Other`].
     Answered(Result<Reply, String>),
+    /// It was refused for any other cause.
+    Refused(RequestError),
+}
+
+impl Progress {
+    pub fn answered(reply: Result<Reply, RequestError>) -> Progress {
+        let mut error = match reply {
+            Ok(reply) => return Progress::Answered(Ok(reply)),
+            Err(error) => error,
+        };
+        error.truncate(MAX_REASON_BYTES);
+        match error {
+            RequestError::Other(why) => Progress::Answered(Err(why)),
+            error => Progress::Refused(error),
+        }
+    }
 }
 
 impl RequestLog {
@@ -53,10 +68,7 @@ impl RequestLog {
     }
 
     /// `version` is the one that will commit the entry.
-    pub(crate) fn record(&mut self, origin: &Origin, id: u64, mut progress: Progress, version: u64) {
-        if let Progress::Answered(Err(reason)) = &mut progress {
-            reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
-        }
+    pub(crate) fn record(&mut self, origin: &Origin, id: u64, progress: Progress, version: u64) {
         self.entries.retain(|entry| (entry.client, entry.id) != (origin.client, id));
         self.entries.push_back(Entry { client: origin.client, id, version, progress });
         // With room for `evicted` to grow.
@@ -92,8 +104,8 @@ mod tests {
     fn it_stays_small_and_never_takes_an_evicted_request_for_a_new_one() {
         let mut request_log = RequestLog::default();
         for id in 0..5000 {
-            let reply = if id % 50 == 0 { Err("é".repeat(5000)) } else { Ok(Reply::Done) };
-            request_log.record(&origin(u64::MAX, id), id, Progress::Answered(reply), id + 1);
+            let reply = if id % 50 == 0 { Err("é".repeat(5000).into()) } else { Ok(Reply::Done) };
+            request_log.record(&origin(u64::MAX, id), id, Progress::answered(reply), id + 1);
         }
         assert!(postcard::to_stdvec(&request_log).unwrap().len() <= MAX_LEDGER_BYTES);
         assert!((0..5000).all(|id| request_log.progress(&origin(u64::MAX, id), id).is_some()));

@@ -13,6 +13,7 @@ use crate::model::frames::input_width;
 use crate::model::resolved_view::ResolvedRun;
 use crate::wire::gateway::{GatewayReply, GatewayReport, Progress, SourceProgress};
 use crate::wire::report::ClientReport;
+use crate::wire::request::RequestError;
 
 impl Ingest {
     pub fn hear_gateway(
@@ -20,7 +21,7 @@ impl Ingest {
         seen: Observed,
         link: Link,
         report: GatewayReport,
-    ) -> Result<GatewayReply, String> {
+    ) -> Result<GatewayReply, RequestError> {
         let [samples, flags] = report.inputs.map(|input| find_source(seen, input, &report.antennas));
         let (samples, flags) = (samples?, flags?);
         let run = seen.current(None)?;
