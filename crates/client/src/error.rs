@@ -30,6 +30,10 @@ pub enum Error {
     File(#[from] retune_formats::Error),
     #[error("cannot listen for packets: {0}")]
     Listen(std::io::Error),
+    #[error("stopped before all that had arrived was acknowledged; the rest was left to the salvage file")]
+    Abandoned,
+    #[error("{packets} packets are lost, since {} could not take them: {why}", path.display())]
+    Unsaved { packets: u64, path: std::path::PathBuf, why: String },
     #[error("cannot write {}: {reason}", path.display())]
     Write { path: std::path::PathBuf, reason: std::io::Error },
     #[error("{} already exists, and is not an earlier part of this recording", .0.display())]

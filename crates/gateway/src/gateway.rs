@@ -98,7 +98,13 @@ impl Gateway {
         let expected = expected.max(self.window.floor());
         let max_ahead = if may_be_further { settings.longest_gap } else { 0 };
         let timestamp = piece.timestamp.unwrap_near(settings.origin.saturating_add(expected), max_ahead);
-        let span = piece.locate(settings, timestamp, expected)?;
+        let span = piece.locate(settings, timestamp, expected).inspect_err(|_| {
+            // A sender of this observation may end it, even if it sends for another slice of a multicast group.
+            let position = timestamp.checked_sub(settings.origin);
+            if position.is_some_and(|it| it.abs_diff(expected) <= settings.longest_gap) {
+                self.ending.hear_samples(arrival, piece.sender);
+            }
+        })?;
         if span.bytes.len() < piece.bytes.len() {
             let bytes = Bytes::copy_from_slice(&piece.bytes[..piece.bytes.len() - span.bytes.len()]);
             self.window.push_salvage(Salvaged { cause: Cause::Late, timestamp, antenna, offset, bytes });

@@ -3,12 +3,12 @@
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use retune_client::find_input;
-use retune_client::gateway::{self, GatewayOptions, Monitor, Role, Subnet};
-use retune_formats::spead::Counts;
+use retune_client::gateway::{self, Counts, GatewayOptions, Monitor, Role, Subnet};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -72,6 +72,26 @@ pub struct Gateway {
     // is one observation. See journal/bugs/B17-old-stop-heap.md.
     #[arg(long)]
     close: bool,
+    /// The folder for a pcap file of all that was heard and could not be stored [default: the current one]
+    #[arg(long, value_name = "FOLDER")]
+    salvage: Option<PathBuf>,
+    /// The most that file may take. Packets beyond it are lost, and the gateway then ends with an error
+    #[arg(long, value_name = "SIZE", value_parser = bytes, default_value = "4GiB")]
+    salvage_limit: f64,
+    /// Join packets by heap number, for senders that cannot repeat their item pointers. Risk: if a sender restarts or
+    /// reuses a number while packets are lost or reordered, wrong samples are stored and flagged as real
+    // Streams heaps of several packets of which only the first has a timestamp; the rest are otherwise salvaged.
+    // Off because no receiver can tell such a packet from one of another heap with the same number: in a model
+    // with restarts and loss, 476 of 1,000 runs stored wrong samples. Turn it on only for a sender that cannot
+    // be changed, and that stays silent for --wait when it restarts. See journal/gateway-decoding.md.
+    #[arg(long)]
+    join_heaps: bool,
+    /// Salvage a sender's heaps until its descriptors have confirmed the type of its samples
+    // Keeps a sender of another type from being misread before its first descriptors. Off because descriptors
+    // are optional, and a restarted gateway would stream nothing until they are repeated. Turn it on if all
+    // senders repeat theirs, and their type can change. See journal/gateway-decoding.md.
+    #[arg(long)]
+    require_descriptors: bool,
     #[command(flatten)]
     slice: SliceArgs,
 }
@@ -104,6 +124,10 @@ impl Gateway {
                 senders: self.senders,
                 link: self.link,
                 advertise: self.advertise,
+                salvage: self.salvage,
+                max_salvage_bytes: self.salvage_limit as u64,
+                joins_heaps: self.join_heaps,
+                requires_descriptors: self.require_descriptors,
             };
             let socket = gateway::bind(&client, self.listen, self.interface).into_diagnostic()?;
             let address = socket.local_addr().into_diagnostic()?;
@@ -124,16 +148,19 @@ impl Gateway {
             let monitor = gateway.monitor();
             // A second signal is for when the cluster is not there to take the last samples.
             let stop = async {
-                for _ in 0..2 {
+                for action in [Monitor::stop, Monitor::abandon] {
                     tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
-                    monitor.stop();
+                    action(&monitor);
                 }
+                std::future::pending::<Infallible>().await
             };
-            tokio::select! {
-                counts = gateway.run(announce) => counts.map(|counts| report(&counts)).into_diagnostic(),
+            let outcome = tokio::select! {
+                outcome = gateway.run(announce) => outcome,
                 never = keep_reporting(&monitor, self.report) => match never {},
-                () = stop => miette::bail!("stopped before all that had arrived was acknowledged"),
-            }
+                never = stop => match never {},
+            };
+            report(&monitor.counts());
+            outcome.map(drop).into_diagnostic()
         })
     }
 }

@@ -1,43 +1,45 @@
-//! The direct links between the gateways of a slice, which carry their notices with or without a controller.
+//! The direct links between the gateways of a slice, which carry the active one's summaries and the standbys' samples.
 //!
-//! One gateway *calls* with its notice, and the other answers with its own. Each tries to call the other, so one way
-//! through a firewall is enough. A link has one notice under way at a time, which bounds its memory.
+//! One gateway *calls* and the other answers. Each tries to call the other, so one way through a firewall is enough.
+//! A link has one message under way at a time, which bounds its memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use bytes::Bytes;
-use retune_formats::spead::Settings;
-use retune_net::{Event, Limits, LinkError, Listener, Right, Switchboard};
+use retune_gateway::{Gateway as Machine, Summary, Supply};
+use retune_net::{Event, Limits, Listener, Right, Switchboard};
 use retune_protocol::Message;
 use retune_protocol::block::checksum;
+use retune_protocol::gateway::{Contact, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::notice::Contact;
-use super::pool::{LINK_TIMEOUT, MAX_PEERS, PEER_TIMEOUT, Pool};
-use super::shared::SharedPool;
-use super::{GatewayOptions, Monitor};
+use super::GatewayOptions;
+use super::reporter::Reporter;
+use super::shared::Shared;
 use crate::Result;
 use crate::driver::Access;
 
-/// The time from an answer to the next call: usually, while patches flow, and after a failure.
+/// The time from an answer to the next call, unless samples are flowing, and the same after a failure.
 const CALL_INTERVAL: Duration = Duration::from_millis(20);
-const PATCH_INTERVAL: Duration = Duration::from_millis(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A link on which nothing has come for this long does not work.
+const LINK_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_SUPPLIES: usize = 8;
+/// This leaves room for a summary, and for the places of many small supplies.
+const MAX_BODY_BYTES: usize = 4 * MAX_SUPPLIES * Supply::MAX_BYTES;
+const MAX_CALLERS: usize = 64;
 
 pub(super) struct Links {
     board: Switchboard<Link, Envelope>,
     contact: Contact,
+    heap_antennas: usize,
     /// Both are by the other gateway's id.
     calls: BTreeMap<u64, Call>,
     callers: BTreeMap<u64, Caller>,
-    /// Those that have ever answered a call. Of any other, a refusal may only mean that its address is wrong.
-    answered: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -47,21 +49,32 @@ enum Link {
     Caller(u64),
 }
 
-/// Its body is a notice.
+/// The head of a message.
 #[derive(Serialize, Deserialize)]
 struct Envelope {
     from: u64,
     /// A gateway of another slice may have been given the port of one that has exited.
     to: u64,
+    /// Bodies count in heaps' groups of antennas, so both gateways must have the same.
+    heap_antennas: usize,
     checksum: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Body {
+    summary: Option<Summary>,
+    supplies: Vec<Supply>,
+    /// Whether the supplies that it answers were of no use, as when the buffer is full.
+    is_sated: bool,
 }
 
 struct Call {
     /// When to call next, or to give up the answer that is awaited.
     due: Instant,
     is_awaited: bool,
-    /// When to tell the operator, unless it is answered before. `None` once that is done.
-    warn_at: Option<Instant>,
+    /// When the other gateway was last heard over any link, or else first known of.
+    heard_at: Instant,
+    has_warned: bool,
 }
 
 struct Caller {
@@ -69,8 +82,24 @@ struct Caller {
     heard_at: Instant,
 }
 
+impl Body {
+    /// Gives this to the machine, and returns the answer.
+    fn answer(mut self, machine: &mut Machine) -> Body {
+        let supplied = machine.counts().supplied_samples;
+        self.supplies.iter().for_each(|supply| machine.handle_supply(supply));
+        let is_sated = !self.supplies.is_empty() && machine.counts().supplied_samples == supplied;
+        let mut supplies = Vec::new();
+        if let Some(summary) = &mut self.summary {
+            machine.handle_summary(summary);
+            let count = if self.is_sated { 0 } else { MAX_SUPPLIES };
+            supplies.extend(std::iter::from_fn(|| machine.poll_supply(summary)).take(count));
+        }
+        Body { summary: machine.summary(), supplies, is_sated }
+    }
+}
+
 impl Links {
-    pub async fn open(access: &Access, options: &GatewayOptions, settings: &Settings) -> Result<Links> {
+    pub async fn open(access: &Access, options: &GatewayOptions) -> Result<Links> {
         let security = access.security.clone().always_encrypted();
         let address = match &options.link {
             Some(address) => *address,
@@ -86,33 +115,28 @@ impl Links {
             address: options.advertise.clone().unwrap_or(reached_at.to_string()),
             is_member: security.right() == Right::Member,
         };
-        let notice_bytes = Pool::max_notice_bytes(settings);
         let limits = Limits {
             head_bytes: 1 << 10,
-            body_bytes: notice_bytes,
-            intake_bytes: 4 * notice_bytes,
-            outbox_bytes: notice_bytes,
-            callers: 2 * MAX_PEERS,
+            body_bytes: MAX_BODY_BYTES,
+            intake_bytes: 2 * MAX_BODY_BYTES,
+            outbox_bytes: MAX_BODY_BYTES,
+            callers: MAX_CALLERS,
             ..Limits::default()
         };
         let mut board = Switchboard::new(security, Message::VERSION, limits);
         board.listen(listener, Link::Caller, |_| Right::Feed);
-        Ok(Links {
-            board,
-            contact,
-            calls: BTreeMap::new(),
-            callers: BTreeMap::new(),
-            answered: BTreeSet::new(),
-        })
+        let heap_antennas = options.heap_antennas;
+        Ok(Links { board, contact, heap_antennas, calls: BTreeMap::new(), callers: BTreeMap::new() })
     }
 
     pub fn contact(&self) -> Contact {
         self.contact.clone()
     }
 
-    pub async fn run(mut self, pool: &SharedPool, monitor: &Monitor) -> Infallible {
+    pub async fn run(&mut self, shared: &Shared, reporter: &Reporter) -> Infallible {
         loop {
-            pool.look(|pool| self.call(pool));
+            self.update_routes(&reporter.peers());
+            self.call(shared);
             let next =
                 self.calls.values().map(|call| call.due).fold(Instant::now() + CALL_INTERVAL, Instant::min);
             let event =
@@ -120,71 +144,79 @@ impl Links {
             match event {
                 Event::Accepted { .. } | Event::Arriving { .. } => {}
                 Event::Message { link, message, body, checksum } => {
-                    let mut supplied = None;
-                    if message.checksum == checksum && self.is_expected(link, &message) {
-                        pool.change(|pool| supplied = pool.read_linked(message.from, &body));
-                    }
-                    monitor.count_supplied(supplied.unwrap_or(0));
-                    match supplied {
-                        Some(_) => pool.look(|pool| self.heard(link, message.from, pool)),
-                        None => self.hang_up(link),
+                    let is_sound = message.checksum == checksum && self.is_expected(link, &message);
+                    match is_sound.then(|| postcard::from_bytes(&body)) {
+                        Some(Ok(body)) => self.heard(link, message.from, body, shared),
+                        _ => self.hang_up(link),
                     }
                 }
                 Event::Lost { link, why } => {
                     tracing::debug!(%why, "lost a link to another gateway");
-                    if let (Link::Dialled(id), LinkError::Io(error)) = (link, &why)
-                        && error.kind() == ErrorKind::ConnectionRefused
-                        && self.answered.contains(&id)
-                    {
-                        pool.change(|pool| pool.note_refusal(id));
-                    }
                     self.hang_up(link);
                 }
             }
         }
     }
 
-    /// Makes the calls that are due, and drops the links that are of no more use.
-    fn call(&mut self, pool: &Pool) {
+    /// Stays for a few more calls, so that the standbys learn what was stored last, and need not salvage it.
+    pub async fn take_leave(&mut self, shared: &Shared, reporter: &Reporter) {
+        if self.board.links().next().is_some() {
+            _ = timeout(5 * CALL_INTERVAL, self.run(shared, reporter)).await;
+        }
+    }
+
+    /// Adds the gateways that the controller knows of, and drops the links that are of no more use.
+    fn update_routes(&mut self, peers: &[Peer]) {
         let now = Instant::now();
         for (_, caller) in self.callers.extract_if(.., |_, caller| now - caller.heard_at > LINK_TIMEOUT) {
             self.board.close(caller.link);
         }
-        self.answered.retain(|&id| pool.contacts().any(|it| it.id == id));
-        // Where both have got through, the one with the lower id goes on calling.
-        let is_ours_to_call = |it: &&Contact| {
-            self.contact.id < it.id || !self.callers.contains_key(&it.id) || !self.answered.contains(&it.id)
+        // A link that works is kept, since the other gateway may have lost only the controller.
+        let is_gone = |id: &u64, call: &mut Call| {
+            now - call.heard_at > LINK_TIMEOUT && peers.iter().all(|it| it.contact.id != *id)
         };
-        let contacts: Vec<_> = pool.contacts().filter(is_ours_to_call).collect();
-        for (id, _) in self.calls.extract_if(.., |&id, _| contacts.iter().all(|it| it.id != id)) {
+        for (id, _) in self.calls.extract_if(.., is_gone) {
             self.board.forget(Link::Dialled(id));
         }
-        for Contact { id, address, is_member } in contacts {
-            let link = Link::Dialled(*id);
+        for Peer { contact: Contact { id, address, is_member }, age, .. } in peers {
             let call = self.calls.entry(*id).or_insert_with(|| {
                 let right = if *is_member { Right::Member } else { Right::Feed };
-                self.board.route_to_client(link, address.clone(), right);
-                Call { due: now, is_awaited: false, warn_at: Some(now + PEER_TIMEOUT) }
+                self.board.route_to_client(Link::Dialled(*id), address.clone(), right);
+                Call { due: now, is_awaited: false, heard_at: now, has_warned: false }
             });
-            if call.warn_at.take_if(|at| *at <= now && pool.is_only_relayed(*id)).is_some() {
+            if now - call.heard_at > *age + 2 * LINK_TIMEOUT && !std::mem::replace(&mut call.has_warned, true)
+            {
                 tracing::warn!(
                     address,
-                    "another gateway is out of reach, so pooling needs the controller; see --link"
+                    "another gateway is out of reach, so a standby salvages all that it hears; see --link, and give \
+                     both the same --heap-antennas"
                 );
             }
-            if call.due <= now {
-                if call.is_awaited {
-                    // A connection that has been cut may take far longer to recover than a new one to open.
-                    self.board.close(link);
-                }
-                (call.due, call.is_awaited) = (now + LINK_TIMEOUT, true);
-                self.send(link, *id, pool.linked_notice(*id));
+        }
+    }
+
+    /// Makes the calls that are due.
+    fn call(&mut self, shared: &Shared) {
+        let now = Instant::now();
+        while let Some((&id, call)) = self.calls.iter_mut().find(|(_, call)| call.due <= now) {
+            if std::mem::take(&mut call.is_awaited) {
+                // A connection that has been cut may take far longer to recover than a new one to open.
+                self.board.close(Link::Dialled(id));
+            }
+            // Where both have got through, the one with the lower id goes on calling.
+            if id < self.contact.id
+                && self.callers.get(&id).is_some_and(|it| now - it.heard_at < RETRY_INTERVAL)
+            {
+                call.due = now + CALL_INTERVAL;
+            } else {
+                let summary = shared.lock().machine.summary();
+                self.send(Link::Dialled(id), id, &Body { summary, ..Body::default() });
             }
         }
     }
 
     fn is_expected(&self, link: Link, envelope: &Envelope) -> bool {
-        envelope.to == self.contact.id
+        (envelope.to, envelope.heap_antennas) == (self.contact.id, self.heap_antennas)
             && match link {
                 Link::Dialled(id) => envelope.from == id,
                 Link::Caller(_) => {
@@ -193,23 +225,33 @@ impl Links {
             }
     }
 
-    fn heard(&mut self, link: Link, from: u64, pool: &Pool) {
-        let now = Instant::now();
+    fn heard(&mut self, link: Link, from: u64, body: Body, shared: &Shared) {
+        let (now, was_supplied) = (Instant::now(), !body.supplies.is_empty());
+        let answer = shared.change(|machine, _| body.answer(machine));
+        if let Some(call) = self.calls.get_mut(&from) {
+            (call.heard_at, call.has_warned) = (now, false);
+            if let Link::Dialled(_) = link {
+                (call.due, call.is_awaited) = (now + CALL_INTERVAL, false);
+            }
+        }
         if let Link::Caller(_) = link {
             let earlier = self.callers.insert(from, Caller { link, heard_at: now });
             if let Some(earlier) = earlier.filter(|it| it.link != link) {
                 self.board.close(earlier.link);
             }
-            self.send(link, from, pool.linked_notice(from));
-        } else if let Some(call) = self.calls.get_mut(&from) {
-            self.answered.insert(from);
-            let interval = if pool.is_patching_with(from) { PATCH_INTERVAL } else { CALL_INTERVAL };
-            *call = Call { due: now + interval, is_awaited: false, warn_at: Some(now + PEER_TIMEOUT) };
+            self.send(link, from, &answer);
+        } else if !answer.supplies.is_empty() || (was_supplied && !answer.is_sated) {
+            self.send(link, from, &answer);
         }
     }
 
-    fn send(&mut self, link: Link, to: u64, notice: Bytes) {
-        self.board.send(link, &Envelope { from: self.contact.id, to, checksum: checksum(&notice) }, notice);
+    fn send(&mut self, link: Link, to: u64, body: &Body) {
+        if let (Link::Dialled(_), Some(call)) = (link, self.calls.get_mut(&to)) {
+            (call.due, call.is_awaited) = (Instant::now() + LINK_TIMEOUT, true);
+        }
+        let body = postcard::to_stdvec(body).expect("it is plain data");
+        let (from, heap_antennas) = (self.contact.id, self.heap_antennas);
+        self.board.send(link, &Envelope { from, to, heap_antennas, checksum: checksum(&body) }, body.into());
     }
 
     fn hang_up(&mut self, link: Link) {

@@ -7,31 +7,29 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
-use retune_buffer::Buffer;
-use retune_formats::spead::Settings;
+use retune_gateway::REPORT_INTERVAL;
 use retune_protocol::Source as StateMachine;
 use retune_protocol::view::{OPEN_END, SourceEntry};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use super::active::send_closed;
 use super::note::Note;
-use super::shared::SharedPool;
-use super::standby::PROBE_INTERVAL;
-use super::{Supply, probe};
+use super::post::Inlet;
+use super::shared::Shared;
 use crate::{Client, Failure, Result, Retrieval, Retriever, SourceOptions, find_input};
 
 /// Brings both inputs up to position `end`.
 pub(super) async fn mend(
     client: &Client,
-    samples: &mut Supply,
-    flags: &mut Supply,
-    pool: &SharedPool,
-    settings: &Settings,
+    samples: &mut Inlet,
+    flags: &mut Inlet,
+    shared: &Shared,
+    antennas: &Range<usize>,
     end: u64,
 ) -> Result<()> {
-    let (retriever, antennas) = (client.retriever().await?, &settings.antennas);
+    let retriever = client.retriever().await?;
     let (receipts, strays) = (samples.source.receipts(), flags.strays(&retriever, antennas).await?);
     let mut reading = FlagReader { retriever: &retriever, samples: samples.input, antennas, flags, strays };
     // The flags follow as the samples are acknowledged. The disks may not hold all of those, and free none without flags.
@@ -43,56 +41,26 @@ pub(super) async fn mend(
         }
         Ok(())
     };
-    tokio::try_join!(mend_samples(&retriever, samples, pool, settings, end), mend_flags).map(drop)
+    tokio::try_join!(mend_samples(&retriever, samples, shared, antennas, end), mend_flags).map(drop)
 }
 
 async fn mend_samples(
     retriever: &Retriever,
-    samples: &mut Supply,
-    pool: &SharedPool,
-    settings: &Settings,
+    samples: &mut Inlet,
+    shared: &Shared,
+    antennas: &Range<usize>,
     end: u64,
 ) -> Result<()> {
-    let (token_bytes, floor) = (samples.source.shape().bytes(), pool.look(|pool| pool.backlog.floor()));
-    let mut patience = 2 * settings.wait;
-    for (gap_end, stray) in
-        samples.strays(retriever, &settings.antennas).await?.into_iter().chain([(end, Bytes::new())])
-    {
-        while let position = samples.source.position()
+    let (strays, source) = (samples.strays(retriever, antennas).await?, &mut samples.source);
+    for (gap_end, stray) in strays.into_iter().chain([(end, Bytes::new())]) {
+        while let position = source.position()
             && position < gap_end
         {
-            let until = if position < floor { floor.min(gap_end) } else { gap_end };
-            let bytes = samples.source.frame_rest().min(until - position) as usize * token_bytes;
-            let heard = if position < floor { None } else { heard(pool, position, &mut patience).await };
-            let piece =
-                heard.map_or_else(|| Buffer::zeroed(bytes).freeze(), |it| it.slice(..bytes.min(it.len())));
-            samples.source.send(piece).await?;
-            // The backlog makes room for the next piece only as this one is acknowledged.
-            samples.source.dispatch();
+            send_closed(source, shared.until(|machine| machine.poll_closed(position..gap_end)).await).await?;
         }
-        samples.source.send(stray).await?;
+        source.send(stray).await?;
     }
-    samples.source.flush().await
-}
-
-/// The samples from `position` on, as far as they are in one piece. `None` if the listener settles nothing for as
-/// long as `patience`, which is then used up, and no other gateway has them.
-async fn heard(pool: &SharedPool, position: u64, patience: &mut Duration) -> Option<Bytes> {
-    let (mut end, mut since) = (0, Instant::now());
-    let heard = pool.until(|pool| {
-        if std::mem::replace(&mut end, pool.backlog.end()) != end || !pool.backlog.has_room() {
-            since = Instant::now();
-        }
-        match pool.decided(position) {
-            Some(piece) => Some(Some(piece.samples)),
-            None if end > position || pool.others_reach(position) => None,
-            None => (pool.has_ended() || since.elapsed() >= *patience).then_some(None),
-        }
-    });
-    heard.await.or_else(|| {
-        *patience = Duration::ZERO;
-        None
-    })
+    source.flush().await
 }
 
 /// If this absent source has a gateway's flags, gives it those of all the samples that the gateway left. A filler
@@ -103,14 +71,14 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, antennas: &Rang
     let open_fill = |entry: &SourceEntry| entry.fills.ranges().last().filter(|fill| fill.end == OPEN_END);
     let sources = client.view().sources;
     let ours = || sources.iter().enumerate().filter(|(_, it)| it.range == *antennas);
-    let samples = ours().find(|(_, it)| Note::parse(&it.note).is_some_and(|note| note.flags == Some(index)));
+    let samples = ours().find(|(_, it)| Note::parse(&it.note).is_some_and(|note| note.flags == index));
     let is_filling = ours().any(|(_, it)| it.input == index && open_fill(it).is_some());
     let Some((id, &SourceEntry { input: samples, .. })) = samples.filter(|_| !is_filling) else {
         return Ok(());
     };
 
     let options = SourceOptions { range: Some(antennas.clone()), ..SourceOptions::default() };
-    let flags = &mut Supply {
+    let flags = &mut Inlet {
         input: index,
         source: client.open_source(input, options, StateMachine::standing_in).await?,
     };
@@ -120,9 +88,8 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, antennas: &Rang
         let mut reading = FlagReader { retriever: &retriever, samples, antennas, flags, strays };
         loop {
             // The samples' source may not count as absent before the stream has gone on, which needs these flags.
-            let probe = probe(&client, antennas, None).await?;
-            let acknowledged =
-                probe.sources.iter().find(|it| it.input == samples).map_or(0, |it| it.acknowledged);
+            let status = client.status().await?.run;
+            let acknowledged = status.and_then(|it| Some(it.sources.get(id)?.acknowledged)).unwrap_or(0);
             let view = client.view();
             let entry =
                 view.sources.get(id).filter(|_| view.run_id() == Some(run)).ok_or(Failure::Stopped)?;
@@ -132,7 +99,7 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, antennas: &Rang
             if last.is_some() || end == view.input_end(samples) {
                 return reading.flags.source.flush().await;
             }
-            sleep(PROBE_INTERVAL).await;
+            sleep(REPORT_INTERVAL).await;
         }
     };
     tokio::select! { outcome = complete => outcome, error = receipts.failure() => Err(error) }
@@ -144,7 +111,7 @@ struct FlagReader<'a> {
     /// The index of their input.
     samples: usize,
     antennas: &'a Range<usize>,
-    flags: &'a mut Supply,
+    flags: &'a mut Inlet,
     strays: VecDeque<(u64, Bytes)>,
 }
 
@@ -184,7 +151,7 @@ impl FlagReader<'_> {
     }
 }
 
-impl Supply {
+impl Inlet {
     /// The tokens that the cluster has beyond gaps, each frame with where it starts. A source cannot skip those, but
     /// may send them again. They are read now, while the first gap keeps them from being released.
     async fn strays(&self, retriever: &Retriever, antennas: &Range<usize>) -> Result<VecDeque<(u64, Bytes)>> {

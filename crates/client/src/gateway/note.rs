@@ -8,22 +8,21 @@ const FLAGS: &str = ", with flags in input ";
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Note {
     pub origin: u64,
-    /// The index of the input. Earlier releases did not note it.
-    pub flags: Option<usize>,
+    /// The index of the input that takes the flags.
+    pub flags: usize,
 }
 
 impl Note {
     /// `None` if the source is not a gateway's.
     pub fn parse(text: &str) -> Option<Note> {
         let rest = text.strip_prefix(PREFIX)?;
-        let (origin, flags) = rest.split_once(FLAGS).unwrap_or((rest, ""));
-        Some(Note { origin: origin.parse().ok()?, flags: flags.parse().ok() })
+        let (origin, flags) = rest.split_once(FLAGS)?;
+        Some(Note { origin: origin.parse().ok()?, flags: flags.parse().ok()? })
     }
 }
 
 impl fmt::Display for Note {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{PREFIX}{}", self.origin)?;
-        self.flags.map_or(Ok(()), |flags| write!(out, "{FLAGS}{flags}"))
+        write!(out, "{PREFIX}{}{FLAGS}{}", self.origin, self.flags)
     }
 }

@@ -1,129 +1,186 @@
-//! A gateway's [`Pool`], and the work that keeps it up to date in either role.
+//! The state machine behind a lock, with the salvage file and the counts that go with it.
 
-use std::convert::Infallible;
-use std::time::Duration;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
-use retune_formats::spead::Settled;
-use retune_protocol::view::SourceEntry;
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep};
+use retune_formats::spead::{self, Arrival, Handler, Refusal};
+use retune_gateway::{Gateway as Machine, Piece, Settings, Timestamp};
+use tokio::sync::Notify;
 
-use super::following::probe_other;
-use super::pool::Pool;
-use super::standby::PROBE_INTERVAL;
-use super::{Monitor, Post, Progress};
-use crate::Result;
+use super::counts::Counts;
+use super::salvager::Salvager;
+use super::unusable::UnusableSenders;
 
-pub(super) struct SharedPool(watch::Sender<Pool>);
+/// The sender of samples that only a standby has supplied.
+const UNKNOWN_SENDER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
-impl SharedPool {
-    pub fn new(pool: Pool) -> SharedPool {
-        SharedPool(watch::Sender::new(pool))
+/// Watches a gateway from another task, or stops it.
+#[derive(Clone)]
+pub struct Monitor(pub(super) Arc<Shared>);
+
+pub(super) struct Shared {
+    state: Mutex<State>,
+    changed: Notify,
+    pub abandoned: Notify,
+    epoch: Instant,
+}
+
+pub(super) struct State {
+    pub machine: Machine,
+    pub salvager: Salvager,
+    settings: Settings,
+    /// If other slices may share the socket, as in a multicast group, how many antennas the input has. Otherwise 0.
+    shared_antennas: usize,
+    /// Who last sent each antenna of the slice.
+    senders: Vec<SocketAddr>,
+    counts: Counts,
+    unusable: UnusableSenders,
+}
+
+impl Monitor {
+    pub fn counts(&self) -> Counts {
+        self.0.counts()
     }
 
-    pub fn look<T>(&self, look: impl FnOnce(&Pool) -> T) -> T {
-        look(&self.0.borrow())
+    /// The gateway hands over all up to the newest heap that it has, and returns. The stream stays open for the next.
+    pub fn stop(&self) {
+        self.0.change(|machine, now| machine.handle_signal(now));
     }
 
-    pub fn change(&self, change: impl FnOnce(&mut Pool)) {
-        self.0.send_modify(change);
+    /// The gateway waits for the cluster no longer. It salvages all that it holds, and returns an error.
+    pub fn abandon(&self) {
+        self.0.abandoned.notify_one();
+    }
+}
+
+impl Shared {
+    /// The machine's time counts from `epoch`.
+    pub fn new(
+        settings: Settings,
+        first: u64,
+        salvager: Salvager,
+        shared_antennas: usize,
+        epoch: Instant,
+    ) -> Shared {
+        let state = State {
+            machine: Machine::new(settings.clone(), first),
+            salvager,
+            shared_antennas,
+            senders: vec![UNKNOWN_SENDER; settings.antennas.len()],
+            counts: Counts::default(),
+            unusable: UnusableSenders::default(),
+            settings,
+        };
+        Shared { state: Mutex::new(state), changed: Notify::new(), abandoned: Notify::new(), epoch }
     }
 
-    /// Tries `attempt` after each change until it gives something.
-    pub async fn until<T>(&self, mut attempt: impl FnMut(&Pool) -> Option<T>) -> T {
-        let mut changes = self.0.subscribe();
+    pub fn now(&self) -> Duration {
+        self.epoch.elapsed()
+    }
+
+    /// It works after a panic too, so that the samples can still be salvaged.
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Gives the machine an event, with the present time.
+    pub fn change<T>(&self, event: impl FnOnce(&mut Machine, Duration) -> T) -> T {
+        let (mut state, now) = (self.lock(), self.now());
+        let result = event(&mut state.machine, now);
+        state.save_salvage(now);
+        self.wake();
+        result
+    }
+
+    pub fn wake(&self) {
+        self.changed.notify_waiters();
+    }
+
+    /// Polls the machine after each change, until that gives something.
+    pub async fn until<T>(&self, mut poll: impl FnMut(&mut Machine) -> Option<T>) -> T {
         loop {
-            if let Some(result) = self.look(&mut attempt) {
+            let changed = self.changed.notified();
+            if let Some(result) = poll(&mut self.lock().machine) {
                 return result;
             }
-            changes.changed().await.expect("we are the sender");
+            changed.await;
         }
     }
 
-    /// The outcome of each probe goes to `probes`, if there is room for it.
-    pub async fn maintain(
-        &self,
-        post: &Post,
-        settled: mpsc::Receiver<Settled>,
-        monitor: &Monitor,
-        probes: mpsc::Sender<Result<Option<Progress>>>,
-    ) -> Infallible {
-        tokio::join!(
-            self.keep_time(monitor),
-            self.receive(settled),
-            self.exchange_notices(post, monitor, probes),
-            self.watch_other_slices(post)
-        )
-        .0
+    pub fn counts(&self) -> Counts {
+        let state = self.lock();
+        Counts {
+            stream: state.machine.counts(),
+            salvage: state.salvager.counts(),
+            unusable_senders: state.unusable.list(self.now()),
+            ..state.counts.clone()
+        }
     }
+}
 
-    async fn keep_time(&self, monitor: &Monitor) -> Infallible {
-        const STEP: Duration = Duration::from_millis(10);
-        let mut last = Instant::now();
-        loop {
-            sleep(STEP).await;
-            // A pause of this process is not held against the other gateways.
-            let step = std::mem::replace(&mut last, Instant::now()).elapsed().min(2 * PROBE_INTERVAL);
-            self.change(|pool| {
-                pool.advance(step);
-                (pool.hearing, pool.is_stopping) = (monitor.hearing(), monitor.was_stopped());
-            });
+impl State {
+    /// Counts a datagram, which goes no further unless its sender `is_admitted`.
+    pub fn count_packet(&mut self, arrival: Arrival, is_admitted: bool) {
+        self.counts.packets += 1;
+        if !is_admitted {
+            self.counts.foreign_packets += 1;
+            self.unusable.note_foreign(arrival);
         }
     }
 
-    async fn receive(&self, mut settled: mpsc::Receiver<Settled>) {
-        while !self.look(Pool::has_ended) {
-            self.until(|pool| pool.backlog.has_room().then_some(())).await;
-            let piece = settled.recv().await;
-            self.change(|pool| pool.receive(piece));
+    /// Passes what the machine has salvaged on to the file.
+    pub fn save_salvage(&mut self, time: Duration) {
+        while let Some(salvaged) = self.machine.poll_salvage() {
+            let sender = self.senders[salvaged.antenna as usize - self.settings.antennas.start];
+            self.unusable.note_salvage(Arrival { sender, time }, &salvaged);
+            self.salvager.save_samples(
+                Arrival { sender, time },
+                &salvaged,
+                &self.settings,
+                self.spare_bytes(),
+            );
         }
     }
 
-    /// The cluster frees no room while it waits for us. So the buffers of other slices fill too, those of other inputs
-    /// among them, and they may be smaller than ours.
-    async fn watch_other_slices(&self, post: &Post) {
-        loop {
-            sleep(2 * PROBE_INTERVAL).await;
-            if !self.look(Pool::may_crowd_others) {
-                continue;
+    /// The memory that the machine may use and does not. It may salvage its whole buffer at once.
+    fn spare_bytes(&self) -> usize {
+        self.settings.buffer_bytes.saturating_sub(self.machine.memory_bytes())
+    }
+}
+
+impl Handler for State {
+    fn piece(&mut self, piece: spead::Piece) -> Result<(), Refusal> {
+        let spead::Piece { arrival: Arrival { sender, time }, timestamp, antenna, offset, bytes, .. } = piece;
+        let Settings { antennas, heap_antennas, sample_bytes, stretch, .. } = &self.settings;
+        // A heap of no stated size reaches at least to the end of the stretch in which this packet ends.
+        let stretch_bytes = *stretch as usize * heap_antennas * sample_bytes;
+        let heap_bytes =
+            piece.heap_bytes.unwrap_or((offset + bytes.len()).max(1).next_multiple_of(stretch_bytes));
+        let timestamp = Timestamp { value: timestamp.value, bits: timestamp.bits };
+        let piece = Piece { sender, arrival: time, timestamp, antenna, heap_bytes, offset, bytes };
+        let antenna = antenna as usize;
+        match self.machine.handle_piece(piece) {
+            Ok(()) => self.senders[antenna - antennas.start] = sender,
+            Err(_) if antenna < self.shared_antennas && !antennas.contains(&antenna) => {
+                self.counts.other_slices += 1
             }
-            let view = post.client.view();
-            let is_other =
-                |it: &&SourceEntry| it.input != post.inputs[0].0 || it.range != post.settings.antennas;
-            for source in view.sources.iter().filter(is_other) {
-                if let Some(probe) = probe_other(&post.client, source).await {
-                    self.change(|pool| pool.read_other_slice(&probe.notices, source.range.len()));
-                }
-            }
+            Err(misfit) => return Err(Refusal::Misfit(misfit.to_string())),
         }
+        Ok(())
     }
 
-    async fn exchange_notices(
-        &self,
-        post: &Post,
-        monitor: &Monitor,
-        probes: mpsc::Sender<Result<Option<Progress>>>,
-    ) {
-        loop {
-            let notice =
-                self.look(|pool| post.notice(pool.backlog.has_real_samples(), pool.relayed_notice()));
-            let progress = post.probe(Some(notice)).await.map(|probe| {
-                let progress = post.progress(&probe);
-                self.change(|pool| {
-                    pool.acknowledge(progress.map_or(0, |it| it.samples.acknowledged));
-                    pool.wanted = probe.wanted;
-                    monitor.count_supplied(pool.read_relayed(&probe.notices));
-                });
-                progress
-            });
-            _ = probes.try_send(progress);
-            let interval = self.look(|pool| match pool {
-                _ if pool.is_relaying_patches() => PROBE_INTERVAL / 5,
-                _ if pool.is_active && !pool.has_peers() => PROBE_INTERVAL * 2,
-                _ => PROBE_INTERVAL,
-            });
-            // The jitter keeps several standbys from taking over at the same moment.
-            sleep(interval.mul_f64(0.5 + rand::random::<f64>())).await;
-        }
+    fn stop(&mut self, arrival: Arrival) {
+        self.machine.handle_stop_heap(arrival.time, arrival.sender);
+    }
+
+    fn refuse(&mut self, arrival: Arrival, datagram: &[u8], refusal: &Refusal) {
+        self.counts.count_refusal(refusal);
+        self.unusable.note_refusal(arrival, refusal, self.senders.contains(&arrival.sender));
+        self.context(arrival, datagram);
+    }
+
+    fn context(&mut self, arrival: Arrival, datagram: &[u8]) {
+        self.salvager.save_datagram(arrival, datagram, self.spare_bytes());
     }
 }

@@ -1,52 +1,33 @@
-//! The thread that reads the socket. It does nothing else, since the system buffers only milliseconds.
+//! Reads datagrams in batches, each with the time at which the kernel received it.
 
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::sync::mpsc::{Receiver, sync_channel};
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::{Duration, UNIX_EPOCH};
 
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
+use nix::errno::Errno;
+use nix::sys::socket::{
+    ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, setsockopt, sockopt,
+};
 use nix::sys::time::{TimeVal, TimeValLike};
 use retune_buffer::Buffer;
 use retune_formats::spead::Arrival;
 use retune_net::SetupError;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::setpriority_process;
-use rustix::thread::gettid;
 use socket2::{Domain, Socket, Type};
 
 use crate::{Client, Error, Result};
 
 /// The system gives no more than its `net.core.rmem_max`.
 const SOCKET_BYTES: usize = 256 << 20;
-const LARGEST_PACKET: usize = 1 << 16;
-const BATCH_BYTES: usize = 512 << 10;
-const MOST_BATCHES: usize = 128;
-const BATCH_EVERY: Duration = Duration::from_millis(2);
+/// A message is one datagram, or several that the kernel has coalesced.
+const MAX_MESSAGE_BYTES: usize = 1 << 16;
+const MAX_MESSAGES: usize = 32;
 /// Waking for each packet would cost more than reading it. While packets come, an empty socket is left for this long.
-const POLL_INTERVAL: Duration = Duration::from_micros(200);
-/// As a nice value. Any other thread of a gateway can wait for a core, and this one loses packets if it does.
-const PRIORITY: i32 = -15;
-/// Time for which this thread did not run is not held against heaps, which may have lain in the socket all along.
-const LONGEST_STEP: Duration = Duration::from_millis(10);
-
-/// The packets of a moment, which may be none.
-pub(super) struct Batch {
-    pub now: Duration,
-    /// Whether it was begun after the gateway was told to stop.
-    pub is_after_stop: bool,
-    bytes: Buffer,
-    packets: Vec<(Arrival, Range<usize>)>,
-}
-
-impl Batch {
-    pub fn packets(&self) -> impl Iterator<Item = (Arrival, &[u8])> {
-        self.packets.iter().map(|(arrival, place)| (*arrival, &self.bytes[place.clone()]))
-    }
-}
+const BUSY_INTERVAL: Duration = Duration::from_micros(200);
+/// While none come, time is passed on at this interval.
+const IDLE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A multicast group is joined on the interface with the given address, or on the one that the system routes it to.
 /// Without credentials, `client` may listen only on loopback.
@@ -60,6 +41,8 @@ pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -
         socket.set_recv_buffer_size(SOCKET_BYTES)?;
         socket.set_nonblocking(true)?;
         setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
+        // Generic receive offload only saves time, so a kernel that lacks it will do.
+        _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
         socket.set_reuse_address(address.ip().is_multicast())?;
         socket.bind(&address.into())?;
         match address.ip() {
@@ -74,61 +57,82 @@ pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -
     bind().map_err(Error::Listen)
 }
 
-/// Goes on until the channel is dropped.
-pub(super) fn read(
+pub(super) struct Reader {
     socket: UdpSocket,
-    is_stopped: impl Fn() -> bool + Send + 'static,
-) -> Receiver<io::Result<Batch>> {
-    let (sender, batches) = sync_channel(MOST_BATCHES);
-    std::thread::spawn(move || {
-        if let Err(error) = setpriority_process(Some(gettid()), PRIORITY) {
-            tracing::info!(%error, "the thread that reads packets keeps the usual priority");
-        }
-        let (mut last_step, mut now) = (Instant::now(), Duration::ZERO);
-        let mut control = nix::cmsg_space!(TimeVal);
-        let mut next = || {
-            let (mut bytes, mut packets, mut used) = (Buffer::new(BATCH_BYTES), Vec::new(), 0);
-            let (end, is_after_stop) = (now + BATCH_EVERY, is_stopped());
-            while now < end && used + LARGEST_PACKET <= BATCH_BYTES {
-                match receive(&socket, &mut bytes[used..], &mut control) {
-                    Ok((len, arrival)) => {
-                        packets.push((arrival, used..used + len));
-                        used += len;
+    bytes: Buffer,
+    /// The last batch, with where each datagram lies in `bytes`.
+    batch: Vec<(Arrival, Range<usize>)>,
+    is_drained: bool,
+    /// Every datagram that arrived before this time has been read.
+    read_until: Duration,
+}
+
+impl Reader {
+    pub fn new(socket: UdpSocket) -> Reader {
+        let bytes = Buffer::new(MAX_MESSAGES * MAX_MESSAGE_BYTES);
+        Reader { socket, bytes, batch: Vec::new(), is_drained: false, read_until: Duration::ZERO }
+    }
+
+    /// Reads the next batch, which may be empty. Returns the time by `clock` before which all has been read.
+    pub fn read(&mut self, clock: impl Fn() -> Duration) -> io::Result<Duration> {
+        self.pause();
+        self.batch.clear();
+        let began = clock();
+        // The kernel shortens the headers' room for control messages to what it has used, so they are not reused.
+        let mut headers =
+            MultiHeaders::<SockaddrStorage>::preallocate(MAX_MESSAGES, Some(nix::cmsg_space!(TimeVal, i32)));
+        let mut slots =
+            Vec::from_iter(self.bytes.chunks_mut(MAX_MESSAGE_BYTES).map(|it| [IoSliceMut::new(it)]));
+        let messages =
+            match recvmmsg(self.socket.as_raw_fd(), &mut headers, &mut slots, MsgFlags::MSG_DONTWAIT, None) {
+                Err(Errno::EAGAIN) => Vec::new(),
+                messages => messages?.collect(),
+            };
+        let (unix_now, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), clock());
+        for (message, start) in messages.iter().zip((0..).step_by(MAX_MESSAGE_BYTES)) {
+            let (mut age, mut segment_bytes) = (Duration::ZERO, message.bytes);
+            for control in message.cmsgs()? {
+                match control {
+                    ControlMessageOwned::ScmTimestamp(time) => {
+                        age = unix_now.saturating_sub(Duration::from_micros(time.num_microseconds() as u64));
                     }
-                    Err(error) if error.kind() == ErrorKind::WouldBlock && used > 0 => sleep(POLL_INTERVAL),
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => await_packet(&socket),
-                    Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                    Err(error) => return Err(error),
+                    ControlMessageOwned::UdpGroSegments(bytes) => segment_bytes = bytes as usize,
+                    _ => {}
                 }
-                let step = last_step.elapsed();
-                (last_step, now) = (last_step + step, now + step.min(LONGEST_STEP));
             }
-            Ok(Batch { now, is_after_stop, bytes, packets })
-        };
-        while sender.send(next()).is_ok() {}
-    });
-    batches
+            // The kernel stamps with the time of day, which may step. The socket's order bounds the error.
+            self.read_until = self.read_until.max(now.saturating_sub(age));
+            let sender = message
+                .address
+                .and_then(ip_address)
+                .ok_or_else(|| io::Error::other("a packet has no sender"))?;
+            let (arrival, end) = (Arrival { sender, time: self.read_until }, start + message.bytes);
+            let segments = (start..end.max(start + 1)).step_by(segment_bytes.max(1));
+            self.batch.extend(segments.map(|at| (arrival, at..end.min(at + segment_bytes))));
+        }
+        self.is_drained = messages.len() < MAX_MESSAGES;
+        if self.is_drained {
+            self.read_until = self.read_until.max(began);
+        }
+        Ok(self.read_until)
+    }
+
+    pub fn batch(&self) -> impl Iterator<Item = (Arrival, &[u8])> {
+        self.batch.iter().map(|(arrival, place)| (*arrival, &self.bytes[place.clone()]))
+    }
+
+    /// Whatever goes wrong here, the next read reports it.
+    fn pause(&self) {
+        if self.batch.is_empty() {
+            let timeout = Timespec::try_from(IDLE_INTERVAL).expect("it is short");
+            _ = poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout));
+        } else if self.is_drained {
+            std::thread::sleep(BUSY_INTERVAL);
+        }
+    }
 }
 
-/// The next packet's length, and its arrival as the system saw it.
-fn receive(socket: &UdpSocket, bytes: &mut [u8], control: &mut [u8]) -> io::Result<(usize, Arrival)> {
-    let mut slices = [IoSliceMut::new(bytes)];
-    let message =
-        recvmsg::<SockaddrStorage>(socket.as_raw_fd(), &mut slices, Some(control), MsgFlags::empty())?;
-    let sender = message.address.and_then(|address| {
-        let v4 = address.as_sockaddr_in().map(|&it| SocketAddr::from(it));
-        v4.or_else(|| address.as_sockaddr_in6().map(|&it| it.into()))
-    });
-    let stamp = message.cmsgs()?.find_map(|it| match it {
-        ControlMessageOwned::ScmTimestamp(time) => u64::try_from(time.num_microseconds()).ok(),
-        _ => None,
-    });
-    let sender = sender.ok_or_else(|| io::Error::other("a packet has no sender"))?;
-    Ok((message.bytes, Arrival { sender, time: Duration::from_micros(stamp.unwrap_or(0)) }))
-}
-
-/// For [`BATCH_EVERY`] at most. Whatever goes wrong here, the next read reports it.
-fn await_packet(socket: &UdpSocket) {
-    let timeout = Timespec::try_from(BATCH_EVERY).expect("it is short");
-    _ = poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&timeout));
+fn ip_address(address: SockaddrStorage) -> Option<SocketAddr> {
+    let v4 = address.as_sockaddr_in().map(|&it| SocketAddr::from(it));
+    v4.or_else(|| address.as_sockaddr_in6().map(|&it| it.into()))
 }

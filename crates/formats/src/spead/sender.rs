@@ -4,36 +4,30 @@ use std::ops::Range;
 
 use retune_graph::{Elem, Shape, Slice};
 
-use super::packet::{HEAP_BYTES, HEAP_NUMBER, PAYLOAD_BYTES, PAYLOAD_OFFSET};
-use super::{STOP, STREAM_CONTROL};
+use super::descriptor::{DESCRIBED_ID, FORMAT, MEANING, NAME, NUMPY_HEADER};
+use super::packet::{ADDRESS_BITS, DESCRIPTOR, PADDING, STOP, STREAM_CONTROL, whole_heap, write_heap};
+use super::{FIRST_ANTENNA, TIMESTAMP};
 use crate::Labels;
 use crate::labels::CHANNEL;
 use crate::npy::describe;
 
 /// What fits an ordinary Ethernet frame.
 pub const DEFAULT_PACKET_BYTES: usize = 1472;
-/// The first packet of a heap must hold all its item pointers.
+/// Each packet of a heap must hold all its item pointers.
 pub const MIN_PACKET_BYTES: usize = 256;
-
-const DESCRIPTOR: u64 = 0x5;
-const DESCRIBED_NAME: u64 = 0x10;
-const DESCRIBED_MEANING: u64 = 0x11;
-const DESCRIBED_ID: u64 = 0x14;
-const DESCRIBED_TYPE: u64 = 0x15;
 
 const TOKEN: u64 = 0x7000;
 const UTC: u64 = 0x7001;
 const FREQUENCY: u64 = 0x7002;
-const DATA: u64 = 0x7003;
-
-const ADDRESS_BITS: u32 = 48;
-const WORD_BYTES: usize = 8;
+pub(super) const DATA: u64 = 0x7003;
 
 /// Cuts the tokens of one slice of an output into packets.
 #[derive(Debug)]
 pub struct Packetizer {
     labels: Option<Labels>,
     token_bytes: usize,
+    /// Where the slice begins on the first axis.
+    first: u64,
     packet_bytes: usize,
     /// The items that never change: the descriptors, and the frequencies.
     constants: Vec<(u64, Vec<u8>)>,
@@ -55,6 +49,8 @@ impl Packetizer {
         let mut constants = vec![
             descriptor(TOKEN, "token", "the number of this token in its stream", &scalar(Elem::U64)),
             descriptor(DATA, "data", &format!("a token of `{name}`: {shape}"), &shape),
+            immediate_descriptor(TIMESTAMP, "timestamp", "the low 48 bits of `token`"),
+            immediate_descriptor(FIRST_ANTENNA, "first", "where `data` begins on the token's first axis"),
         ];
         if labels.is_some() {
             let meaning = "when this token begins, in nanoseconds of Unix time";
@@ -71,7 +67,8 @@ impl Packetizer {
             ));
             constants.push((FREQUENCY, channels.flat_map(|it| band.frequency(it).to_le_bytes()).collect()));
         }
-        Packetizer { labels, token_bytes: shape.bytes(), packet_bytes, constants, heap_number: 1 }
+        let first = whole.region(slice).0.first().map_or(0, |range| range.start as u64);
+        Packetizer { labels, token_bytes: shape.bytes(), first, packet_bytes, constants, heap_number: 1 }
     }
 
     pub fn token_bytes(&self) -> usize {
@@ -93,54 +90,29 @@ impl Packetizer {
         let utc = utc.as_ref().map(|utc| (UTC, &utc[..]));
         let items = Vec::from_iter(constants.chain([(TOKEN, &number[..])]).chain(utc).chain([(DATA, bytes)]));
         self.heap_number = index + 2;
-        heap(index + 1, &[], &items, self.packet_bytes, send)
+        // With these, a gateway can place each packet by itself.
+        let place = [(TIMESTAMP, index), (FIRST_ANTENNA, self.first)];
+        write_heap(index + 1, &place, &items, self.packet_bytes, send)
     }
 
     /// Hands `send` the packet that ends the stream.
     pub fn end<E>(&self, send: impl FnMut(&[u8]) -> Result<(), E>) -> Result<(), E> {
-        // Item 0 is padding. Some receivers ignore a heap with no payload.
-        heap(self.heap_number, &[(STREAM_CONTROL, STOP)], &[(0, &[0])], self.packet_bytes, send)
+        // Some receivers ignore a heap with no payload.
+        write_heap(self.heap_number, &[(STREAM_CONTROL, STOP)], &[(PADDING, &[0])], self.packet_bytes, send)
     }
+}
+
+fn descriptor(id: u64, name: &str, meaning: &str, shape: &Shape) -> (u64, Vec<u8>) {
+    descriptor_with(id, name, meaning, (NUMPY_HEADER, describe(shape).as_bytes()))
+}
+
+/// NumPy has no integer as wide as an immediate, so this uses SPEAD's own format.
+fn immediate_descriptor(id: u64, name: &str, meaning: &str) -> (u64, Vec<u8>) {
+    descriptor_with(id, name, meaning, (FORMAT, &[b'u', 0, ADDRESS_BITS as u8]))
 }
 
 /// A descriptor's value is itself a packet.
-fn descriptor(id: u64, name: &str, meaning: &str, shape: &Shape) -> (u64, Vec<u8>) {
-    let (numpy, mut value) = (describe(shape), Vec::new());
-    let items = [(DESCRIBED_NAME, name), (DESCRIBED_MEANING, meaning), (DESCRIBED_TYPE, &numpy)];
-    let keep = |packet: &[u8]| std::io::Write::write_all(&mut value, packet);
-    heap(1, &[(DESCRIBED_ID, id)], &items.map(|(id, text)| (id, text.as_bytes())), usize::MAX, keep)
-        .expect("a vector takes any bytes");
-    (DESCRIPTOR, value)
-}
-
-/// Hands `send` the packets of a heap, whose payload is the values of `items` in order.
-fn heap<E>(
-    number: u64,
-    immediates: &[(u64, u64)],
-    items: &[(u64, &[u8])],
-    packet_bytes: usize,
-    mut send: impl FnMut(&[u8]) -> Result<(), E>,
-) -> Result<(), E> {
-    let pointer = |id: u64, value: u64| (id << ADDRESS_BITS) | (value % (1 << ADDRESS_BITS));
-    let immediate = |(id, value): (u64, u64)| (1 << 63) | pointer(id, value);
-    let (mut pointers, mut payload) = (Vec::from_iter(immediates.iter().copied().map(immediate)), Vec::new());
-    for &(id, value) in items {
-        pointers.push(pointer(id, payload.len() as u64));
-        payload.extend_from_slice(value);
-    }
-    let (mut offset, mut packet) = (0, Vec::new());
-    while offset < payload.len() {
-        let count = 4 + pointers.len();
-        let len = (payload.len() - offset).min(packet_bytes - (1 + count) * WORD_BYTES);
-        let place = [(HEAP_BYTES, payload.len()), (PAYLOAD_OFFSET, offset), (PAYLOAD_BYTES, len)];
-        let place = [(HEAP_NUMBER, number)].into_iter().chain(place.map(|(id, value)| (id, value as u64)));
-        packet.clear();
-        packet.extend([0x53, 4, 2, 6, 0, 0, 0, count as u8]);
-        // Only the first packet has the items' pointers.
-        packet.extend(place.map(immediate).chain(pointers.drain(..)).flat_map(u64::to_be_bytes));
-        packet.extend_from_slice(&payload[offset..offset + len]);
-        send(&packet)?;
-        offset += len;
-    }
-    Ok(())
+fn descriptor_with(id: u64, name: &str, meaning: &str, its_type: (u64, &[u8])) -> (u64, Vec<u8>) {
+    let items = [(NAME, name.as_bytes()), (MEANING, meaning.as_bytes()), its_type];
+    (DESCRIPTOR, whole_heap(1, &[(DESCRIBED_ID, id)], &items))
 }

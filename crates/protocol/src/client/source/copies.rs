@@ -82,8 +82,6 @@ struct Block {
     copies: SmallVec<[Copy; CANDIDATES]>,
     /// They are asked again only after the others. Full nodes that are slow to refuse would otherwise take turns at it.
     refusers: Vec<NodeId>,
-    /// Whether any of them had no room for it.
-    has_lacked_room: bool,
     /// When it was last offered to a node.
     offered: Time,
     /// Since when one of its copies, or a younger block, has been stored.
@@ -141,11 +139,6 @@ impl Copies {
         self.blocks.first_key_value().map(|(&frame, block)| (frame, !block.refusers.is_empty()))
     }
 
-    /// Whether a node has had no room for the oldest of them.
-    pub fn lacks_room(&self) -> bool {
-        self.blocks.first_key_value().is_some_and(|(_, block)| block.has_lacked_room)
-    }
-
     pub fn next_frame(&self) -> u64 {
         self.next_frame
     }
@@ -165,7 +158,6 @@ impl Copies {
                 found_on,
                 copies: SmallVec::new(),
                 refusers: Vec::new(),
-                has_lacked_room: false,
                 offered: Time::ZERO,
                 overtaken: None,
             },
@@ -256,7 +248,6 @@ impl Copies {
             block.refusers.retain(|&other| other != node);
             block.refusers.insert(0, node);
             block.refusers.truncate(MAX_REFUSERS);
-            block.has_lacked_room |= why == Refusal::NoRoom;
             if why == Refusal::NoCopy {
                 block.no_copy_since.get_or_insert(agent.now);
             }

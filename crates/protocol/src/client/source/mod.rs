@@ -179,11 +179,6 @@ impl Source {
         self.writer().and_then(|writer| writer.copies.tokens(writer.id.frame_of(token)))
     }
 
-    /// Whether a node has had no room for the oldest block that is not on two nodes yet.
-    pub fn lacks_room(&self) -> bool {
-        self.writer().is_some_and(|writer| writer.copies.lacks_room())
-    }
-
     /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
     pub fn withdraw_requests(&mut self) -> bool {
         self.agent.withdraw_all()

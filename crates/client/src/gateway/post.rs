@@ -1,0 +1,122 @@
+//! The slice of the array that a gateway is responsible for, and the opening of its two sources.
+
+use std::time::Duration;
+
+use retune_gateway::Settings;
+use tokio::time::timeout;
+
+use super::Role;
+use super::note::Note;
+use crate::{Client, Error, Failure, Result, Source, SourceOptions};
+
+/// The sources of a gateway that has been deposed say so within this time.
+const DEPOSITION_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Post {
+    pub client: Client,
+    /// The samples and then the flags: each input's index and name.
+    pub inputs: [(usize, String); 2],
+    pub settings: Settings,
+    /// The memory of each source.
+    pub unacknowledged_bytes: usize,
+}
+
+/// One of the two inputs, with its source.
+pub(super) struct Inlet {
+    pub input: usize,
+    pub source: Source,
+}
+
+pub(super) struct Inlets {
+    pub samples: Inlet,
+    pub flags: Inlet,
+}
+
+impl Post {
+    pub fn noted_origin(&self) -> Option<u64> {
+        let sources = self.client.view().sources;
+        let ours =
+            sources.iter().find(|it| it.input == self.inputs[0].0 && it.range == self.settings.antennas);
+        Some(Note::parse(&ours?.note)?.origin)
+    }
+
+    pub fn check_origin(&self, noted: Option<u64>) -> Result<()> {
+        match noted.filter(|&noted| noted != self.settings.origin) {
+            Some(noted) => {
+                Err(Error::Invalid(format!("this stream began at timestamp {noted}, and keeps that origin")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Fences whoever had them.
+    pub async fn open_inlets(&self) -> Result<Inlets> {
+        let open = async |(input, name): &(usize, String)| {
+            let options = SourceOptions {
+                range: Some(self.settings.antennas.clone()),
+                unacknowledged_bytes: self.unacknowledged_bytes,
+                ..SourceOptions::default()
+            };
+            Ok::<_, Error>(Inlet { input: *input, source: self.client.source(name, options).await? })
+        };
+        let (mut samples, flags) = tokio::try_join!(open(&self.inputs[0]), open(&self.inputs[1]))?;
+        let noted = Note::parse(samples.source.note());
+        self.check_origin(noted.map(|note| note.origin))?;
+        let note = Note { origin: self.settings.origin, flags: flags.input };
+        if noted != Some(note) {
+            samples.source.mark(&note.to_string()).await?;
+        }
+        // Only zeros that stood in for an absent gateway may have run ahead of the samples.
+        let stretch = self.settings.stretch;
+        let filled = flags.source.filled().last().map_or(0, |filled| filled.end);
+        if flags.reach() > samples.reach().div_ceil(stretch).max(filled) {
+            // Or else another gateway took over and wrote, between the opening of the two.
+            let error =
+                Error::Invalid(format!("`{}` has flags for samples that were never fed", self.inputs[1].1));
+            return Err(or_deposed(error, samples.source.receipts().failure()).await);
+        }
+        Ok(Inlets { samples, flags })
+    }
+}
+
+impl Inlets {
+    /// The first position that no predecessor has decided, and that a gateway which holds samples from `start` on can fill.
+    pub fn first(&self, start: u64, stretch: u64) -> u64 {
+        self.samples.reach().max(self.flags.reach() * stretch).max(start).next_multiple_of(stretch)
+    }
+
+    pub fn role(&self, start: u64, stretch: u64) -> Role {
+        let (source, strays) = (&self.samples.source, self.samples.source.strays());
+        let ends = [source.position()].into_iter().chain(strays.iter().map(|stray| stray.end));
+        let gaps = ends.zip(strays).filter(|(end, stray)| *end < stray.start).count();
+        Role::Active { first: self.first(start, stretch), gaps }
+    }
+}
+
+impl Inlet {
+    /// The end of the last token that the cluster has, be it beyond a gap.
+    pub fn reach(&self) -> u64 {
+        self.source.strays().last().map_or(self.source.position(), |stray| stray.end)
+    }
+}
+
+pub(super) fn is_deposed(error: &Error) -> bool {
+    match error {
+        Error::Failed(Failure::Fenced | Failure::Absent) => true,
+        Error::OutcomeUnknown(cause) => is_deposed(cause),
+        _ => false,
+    }
+}
+
+/// An error may come of having been deposed. If so, that is returned in its place.
+pub(super) async fn or_deposed(error: Error, source_failure: impl Future<Output = Error>) -> Error {
+    timeout(DEPOSITION_TIMEOUT, source_failure).await.ok().filter(is_deposed).unwrap_or(error)
+}
+
+pub(super) fn is_unanswered(error: &Error) -> bool {
+    match error {
+        Error::Unreachable { .. } | Error::Failed(Failure::OutcomeUnknown) => true,
+        Error::OutcomeUnknown(cause) => is_unanswered(cause),
+        _ => false,
+    }
+}

@@ -1,0 +1,134 @@
+//! A gateway's reports to the controller. The replies have the array clock, the slice's progress and its other gateways.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use retune_gateway::{Phase, Progress, REPORT_INTERVAL, SILENCE_TIMEOUT};
+use retune_protocol::gateway::{self, Contact, GatewayReply, GatewayReport, Health, Peer};
+use retune_protocol::request::{Reply, Request};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::post::{Post, is_unanswered};
+use super::shared::Shared;
+use crate::client::unexpected;
+use crate::{Client, Error, Result};
+
+/// One report in so many has the counts.
+const REPORTS_PER_HEALTH: usize = 5;
+/// A gateway that is connected, and has been silent for this long, is taken for dead and not for paused.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct Reporter {
+    client: Client,
+    /// The fields that are the same in every report.
+    template: GatewayReport,
+    listening: SocketAddr,
+    stretch: u64,
+    /// Those of the last reply, and when that came.
+    peers: watch::Sender<(Vec<Peer>, Instant)>,
+}
+
+impl Reporter {
+    pub fn new(post: &Post, contact: Contact, listening: SocketAddr) -> Reporter {
+        let template = GatewayReport {
+            inputs: post.inputs.each_ref().map(|(input, _)| *input),
+            antennas: post.settings.antennas.clone(),
+            holds_samples: false,
+            is_active: false,
+            contact,
+            clock: None,
+            health: None,
+        };
+        let peers = watch::Sender::new((Vec::new(), Instant::now()));
+        Reporter { client: post.client.clone(), template, listening, stretch: post.settings.stretch, peers }
+    }
+
+    /// The other gateways of the slice that have finished opening.
+    pub fn peers(&self) -> Vec<Peer> {
+        let (peers, told_at) = &*self.peers.borrow();
+        peers.iter().map(|it| Peer { age: it.age + told_at.elapsed(), ..it.clone() }).collect()
+    }
+
+    /// The report of a gateway that is still opening, which gives no address. Returns whether no other one runs.
+    pub async fn probe(&self) -> Result<(Option<Progress>, bool)> {
+        let mut report = self.template.clone();
+        report.contact.address.clear();
+        let reply = self.exchange(report).await?;
+        let is_alone = self.peers().iter().all(|it| !it.is_connected || it.age >= DEAD_PEER_TIMEOUT);
+        Ok((self.progress(&reply), is_alone))
+    }
+
+    /// Reports for the machine, and gives it the reply.
+    pub async fn report(&self, shared: &Shared, has_health: bool) -> Result<Option<Progress>> {
+        let health = has_health.then(|| shared.counts()).map(|counts| Health {
+            listening: self.listening.to_string(),
+            counts: counts.by_name(),
+            unusable: counts.unusable_senders,
+        });
+        let (asked_at, report) = shared.change(|machine, now| {
+            let (holds_samples, is_active) = (machine.holds_samples(), machine.phase() == Phase::Active);
+            let clock = Some(machine.report(now));
+            (now, GatewayReport { holds_samples, is_active, clock, health, ..self.template.clone() })
+        });
+        let reply = self.exchange(report).await?;
+        if let Some(clock) = reply.clock {
+            shared.change(|machine, now| machine.handle_reply(asked_at, now, clock, self.progress(&reply)));
+        }
+        Ok(self.progress(&reply))
+    }
+
+    /// Returns only if a standby is refused, as when the run has ended. An active gateway learns that from its sources.
+    pub async fn keep_reporting(&self, shared: &Shared) -> Error {
+        let mut count = 0;
+        loop {
+            let next = Instant::now() + REPORT_INTERVAL;
+            count = (count + 1) % REPORTS_PER_HEALTH;
+            if let Err(error) = self.report(shared, count == 0).await
+                && !is_unanswered(&error)
+                && shared.lock().machine.phase() == Phase::Standby
+            {
+                return error;
+            }
+            sleep_until(next).await;
+        }
+    }
+
+    /// Until the controller has heard from both our sources, a gateway that starts after us would take us for dead.
+    /// There is no `shared` while the gateway opens.
+    pub async fn await_live(&self, shared: Option<&Shared>) -> Result<()> {
+        let deadline = Instant::now() + SILENCE_TIMEOUT;
+        loop {
+            let progress = match shared {
+                Some(shared) => self.report(shared, false).await?,
+                None => self.probe().await?.0,
+            };
+            if progress.is_some_and(|it| it.is_live()) || Instant::now() >= deadline {
+                return Ok(());
+            }
+            sleep(REPORT_INTERVAL / 5).await;
+        }
+    }
+
+    async fn exchange(&self, report: GatewayReport) -> Result<GatewayReply> {
+        match self.client.request(Request::Gateway(Box::new(report))).await? {
+            Reply::Gateway(reply) => {
+                let peers = reply.peers.iter().filter(|it| !it.contact.address.is_empty());
+                self.peers.send_replace((peers.cloned().collect(), Instant::now()));
+                Ok(reply)
+            }
+            other => Err(unexpected(other)),
+        }
+    }
+
+    fn progress(&self, reply: &GatewayReply) -> Option<Progress> {
+        reply.progress.map(|gateway::Progress { samples, flags, can_store }| Progress {
+            acknowledged: samples.acknowledged,
+            flagged: flags.acknowledged.saturating_mul(self.stretch),
+            silence: samples.silence.zip(flags.silence).map(|(one, other)| one.max(other)),
+            is_absent: samples.is_absent || flags.is_absent,
+            has_ended: samples.has_ended,
+            can_store,
+        })
+    }
+}

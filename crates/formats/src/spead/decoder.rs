@@ -1,0 +1,253 @@
+//! From datagrams to pieces of samples that each say where they belong.
+//!
+//! A datagram passes three steps. Its descriptors are read at once. It is then held for a moment if its sender's
+//! descriptors may be about to arrive. Last, it is decoded by its own item pointers, or refused.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::joiner::{Heap, Joiner};
+use super::packet::{DESCRIPTOR, Number, Packet, STOP, STREAM_CONTROL};
+use super::senders::Senders;
+use super::{Arrival, Datagram, FIRST_ANTENNA, Layout, Refusal, TIMESTAMP, footprint};
+
+/// The longest that packets are held for descriptors, which the network may have put behind them.
+const MAX_GRACE: Duration = Duration::from_millis(100);
+/// How many packets of [`Decoder::context`] are kept.
+const MAX_CONTEXT: usize = 256;
+/// How many items a refusal lists.
+const MAX_LISTED_ITEMS: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct DecoderOptions {
+    pub layout: Layout,
+    /// How long a packet may trail the others.
+    pub wait: Duration,
+    /// The memory for packets that are held or joined.
+    pub buffer_bytes: usize,
+    /// Whether samples are joined by heap number. crates/cli/src/commands/gateway.rs has the risk.
+    pub joins_heaps: bool,
+    /// Whether a sender is refused until it has described its samples.
+    pub requires_descriptors: bool,
+}
+
+/// The samples of one packet, in the [`Layout`].
+#[derive(Clone, Copy, Debug)]
+pub struct Piece<'a> {
+    pub arrival: Arrival,
+    /// The timestamp of the first sample of its heap.
+    pub timestamp: Number,
+    /// The first antenna of its heap.
+    pub antenna: u64,
+    /// The size of all the samples of its heap, if the sender has said.
+    pub heap_bytes: Option<usize>,
+    /// Where `bytes` begin among those.
+    pub offset: usize,
+    pub bytes: &'a [u8],
+}
+
+/// Takes what a [`Decoder`] finds.
+pub trait Handler {
+    /// After an error, the piece's packets go to [`Handler::refuse`].
+    fn piece(&mut self, piece: Piece) -> Result<(), Refusal>;
+    /// A sender has said that its stream stops.
+    fn stop(&mut self, arrival: Arrival);
+    fn refuse(&mut self, arrival: Arrival, datagram: &[u8], refusal: &Refusal);
+    /// An earlier packet that is needed to make sense of the next refused one.
+    fn context(&mut self, arrival: Arrival, datagram: &[u8]);
+}
+
+/// Decodes the datagrams of one socket. All samples in them reach the [`Handler`], as a piece or in a refusal.
+pub struct Decoder {
+    options: DecoderOptions,
+    now: Duration,
+    senders: Senders,
+    /// The heaps of several packets that have descriptors, or are not known to have samples.
+    metadata: Joiner,
+    /// All heaps of several packets, if they are to be joined.
+    samples: Joiner,
+    held: Held,
+    /// The last packets with descriptors, or with the only timestamp of a heap. Refused packets are useless without.
+    context: VecDeque<Datagram>,
+}
+
+/// The packets that wait for their senders' descriptors.
+#[derive(Default)]
+struct Held {
+    by_sender: HashMap<SocketAddr, Vec<Datagram>>,
+    /// The first packet of each of those senders, oldest first.
+    firsts: VecDeque<Arrival>,
+    bytes: usize,
+}
+
+impl DecoderOptions {
+    pub(super) fn grace(&self) -> Duration {
+        MAX_GRACE.min(self.wait / 2)
+    }
+
+    /// The two joiners and the held packets each get this much.
+    fn share_bytes(&self) -> usize {
+        self.buffer_bytes / 3
+    }
+}
+
+impl Held {
+    fn push(&mut self, arrival: Arrival, datagram: &[u8]) {
+        let datagrams = self.by_sender.entry(arrival.sender).or_default();
+        self.firsts.extend(datagrams.is_empty().then_some(arrival));
+        datagrams.push((arrival, datagram.to_vec()));
+        self.bytes += footprint(datagram);
+    }
+
+    fn take(&mut self, sender: SocketAddr) -> Vec<Datagram> {
+        let datagrams = self.by_sender.remove(&sender).unwrap_or_default();
+        self.firsts.retain(|it| it.sender != sender);
+        self.bytes -= datagrams.iter().map(|(_, it)| footprint(it)).sum::<usize>();
+        datagrams
+    }
+}
+
+impl Decoder {
+    pub fn new(options: DecoderOptions) -> Decoder {
+        let joiner = || Joiner::new(options.wait.max(MAX_GRACE), options.share_bytes());
+        Decoder {
+            now: Duration::ZERO,
+            senders: Senders::new(options.clone()),
+            metadata: joiner(),
+            samples: joiner(),
+            held: Held::default(),
+            context: VecDeque::new(),
+            options,
+        }
+    }
+
+    pub fn handle_datagram(&mut self, arrival: Arrival, datagram: &[u8], handler: &mut impl Handler) {
+        let Some(packet) = Packet::parse(datagram) else {
+            return handler.refuse(arrival, datagram, &Refusal::Malformed);
+        };
+        self.now = self.now.max(arrival.time);
+        let is_new = self.senders.hear(arrival).is_some_and(|it| it.awaits_descriptors(self.options.grace()));
+        let must_wait = match self.read_descriptors(arrival, &packet, datagram) {
+            Some(true) => {
+                self.release(arrival.sender, handler);
+                false
+            }
+            Some(false) => true,
+            None => is_new || self.held.by_sender.contains_key(&arrival.sender),
+        };
+        if must_wait {
+            self.held.push(arrival, datagram);
+        } else {
+            self.join_or_decode(arrival, &packet, datagram, handler);
+        }
+    }
+
+    /// Lets go of what has been held for long enough, or takes too much memory. Call it after each batch of datagrams,
+    /// and with `Duration::MAX` at the end. Returns the time before which no datagram is held for descriptors.
+    pub fn handle_time(&mut self, now: Duration, handler: &mut impl Handler) -> Duration {
+        self.now = self.now.max(now);
+        while let Some(&first) = self.held.firsts.front()
+            && (now >= first.time + self.options.grace() || self.held.bytes > self.options.share_bytes())
+        {
+            self.release(first.sender, handler);
+        }
+        while self.metadata.pop_expired(now).is_some() {}
+        while let Some(heap) = self.samples.pop_expired(now) {
+            self.abandon(&heap, handler);
+        }
+        self.held.firsts.front().map_or(now, |it| it.time.min(now))
+    }
+
+    /// Whether all the descriptors of the packet's heap have now been read. It is `None` if none are known of.
+    fn read_descriptors(&mut self, arrival: Arrival, packet: &Packet, datagram: &[u8]) -> Option<bool> {
+        let mut heap = *packet;
+        if !packet.is_whole() && (packet.has(DESCRIPTOR) || packet.samples_extent().is_none()) {
+            self.metadata.remove_contradicted(arrival, packet, datagram);
+            heap = self.metadata.add(arrival, packet, datagram)?.joined();
+        }
+        heap.has(DESCRIPTOR).then(|| self.senders.describe(arrival.sender, &heap))
+    }
+
+    fn release(&mut self, sender: SocketAddr, handler: &mut impl Handler) {
+        for (arrival, datagram) in self.held.take(sender) {
+            let packet = Packet::parse(&datagram).expect("it has been parsed before");
+            self.join_or_decode(arrival, &packet, &datagram, handler);
+        }
+    }
+
+    fn join_or_decode(
+        &mut self,
+        arrival: Arrival,
+        packet: &Packet,
+        datagram: &[u8],
+        handler: &mut impl Handler,
+    ) {
+        // A heap of no stated size could never be known to be whole.
+        if !self.options.joins_heaps || packet.is_whole() || packet.heap_bytes.is_none() {
+            return self.decode(arrival, packet, &[(arrival, datagram)], handler);
+        }
+        if let Some(older) = self.samples.remove_contradicted(arrival, packet, datagram) {
+            self.abandon(&older, handler);
+        }
+        let heap = self.samples.add(arrival, packet, datagram).filter(|it| it.joined().is_whole()).cloned();
+        if let Some(heap) = heap {
+            self.decode(arrival, &heap.joined(), &Vec::from_iter(heap.datagrams()), handler);
+        }
+    }
+
+    /// Decodes each packet of a heap by itself, unless the heap was decoded whole.
+    fn abandon(&mut self, heap: &Heap, handler: &mut impl Handler) {
+        for (arrival, datagram) in heap.datagrams().filter(|_| !heap.joined().is_whole()) {
+            let packet = Packet::parse(datagram).expect("it has been parsed before");
+            self.decode(arrival, &packet, &[(arrival, datagram)], handler);
+        }
+    }
+
+    /// Decodes a packet, which was made of these `datagrams`.
+    fn decode(
+        &mut self,
+        arrival: Arrival,
+        packet: &Packet,
+        datagrams: &[(Arrival, &[u8])],
+        handler: &mut impl Handler,
+    ) {
+        let outcome = self.senders.piece(self.now, arrival, packet).and_then(|piece| match piece {
+            Some(piece) => handler.piece(piece),
+            None => self.expect_no_samples(arrival.sender, packet),
+        });
+        if let Err(refusal) = outcome {
+            self.context.retain(|(it, datagram)| {
+                let is_theirs = it.sender == arrival.sender;
+                is_theirs.then(|| handler.context(*it, datagram)).is_none()
+            });
+            datagrams.iter().for_each(|&(arrival, datagram)| handler.refuse(arrival, datagram, &refusal));
+        } else if packet.has(DESCRIPTOR)
+            || (!packet.is_whole() && !self.senders.repeats_pointers(arrival.sender))
+        {
+            self.context.extend(datagrams.iter().map(|&(arrival, datagram)| (arrival, datagram.to_vec())));
+            self.context.drain(..self.context.len().saturating_sub(MAX_CONTEXT));
+        }
+        if packet.number(STREAM_CONTROL, None).is_some_and(|it| it.value == STOP) {
+            handler.stop(arrival);
+        }
+    }
+
+    /// Refuses a packet that points to no samples, unless its heap is known to hold nothing that could be samples.
+    fn expect_no_samples(&self, sender: SocketAddr, packet: &Packet) -> Result<(), Refusal> {
+        let joined = (!packet.is_whole()).then(|| self.metadata.get(sender, packet.heap_number));
+        let heap = joined.flatten().unwrap_or(*packet);
+        let has_start =
+            heap.is_whole() || (heap.offset == 0 && (packet.offset == 0 || !heap.payload.is_empty()));
+        let items = || heap.pointers().map(|it| it.id).filter(|&id| id > STREAM_CONTROL);
+        let is_explained =
+            heap.has(DESCRIPTOR) || heap.has(STREAM_CONTROL) || heap.end() <= 2 * size_of::<u64>();
+        if !has_start || heap.samples_extent().is_some() {
+            Err(Refusal::Unstamped)
+        } else if is_explained && items().all(|id| [TIMESTAMP, FIRST_ANTENNA].contains(&id)) {
+            Ok(())
+        } else {
+            Err(Refusal::UnknownItems(items().take(MAX_LISTED_ITEMS).collect()))
+        }
+    }
+}

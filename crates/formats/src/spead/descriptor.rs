@@ -1,0 +1,197 @@
+//! Checks what a sender's descriptors say against the layout that the gateway reads.
+//!
+//! A sender that describes another layout is refused, and never converted. Descriptors are optional and often sent
+//! only once, so a gateway that relied on them would misread that sender after a restart.
+//! See journal/gateway-decoding.md.
+
+use std::fmt;
+
+use retune_graph::Shape;
+
+use super::packet::{DESCRIPTOR, Number, Packet, big_endian};
+use super::{FIRST_ANTENNA, Refusal, SAMPLE_ITEMS, TIMESTAMP};
+use crate::npy::describe;
+
+pub(super) const NAME: u64 = 0x10;
+pub(super) const MEANING: u64 = 0x11;
+const SHAPE: u64 = 0x12;
+pub(super) const FORMAT: u64 = 0x13;
+pub(super) const DESCRIBED_ID: u64 = 0x14;
+pub(super) const NUMPY_HEADER: u64 = 0x15;
+
+/// How the heaps of a stream hold their samples.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// One sample of one heap: the input's token, with only the heap's antennas. Time is the heap's slowest axis.
+    pub sample: Shape,
+    /// Whether one heap has all the input's antennas, and so need not name them.
+    pub covers_array: bool,
+}
+
+/// What a sender has said of its items. Each is `None` until it is described.
+#[derive(Clone, Default)]
+pub(super) struct Description {
+    timestamp: Option<Result<Integer, Refusal>>,
+    antenna: Option<Result<Integer, Refusal>>,
+    /// The size of a heap's samples, unless it varies.
+    samples: Option<Result<Option<usize>, Refusal>>,
+}
+
+#[derive(Clone, Copy)]
+struct Integer {
+    bits: u8,
+    is_signed: bool,
+}
+
+/// An item's type, from either form of descriptor.
+struct ItemType {
+    scalar: Scalar,
+    /// The axes other than those of length 1. An axis whose length varies is `None`.
+    axes: Vec<Option<u64>>,
+    is_fortran_order: bool,
+}
+
+#[derive(PartialEq)]
+struct Scalar {
+    /// NumPy's letter for it.
+    kind: char,
+    bits: u64,
+    is_big_endian: bool,
+}
+
+impl Description {
+    /// Takes in a heap's descriptors, and returns whether all of them were in this packet.
+    pub fn update(&mut self, packet: &Packet, layout: &Layout) -> bool {
+        let mut is_complete = true;
+        for value in packet.values(DESCRIPTOR) {
+            let descriptor = value.and_then(Packet::parse);
+            let Some((descriptor, id)) =
+                descriptor.zip(descriptor.and_then(|it| it.number(DESCRIBED_ID, None)))
+            else {
+                is_complete = false;
+                continue;
+            };
+            let found = ItemType::parse(&descriptor);
+            match id.value {
+                TIMESTAMP => self.timestamp = Some(check_integer("timestamp", found)),
+                FIRST_ANTENNA => self.antenna = Some(check_integer("antenna", found)),
+                id if SAMPLE_ITEMS.contains(&id) => self.samples = Some(check_samples(found, layout)),
+                _ => {}
+            }
+        }
+        is_complete
+    }
+
+    pub fn describes_samples(&self) -> bool {
+        self.samples.is_some()
+    }
+
+    /// The size of a heap's samples if that is described, or else why the sender cannot be used.
+    pub fn check(&self) -> Result<Option<usize>, Refusal> {
+        self.timestamp.clone().transpose()?;
+        self.antenna.clone().transpose()?;
+        self.samples.clone().unwrap_or(Ok(None))
+    }
+
+    /// The packet's timestamp or antenna, whichever `id` is, if the packet has it.
+    pub fn number(&self, packet: &Packet, id: u64) -> Result<Option<Number>, Refusal> {
+        let integer = if id == TIMESTAMP { &self.timestamp } else { &self.antenna }.clone().transpose()?;
+        let number = packet.number(id, integer.map(|it| it.bits));
+        match integer.zip(number) {
+            Some((Integer { bits, is_signed: true }, number)) if number.value >> (bits - 1) == 1 => {
+                Err(Refusal::Misfit(format!("item {id:#x} is negative")))
+            }
+            _ => Ok(number),
+        }
+    }
+}
+
+fn check_integer(item: &'static str, found: Option<ItemType>) -> Result<Integer, Refusal> {
+    match &found {
+        Some(ItemType {
+            scalar: Scalar { kind: kind @ ('u' | 'i'), bits: bits @ 8..=64, is_big_endian },
+            axes,
+            ..
+        }) if axes.is_empty() && bits.is_multiple_of(8) && (*is_big_endian || *bits == 8) => {
+            Ok(Integer { bits: *bits as u8, is_signed: *kind == 'i' })
+        }
+        _ => Err(misdescribed(item, found, "one big-endian integer, such as the format u48")),
+    }
+}
+
+fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usize>, Refusal> {
+    let mut expected = ItemType::from_numpy(&describe(&layout.sample)).expect("it is a NumPy header");
+    let time = found.as_ref().filter(|it| it.scalar == expected.scalar && !it.is_fortran_order);
+    match time.and_then(|it| it.axes.strip_suffix(&expected.axes[..])) {
+        Some([]) => Ok(Some(layout.sample.bytes())),
+        Some([count]) => Ok(count.map(|it| (it as usize).saturating_mul(layout.sample.bytes()))),
+        _ => {
+            expected.axes.insert(0, None);
+            Err(misdescribed("samples", found, expected))
+        }
+    }
+}
+
+fn misdescribed(item: &'static str, found: Option<ItemType>, expected: impl ToString) -> Refusal {
+    let found = found.map_or("a type that is not an array of plain numbers".into(), |it| it.to_string());
+    Refusal::Misdescribed { item, found, expected: expected.to_string() }
+}
+
+impl ItemType {
+    /// A type with more axes is not read, which bounds what is remembered of a sender.
+    const MAX_AXES: usize = 16;
+
+    fn parse(descriptor: &Packet) -> Option<ItemType> {
+        let field = |id| descriptor.values(id).next().unwrap_or(Some(&[]));
+        match field(NUMPY_HEADER)? {
+            [] => {
+                ItemType::from_format(field(FORMAT)?, field(SHAPE)?, usize::from(descriptor.address_bits / 8))
+            }
+            header => ItemType::from_numpy(str::from_utf8(header).ok()?),
+        }
+    }
+
+    fn from_numpy(header: &str) -> Option<ItemType> {
+        let text = header.split_whitespace().collect::<String>().replace('"', "'");
+        let between = |open, close| Some(text.split_once(open)?.1.split_once(close)?.0);
+        let code = between("'descr':'", '\'')?;
+        let (kind, bytes) = code.trim_start_matches(['<', '>', '|', '=']).split_at_checked(1)?;
+        let bits = 8 * u64::from(bytes.parse::<u8>().ok()?);
+        let scalar = Scalar { kind: kind.parse().ok()?, bits, is_big_endian: code.starts_with('>') };
+        let axes = between("'shape':(", ')')?.split_terminator(',').map(|len| len.parse().ok().map(Some));
+        ItemType::new(scalar, axes.collect::<Option<_>>()?, !text.contains("'fortran_order':False"))
+    }
+
+    /// SPEAD's own form. A field is a letter and a width, and an axis is a flag and a length. The flavour sets their sizes.
+    fn from_format(format: &[u8], shape: &[u8], address_bytes: usize) -> Option<ItemType> {
+        let (field, axis_bytes) = (format.get(..9 - address_bytes)?, 1 + address_bytes);
+        let is_plain = b"uif".contains(&field[0]) && format.chunks(field.len()).all(|it| it == field);
+        let axes = shape.chunks(axis_bytes).map(|axis| (axis[0] == 0).then(|| big_endian(&axis[1..])));
+        // Several equal fields, such as a real and an imaginary part, are a last axis.
+        let axes = axes.chain([Some((format.len() / field.len()) as u64)]).collect();
+        let scalar = Scalar { kind: field[0].into(), bits: big_endian(&field[1..]), is_big_endian: true };
+        ItemType::new(scalar, axes, false).filter(|_| is_plain && shape.len().is_multiple_of(axis_bytes))
+    }
+
+    /// Leaves out whatever makes no difference to the bytes.
+    fn new(mut scalar: Scalar, mut axes: Vec<Option<u64>>, is_fortran_order: bool) -> Option<ItemType> {
+        scalar.is_big_endian &= scalar.bits > 8;
+        axes.retain(|&len| len != Some(1));
+        let is_fortran_order = is_fortran_order && axes.len() > 1;
+        (axes.len() <= Self::MAX_AXES).then_some(ItemType { scalar, axes, is_fortran_order })
+    }
+}
+
+impl fmt::Display for ItemType {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Scalar { kind, bits, is_big_endian } = self.scalar;
+        if bits > 8 {
+            out.write_str(if is_big_endian { "big-endian " } else { "little-endian " })?;
+        }
+        write!(out, "{kind}{bits}")?;
+        for len in &self.axes {
+            write!(out, "[{}]", len.map_or("any".into(), |it| it.to_string()))?;
+        }
+        out.write_str(if self.is_fortran_order { " in Fortran order" } else { "" })
+    }
+}

@@ -1,0 +1,70 @@
+//! The antenna of a heap that does not name one.
+//!
+//! In SPEAD an item keeps its value until it is sent again, and spead2 by default sends only what has changed. But a
+//! lost heap may have named another antenna. So a heap inherits its sender's antenna only if every heap since the one
+//! that named it has arrived, with no gap in heap numbers or in time, and the sender has never named another.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use super::packet::{Number, Packet};
+
+/// How many heaps are remembered, and so how far they may be reordered without breaking the chain.
+const MAX_RECENT: usize = 64;
+/// A heap is recognised by its pointers, which usually hold its timestamp, and by this much of its payload.
+const FINGERPRINT_BYTES: usize = 256;
+
+/// What one sender has said of its antenna.
+#[derive(Default)]
+pub(super) struct Naming {
+    antenna: Option<u64>,
+    /// Whether it sends for several antennas, which may each have been named only once.
+    is_shared: bool,
+    /// The number of the first heap that has not arrived since the antenna was named. `None` if the chain is broken.
+    next: Option<u64>,
+    /// The number of the chain's last heap of samples, with its timestamp.
+    last: Option<(u64, u64)>,
+    /// The numbers and fingerprints of the last heaps that named no antenna.
+    recent: VecDeque<(u64, u64)>,
+}
+
+impl Naming {
+    pub fn name(&mut self, heap_number: u64, antenna: u64) {
+        self.is_shared |= self.antenna.replace(antenna).is_some_and(|it| it != antenna);
+        (self.next, self.last) = (Some(heap_number + 1), None);
+    }
+
+    /// Notes a whole heap that names no antenna, and returns its antenna if that is certain.
+    pub fn inherit(&mut self, heap: &Packet) -> Option<u64> {
+        let (number, tail) = (heap.heap_number, heap.payload.len().saturating_sub(FINGERPRINT_BYTES));
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let entry = (number, hasher.hash_one((heap.words, &heap.payload[tail..])));
+        if !self.recent.contains(&entry) {
+            // A number that is used again shows that the sender has restarted, perhaps with another antenna.
+            if self.next.take_if(|next| number < *next).is_some() || self.has_seen(number) {
+                self.recent.clear();
+            }
+            self.recent.truncate(MAX_RECENT - 1);
+            self.recent.push_front(entry);
+        }
+        let next = (self.next?..=number).find(|&it| !self.has_seen(it)).unwrap_or(number + 1);
+        self.next = self.next.max(Some(next));
+        self.antenna.filter(|_| number < next && !self.is_shared)
+    }
+
+    /// Notes a heap of so many `samples` whose antenna is named or inherited, and returns whether that still holds.
+    /// Numbers alone would miss a sender that restarted, and was not heard until it had counted up to the same number.
+    pub fn is_continuous(&mut self, number: u64, timestamp: Number, samples: u64) -> bool {
+        let (last_number, last_timestamp) = *self.last.get_or_insert((number, timestamp.value));
+        if number > last_number {
+            let advance = timestamp.value.wrapping_sub(last_timestamp) & (u64::MAX >> (64 - timestamp.bits));
+            self.next.take_if(|_| !(1..=samples.saturating_mul(number - last_number)).contains(&advance));
+            self.last = Some((number, timestamp.value));
+        }
+        self.next.is_some()
+    }
+
+    fn has_seen(&self, number: u64) -> bool {
+        self.recent.iter().any(|it| it.0 == number)
+    }
+}

@@ -1,0 +1,54 @@
+//! Why a datagram cannot be used, and what its sender's operator can do about it.
+
+/// Why a datagram gives no samples to the stream.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("its packets are not valid SPEAD")]
+    Malformed,
+    #[error("its packets do not each carry their heap's timestamp (item 0x1600) and item pointers")]
+    Unstamped,
+    #[error("its packets do not name their antenna (item 0x3101)")]
+    Unnamed,
+    /// With the ids of the items that the heap has instead.
+    #[error("its heaps have no samples (item 0x3300), but the items [{}]", hexadecimal(.0))]
+    UnknownItems(Vec<u64>),
+    #[error("its descriptor of the {item} says {found}, where the input needs {expected}")]
+    Misdescribed { item: &'static str, found: String, expected: String },
+    #[error("its descriptors have not arrived whole")]
+    Undescribed,
+    /// Its antenna, length or timestamp has no place in the stream, for the reason given.
+    #[error("its heaps do not fit: {0}")]
+    Misfit(String),
+    #[error("too many other addresses are sending to this port")]
+    TooManySenders,
+}
+
+impl Refusal {
+    pub fn cure(&self) -> &'static str {
+        match self {
+            Refusal::Malformed => {
+                "send SPEAD version 4 with 64-bit item pointers, or shut it out with --senders"
+            }
+            Refusal::Unstamped => {
+                "repeat the item pointers in every packet (in spead2, `heap.repeat_pointers = True`), with the \
+                 timestamp and antenna as immediates; if the sender cannot, see --join-heaps"
+            }
+            Refusal::Unnamed => "send the antenna with every heap (in spead2, `get_heap(data=\"all\")`)",
+            Refusal::UnknownItems(_) => {
+                "send the timestamp as item 0x1600, the first antenna as 0x3101 and the samples as 0x3300"
+            }
+            Refusal::Misdescribed { .. } => {
+                "send that item as the input needs it, or change the input's type or --heap-antennas"
+            }
+            Refusal::Undescribed => "send the descriptors again, and best every few seconds",
+            Refusal::Misfit(_) => {
+                "check the sender against --slice, --heap-antennas, --origin and --longest-gap"
+            }
+            Refusal::TooManySenders => "send from a fixed port, and shut out strangers with --senders",
+        }
+    }
+}
+
+fn hexadecimal(ids: &[u64]) -> String {
+    ids.iter().map(|id| format!("{id:#x}")).collect::<Vec<_>>().join(", ")
+}

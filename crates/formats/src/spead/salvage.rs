@@ -1,0 +1,153 @@
+//! The salvage file, which has what a gateway heard and did not store. It is a pcap file of SPEAD packets.
+//!
+//! A datagram that was refused is in it unchanged. Samples whose place is known are in it as [`Fragment`]s.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::time::Duration;
+
+use etherparse::{PacketBuilder, SlicedPacket, TransportSlice};
+use pcap_file::pcap::{PcapHeader, PcapPacket, PcapReadError, PcapReader, PcapWriteError, PcapWriter};
+
+use super::packet::{ADDRESS_BITS, Packet, whole_heap};
+use super::{FIRST_ANTENNA, SAMPLES, TIMESTAMP};
+use crate::error::{Error, Problem, on_file};
+
+/// The immediates of a fragment, in the order of its fields.
+const FRAGMENT_ITEMS: [u64; 7] = [TIMESTAMP, FIRST_ANTENNA, 0x7100, 0x7101, 0x7102, 0x7103, 0x7104];
+/// Fragments are numbered from here, far from the heaps of senders, with which a reader would try to join them.
+const FIRST_FRAGMENT: u64 = 1 << (ADDRESS_BITS - 1);
+
+/// The longest datagram that IPv4, and so the file, can hold.
+pub const MAX_DATAGRAM_BYTES: usize = 65_507;
+/// The size of a file with no datagrams.
+pub const HEADER_BYTES: u64 = 24;
+/// What each datagram takes besides itself: the headers of pcap, Ethernet, IPv4 and UDP.
+pub const RECORD_BYTES: u64 = 16 + 14 + 20 + 8;
+
+/// Consecutive samples of one group of antennas, as a heap in one packet. Only the low 48 bits of each number are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fragment<'a> {
+    /// The timestamp of the sample in which `bytes` begin.
+    pub timestamp: u64,
+    pub first_antenna: u64,
+    /// The position of that sample in the stream.
+    pub position: u64,
+    /// How many bytes of that sample come before `bytes`.
+    pub skipped_bytes: u64,
+    /// How many antennas each sample has.
+    pub antennas: u64,
+    /// Tells the run and input from all others. See [`stream_tag`].
+    pub stream: u64,
+    /// Whether the gateway had reason to think that the timestamp is wrong.
+    pub is_doubted: bool,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Fragment<'a> {
+    /// The most bytes of samples in a fragment. Its packet then fits a jumbo frame, as SPEAD's readers expect.
+    pub const MAX_BYTES: usize = 8192;
+
+    /// The packet of the file's fragment number `index`.
+    pub fn encode(&self, index: u64) -> Vec<u8> {
+        let Fragment { timestamp, first_antenna, position, skipped_bytes, antennas, stream, .. } = *self;
+        let values =
+            [timestamp, first_antenna, position, skipped_bytes, antennas, stream, self.is_doubted.into()];
+        let immediates = Vec::from_iter(FRAGMENT_ITEMS.into_iter().zip(values));
+        whole_heap(FIRST_FRAGMENT + index, &immediates, &[(SAMPLES, self.bytes)])
+    }
+
+    /// It is `None` for any other datagram. Of the positions with the bits that were kept, it takes that nearest to `near`.
+    pub fn decode(datagram: &'a [u8], near: u64) -> Option<Fragment<'a>> {
+        let packet = Packet::parse(datagram).filter(Packet::is_whole)?;
+        let [timestamp, first_antenna, position, skipped_bytes, antennas, stream, is_doubted] =
+            FRAGMENT_ITEMS.map(|id| packet.immediate(id));
+        let lost_bits = u64::BITS - ADDRESS_BITS;
+        let ahead = (position?.wrapping_sub(near) << lost_bits).cast_signed() >> lost_bits;
+        Some(Fragment {
+            timestamp: timestamp?,
+            first_antenna: first_antenna?,
+            position: near.wrapping_add_signed(ahead),
+            skipped_bytes: skipped_bytes?,
+            antennas: antennas?,
+            stream: stream?,
+            is_doubted: is_doubted? != 0,
+            bytes: packet.values(SAMPLES).next()??,
+        })
+    }
+}
+
+/// The value of [`Fragment::stream`] for an input of a run.
+pub fn stream_tag(run: u64, input: usize) -> u64 {
+    let hash = blake3::hash([run, input as u64].map(u64::to_le_bytes).as_flattened());
+    super::packet::big_endian(&hash.as_bytes()[..ADDRESS_BITS as usize / 8])
+}
+
+/// Writes datagrams as pcap records.
+pub struct Writer<W: Write> {
+    pcap: PcapWriter<W>,
+    destination: SocketAddr,
+    frame: Vec<u8>,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(out: W, destination: SocketAddr) -> io::Result<Writer<W>> {
+        let header = PcapHeader { snaplen: 1 << 18, ..PcapHeader::default() };
+        Ok(Writer {
+            pcap: PcapWriter::with_header(out, header).map_err(cause)?,
+            destination,
+            frame: Vec::new(),
+        })
+    }
+
+    /// `time` is Unix time. Only IPv4 headers are written, since spead2 reads no others.
+    pub fn write(&mut self, time: Duration, sender: SocketAddr, datagram: &[u8]) -> io::Result<()> {
+        let octets = |address: SocketAddr| match address.ip() {
+            IpAddr::V4(address) => address.octets(),
+            IpAddr::V6(address) => (address.to_bits() as u32).to_be_bytes(),
+        };
+        self.frame.clear();
+        PacketBuilder::ethernet2([0; 6], [0; 6])
+            .ipv4(octets(sender), octets(self.destination), 1)
+            .udp(sender.port(), self.destination.port())
+            .write(&mut self.frame, datagram)
+            .map_err(|error| io::Error::new(ErrorKind::InvalidInput, error))?;
+        let record =
+            PcapPacket::new(time, self.frame.len() as u32, &self.frame[..]).map_err(io::Error::other)?;
+        self.pcap.write_packet(&record).map(drop).map_err(cause)
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.pcap.flush().map_err(cause)
+    }
+}
+
+fn cause(error: PcapWriteError) -> io::Error {
+    match error {
+        PcapWriteError::Io(error) | PcapWriteError::FieldWriteFailed(_, error) => error,
+        error => io::Error::other(error),
+    }
+}
+
+/// Hands `visit` each datagram of a file. The last record may be cut short, as while it is written or after a kill.
+pub fn read(path: &Path, mut visit: impl FnMut(&[u8])) -> Result<(), Error> {
+    let mut read_all = |file| {
+        let mut reader = PcapReader::new(file)?;
+        while let Some(record) = reader.next_packet().transpose()? {
+            let transport = SlicedPacket::from_ethernet(record.data()).ok().and_then(|it| it.transport);
+            if let Some(TransportSlice::Udp(datagram)) = transport {
+                visit(datagram.payload());
+            }
+        }
+        Ok(())
+    };
+    on_file(path, || match read_all(File::open(path)?) {
+        Err(PcapReadError::Io(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
+        Err(PcapReadError::Validation(why)) => {
+            Err(Problem::Unfit(format!("this is not a gateway's salvage file, or it is damaged ({why})")))
+        }
+        _ => Ok(()),
+    })
+}

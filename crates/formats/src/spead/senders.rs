@@ -1,0 +1,143 @@
+//! What is known of each sender, and how that turns its packets into pieces.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use super::descriptor::Description;
+use super::naming::Naming;
+use super::packet::Packet;
+use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal, TIMESTAMP};
+
+const MAX_SENDERS: usize = 1 << 14;
+/// When the table is full, a sender that has been silent for this long is forgotten, unless it would then be misread.
+const MAX_IDLE: Duration = Duration::from_secs(1);
+
+pub(super) struct Senders {
+    options: DecoderOptions,
+    table: HashMap<SocketAddr, Sender>,
+    /// Some digitisers send their descriptors from a socket of their own. This has the last such socket of each host,
+    /// when it was first heard, and what it said. That stands for the host's senders that have said nothing.
+    describers: HashMap<IpAddr, (Arrival, Description)>,
+    swept_at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Sender {
+    description: Description,
+    /// Whether its last descriptors have arrived only in part.
+    has_unread_descriptors: bool,
+    naming: Naming,
+    first_heard_at: Duration,
+    heard_at: Duration,
+    has_sent_samples: bool,
+    /// Whether a packet other than the first of its heap has been stamped, and none has been unstamped since.
+    repeats_pointers: bool,
+}
+
+impl Sender {
+    /// Whether descriptors may be about to arrive, since it has sent none and is newer than `grace`.
+    pub fn awaits_descriptors(&self, grace: Duration) -> bool {
+        !self.description.describes_samples() && self.heard_at < self.first_heard_at + grace
+    }
+}
+
+impl Senders {
+    pub fn new(options: DecoderOptions) -> Senders {
+        Senders { options, table: HashMap::new(), describers: HashMap::new(), swept_at: Duration::ZERO }
+    }
+
+    /// Notes that a sender was heard. It is `None` if the table has no room for it.
+    pub fn hear(&mut self, Arrival { sender, time }: Arrival) -> Option<&mut Sender> {
+        if self.table.len() >= MAX_SENDERS && time >= self.swept_at + MAX_IDLE {
+            self.swept_at = time;
+            self.table.retain(|_, it| time < it.heard_at + MAX_IDLE || it.description.check().is_err());
+            self.describers.retain(|_, (it, _)| self.table.contains_key(&it.sender));
+        }
+        (self.table.len() < MAX_SENDERS || self.table.contains_key(&sender)).then(|| {
+            let new = || Sender { first_heard_at: time, ..Sender::default() };
+            let sender = self.table.entry(sender).or_insert_with(new);
+            sender.heard_at = time;
+            sender
+        })
+    }
+
+    /// Takes in the descriptors of a heap, or of its start. Returns whether all of them have been read.
+    pub fn describe(&mut self, address: SocketAddr, heap: &Packet) -> bool {
+        let Some(sender) = self.table.get_mut(&address) else { return true };
+        sender.has_unread_descriptors = !sender.description.update(heap, &self.options.layout);
+        if !sender.has_sent_samples && heap.samples_extent().is_none() {
+            let first = Arrival { sender: address, time: sender.first_heard_at };
+            self.describers.insert(address.ip(), (first, sender.description.clone()));
+        }
+        if heap.is_whole() && !heap.has(FIRST_ANTENNA) {
+            sender.naming.inherit(heap);
+        }
+        !sender.has_unread_descriptors
+    }
+
+    pub fn repeats_pointers(&self, address: SocketAddr) -> bool {
+        self.table.get(&address).is_some_and(|it| it.repeats_pointers)
+    }
+
+    /// The samples of a packet, which may be none. It is `None` if the packet does not point to samples.
+    pub fn piece<'a>(
+        &mut self,
+        now: Duration,
+        arrival: Arrival,
+        packet: &Packet<'a>,
+    ) -> Result<Option<Piece<'a>>, Refusal> {
+        let sender = self.table.get_mut(&arrival.sender).ok_or(Refusal::TooManySenders)?;
+        let extent = packet.samples_extent();
+        if extent.is_some() && !std::mem::replace(&mut sender.has_sent_samples, true) {
+            self.describers.retain(|_, (it, _)| it.sender != arrival.sender);
+        }
+        // A new sender has the grace to show that its descriptors are for samples of its own.
+        let borrowed =
+            (!sender.description.describes_samples()).then(|| self.describers.get(&arrival.sender.ip()));
+        let borrowed = borrowed.flatten().filter(|(first, _)| now >= first.time + self.options.grace());
+        let description = borrowed.map_or(&sender.description, |(_, it)| it);
+
+        let antenna = description.number(packet, FIRST_ANTENNA).map(|named| match named {
+            Some(named) => {
+                sender.naming.name(packet.heap_number, named.value);
+                Some(named.value)
+            }
+            None if self.options.layout.covers_array => Some(0),
+            None if packet.may_be_whole() && !packet.has(FIRST_ANTENNA) => sender.naming.inherit(packet),
+            None => None,
+        });
+        if packet.offset > 0 {
+            sender.repeats_pointers =
+                extent.is_some() && packet.immediate(TIMESTAMP).is_some() && matches!(antenna, Ok(Some(_)));
+        }
+        let Some((start, end)) = extent else { return Ok(None) };
+
+        let described_bytes = description.check()?;
+        if !description.describes_samples()
+            && (sender.has_unread_descriptors || self.options.requires_descriptors)
+        {
+            return Err(Refusal::Undescribed);
+        }
+        let timestamp = description.number(packet, TIMESTAMP)?.ok_or(Refusal::Unstamped)?;
+        let unnamed = || if packet.has(FIRST_ANTENNA) { Refusal::Unstamped } else { Refusal::Unnamed };
+        let antenna = antenna?.ok_or_else(unnamed)?;
+        let known_bytes = end.unwrap_or(packet.end()).saturating_sub(start);
+        let heap_bytes = end.map(|_| known_bytes).or(described_bytes.map(|it| it.max(known_bytes)));
+        let Layout { sample, covers_array } = &self.options.layout;
+        let samples = (known_bytes / sample.bytes()) as u64;
+        if !covers_array && !sender.naming.is_continuous(packet.heap_number, timestamp, samples) {
+            return Err(Refusal::Unnamed);
+        }
+        if let Some((found, described)) = heap_bytes.zip(described_bytes).filter(|(found, it)| found != it) {
+            return Err(Refusal::Misfit(format!(
+                "its samples take {found} bytes, and are described as {described}"
+            )));
+        }
+        let within = |address: usize| address.clamp(packet.offset, packet.end()) - packet.offset;
+        let bytes =
+            &packet.payload[within(start)..within(start.saturating_add(heap_bytes.unwrap_or(usize::MAX)))];
+        let offset = packet.offset.saturating_sub(start).min(heap_bytes.unwrap_or(usize::MAX));
+        Ok(Some(Piece { arrival, timestamp, antenna, heap_bytes, offset, bytes }))
+    }
+}

@@ -1,0 +1,168 @@
+//! Whatever descriptors say is heeded or refused.
+
+use super::*;
+
+/// An item's type, in either form.
+#[derive(Clone, Copy, Debug)]
+enum Type {
+    Numpy(&'static str, &'static str),
+    Fortran(&'static str, &'static str),
+    /// Fields and axes. An axis of length 0 varies.
+    Format(&'static [(u8, u64)], &'static [u64]),
+}
+
+use Type::*;
+
+const RIGHT: Type = Numpy("|i1", "64, 2");
+const WRONG: Type = Numpy("|u1", "64, 2");
+
+/// Puts a descriptor before the heap's other items.
+fn described(mut heap: Heap, id: u64, its_type: Type) -> Heap {
+    let header =
+        |code, order, shape| format!("{{'descr': '{code}', 'fortran_order': {order}, 'shape': ({shape})}}");
+    let address_bytes = usize::from(heap.address_bits / 8);
+    let pair = |first: u8, value: u64, bytes: usize| [&[first], &value.to_be_bytes()[8 - bytes..]].concat();
+    let (format, shape, numpy) = match its_type {
+        Numpy(code, shape) => (vec![], vec![], header(code, "False", shape)),
+        Fortran(code, shape) => (vec![], vec![], header(code, "True", shape)),
+        Format(fields, axes) => (
+            fields.iter().flat_map(|&(kind, bits)| pair(kind, bits, 8 - address_bytes)).collect(),
+            axes.iter().flat_map(|&len| pair(u8::from(len == 0), len, address_bytes)).collect(),
+            String::new(),
+        ),
+    };
+    let items =
+        vec![(0x10, b"name".into()), (0x11, vec![]), (0x13, format), (0x12, shape), (0x15, numpy.into())];
+    let descriptor = Heap { immediates: vec![(0x14, id)], items, states_size: true, ..heap.clone() };
+    heap.items.insert(0, (5, descriptor.whole()));
+    heap
+}
+
+pub fn fully_described(heap: Heap) -> Heap {
+    let heap = described(described(heap, TIMESTAMP, Format(&[(b'u', 32)], &[])), ANTENNA, Numpy(">i2", ""));
+    described(heap, SAMPLES, Format(&[(b'i', 8)], &[0, 2]))
+}
+
+#[test]
+fn a_type_is_taken_only_if_its_bytes_mean_what_they_would_without_it() {
+    let cases = [
+        (SAMPLES, RIGHT, true),
+        (SAMPLES, Numpy(">i1", "64, 1, 2"), true),
+        (SAMPLES, Format(&[(b'i', 8)], &[0, 1, 2]), true),
+        (SAMPLES, Format(&[(b'i', 8), (b'i', 8)], &[64]), true),
+        (SAMPLES, WRONG, false),
+        (SAMPLES, Numpy("<i2", "32, 2"), false),
+        (SAMPLES, Numpy("|i1", "2, 64"), false),
+        (SAMPLES, Numpy("|i1", "128,"), false),
+        (SAMPLES, Numpy("|i1", "32, 2, 2"), false),
+        (SAMPLES, Numpy("O", "64, 2"), false),
+        (SAMPLES, Fortran("|i1", "64, 2"), false),
+        (SAMPLES, Format(&[(b'i', 4)], &[128, 2]), false),
+        (SAMPLES, Format(&[(b'i', 8), (b'u', 8)], &[64]), false),
+        (SAMPLES, Format(&[], &[]), false),
+        (TIMESTAMP, Format(&[(b'u', 40)], &[]), true),
+        (TIMESTAMP, Numpy(">i4", "1,"), true),
+        (TIMESTAMP, Numpy("<u4", ""), false),
+        (TIMESTAMP, Numpy(">f4", ""), false),
+        (TIMESTAMP, Format(&[(b'u', 36)], &[]), false),
+        (TIMESTAMP, Format(&[(b'u', 16)], &[2]), false),
+        (ANTENNA, Numpy("|u1", ""), true),
+        (ANTENNA, Numpy("<u2", ""), false),
+        (ANTENNA, Format(&[(b'c', 8)], &[]), false),
+    ];
+    for ((id, its_type, is_taken), address_bits) in cases.into_iter().flat_map(|it| [(it, 48), (it, 40)]) {
+        let heap = |number| Heap { address_bits, ..Heap::new(number, number * HEAP, 1) };
+        let first = described(heap(1), id, its_type);
+        let alone = described(Heap { address_bits, ..Heap::empty(0) }, id, its_type);
+        let reversed = |packets: Vec<Vec<u8>>| packets.into_iter().rev().collect();
+        for start in [
+            vec![first.whole()],
+            reversed(first.packets(40, true)),
+            Heap { states_size: false, ..first }.packets(40, true),
+            [alone.packets(40, false), vec![heap(1).whole()]].concat(),
+            [vec![heap(1).whole()], reversed(alone.packets(40, false))].concat(),
+        ] {
+            let sent = [start, vec![heap(2).whole()]].concat();
+            let found = decode(options(), sent.clone());
+            assert_eq!(found.exact_heaps(), if is_taken { 2.0 } else { 0.0 }, "{id:#x} as {its_type:?}");
+            assert!(sent.iter().all(|it| found.salvage.contains(it) != is_taken), "{id:#x} as {its_type:?}");
+        }
+    }
+}
+
+#[test]
+fn the_refusal_of_big_endian_samples_says_what_was_found_and_what_is_needed() {
+    let layout = Layout { sample: Shape::new(Elem::Ci16, &[("antenna", 1)]), covers_array: false };
+    let refusals = |its_type| {
+        let options = DecoderOptions { layout: layout.clone(), ..options() };
+        decode(options, [described(Heap::new(1, 0, 0), SAMPLES, its_type).whole()]).refusals
+    };
+    assert_eq!(refusals(Numpy("<i2", "32, 2")), []);
+    assert_eq!(
+        refusals(Format(&[(b'i', 16)], &[32, 2]))[0].to_string(),
+        "its descriptor of the samples says big-endian i16[32][2], where the input needs little-endian i16[any][2]"
+    );
+}
+
+#[test]
+fn a_described_timestamp_wraps_at_its_own_width_and_a_negative_antenna_is_refused() {
+    let found =
+        decode(options(), [fully_described(Heap::new(1, 0, 0)).whole(), Heap::new(2, 0, 0xffff).whole()]);
+    assert_eq!((found.exact_heaps(), found.timestamp_bits, found.refusals.len()), (1.0, 32, 1));
+}
+
+#[test]
+fn samples_of_another_size_than_described_are_refused() {
+    for (shape, states_size) in [("32, 2", true), ("32, 2", false), ("128, 2", true)] {
+        let sent =
+            described(Heap { states_size, ..Heap::new(1, 0, 0) }, SAMPLES, Numpy("|i1", shape)).whole();
+        let found = decode(options(), [sent.clone()]);
+        assert_eq!((found.exact_heaps(), found.salvage), (0.0, vec![sent]));
+    }
+}
+
+#[test]
+fn descriptors_that_change_apply_from_their_own_heap_on() {
+    let types = [Some(RIGHT), None, Some(WRONG), None, Some(RIGHT), None];
+    let sent = types.into_iter().zip(0..).flat_map(|(its_type, number)| {
+        let heap = its_type
+            .into_iter()
+            .fold(Heap::new(number, number * HEAP, 0), |heap, it| described(heap, SAMPLES, it));
+        heap.packets(64, true).into_iter().rev().map(move |it| (arrival(1, 1000 * number), it))
+    });
+    let found = decode_arrivals(options(), sent);
+    assert_eq!(found.exact_heaps(), 4.0);
+    assert!(found.pieces.iter().all(|it| !(2..4).contains(&(it.0 / HEAP))));
+}
+
+#[test]
+fn a_sender_whose_first_descriptors_came_in_part_is_refused_until_they_come_again() {
+    let descriptors = |number| described(Heap::empty(number), SAMPLES, RIGHT);
+    let sent = [
+        descriptors(1).packets(64, false).remove(0),
+        Heap::new(2, 0, 0).whole(),
+        descriptors(3).whole(),
+        Heap::new(4, HEAP, 0).whole(),
+    ];
+    let found = decode_arrivals(options(), (0..).map(|it| arrival(1, 1000 * it)).zip(sent));
+    assert_eq!((found.exact_heaps(), found.refusals), (1.0, vec![Refusal::Undescribed]));
+}
+
+#[test]
+fn a_gateway_that_requires_descriptors_takes_nothing_before_them() {
+    let sent = [Heap::new(1, 0, 0), described(Heap::new(2, HEAP, 0), SAMPLES, RIGHT)];
+    let sent = (0..).map(|it| arrival(1, 1000 * it)).zip(sent.map(|it| it.whole()));
+    let found = decode_arrivals(DecoderOptions { requires_descriptors: true, ..options() }, sent);
+    assert_eq!((found.exact_heaps(), found.refusals), (1.0, vec![Refusal::Undescribed]));
+}
+
+#[test]
+fn descriptors_apply_to_other_sockets_of_their_host_only_if_their_own_sends_no_samples() {
+    for (own_samples, taken) in [(None, 0.0), (Some(Heap::new(2, 0, 0)), 1.0)] {
+        let sent = [(1, described(Heap::empty(1), SAMPLES, WRONG)), (2, Heap::new(1, 0, 1))];
+        let sent = sent.into_iter().chain(own_samples.map(|it| (1, it)));
+        let found =
+            decode_arrivals(options(), sent.zip(0..).map(|((port, it), at)| (arrival(port, at), it.whole())));
+        assert_eq!(found.exact_heaps(), taken);
+    }
+}
