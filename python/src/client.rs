@@ -122,7 +122,7 @@ impl Client {
         without: Vec<String>,
         force: bool,
     ) -> PyResult<u64> {
-        wait(py, self.0.switch(Switch { force, ..switch_to(layout, without) })).map(|(epoch, _)| epoch)
+        wait(py, self.0.switch(Switch { force, ..switch_to(layout, without) })).map(|(epoch, _)| epoch.0)
     }
 
     fn fill(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<()> {

@@ -11,7 +11,7 @@ use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{Reply, Request, Switch};
 use retune_protocol::status::{Decision, Status};
 use retune_protocol::view::{RunId, View};
-use retune_protocol::{Failure, Operator, REQUEST_LEASE};
+use retune_protocol::{Epoch, Failure, Operator, REQUEST_LEASE};
 use retune_shell::build;
 use tokio::time::timeout;
 
@@ -160,7 +160,7 @@ impl Client {
     }
 
     /// Returns the new plan's epoch and cut, once it has taken over.
-    pub async fn switch(&self, switch: Switch) -> Result<(u64, Position)> {
+    pub async fn switch(&self, switch: Switch) -> Result<(Epoch, Position)> {
         match self.request(Request::Switch(switch)).await? {
             Reply::Switched { epoch, cut } => Ok((epoch, cut)),
             other => Err(unexpected(other)),

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use retune_formats::history::{Folder, History, Version};
 use retune_graph::{Graph, Position, Stage, StageId, TableId};
-use retune_protocol::Failure;
 use retune_protocol::request::Request;
 use retune_protocol::view::{TableEntry, View};
+use retune_protocol::{Failure, ViewVersion};
 
 use crate::submit::FROM_THE_PROGRAM;
 use crate::{Client, Error, Result};
@@ -22,7 +22,7 @@ pub struct SavedHistory {
     /// Whether the stream has ended, and no table can change any more in a way that bears on it.
     pub is_final: bool,
     /// The version of the view that was saved.
-    version: u64,
+    version: ViewVersion,
 }
 
 impl Client {
@@ -86,12 +86,12 @@ impl Client {
     /// Has the nodes keep every version that came after `saved`, until a later call says that it is saved too.
     /// They do so for a minute at most, and not if an update has waited 5 s for the room.
     pub async fn follow_history(&self, saved: Option<&SavedHistory>) -> Result<()> {
-        self.order(Request::FollowTables { saved: saved.map_or(0, |saved| saved.version) }).await
+        self.order(Request::FollowTables { saved: saved.map_or(ViewVersion(0), |saved| saved.version) }).await
     }
 
     /// Says that a follower needs nothing more.
     pub async fn leave_history(&self) -> Result<()> {
-        self.order(Request::FollowTables { saved: u64::MAX }).await
+        self.order(Request::FollowTables { saved: ViewVersion(u64::MAX) }).await
     }
 
     /// A view that is no older than this call, and the graph of its run.

@@ -48,7 +48,7 @@ pub async fn serve(
         let records = stand_by(&mut links, &mut store).await?;
         check_format(&records)?;
         let view = View::from_entries(&records).map_err(|error| Error::Unreadable(error.to_string()))?;
-        tracing::info!(version = view.version(), "leading");
+        tracing::info!(version = view.version().0, "leading");
         let (pid, seed) = (std::process::id(), rand::random());
         let deals = DealLog::from_entries(&records, view.run_id());
         let controller = Controller::new(view, deals, address.clone(), pid, build, seed, links.now());

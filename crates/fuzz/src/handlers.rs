@@ -12,7 +12,7 @@ use retune_protocol::controller::{self, Controller};
 use retune_protocol::node::{self, Event, Node, ReadError};
 use retune_protocol::report::NodeReport;
 use retune_protocol::view::{Head, View};
-use retune_protocol::{Link, Message, Net, Right, StateMachine, Time};
+use retune_protocol::{Epoch, Link, Message, Net, Right, StateMachine, Time};
 use retune_sim::scenario::{Recipient, ScriptStep};
 use retune_sim::{build, make_body};
 
@@ -73,7 +73,8 @@ impl Pair {
         for (id, member) in view.roster.iter().skip(1) {
             let join =
                 Message::Join { profile: member.profile.clone(), boot: member.boot, have, remembered: have };
-            let report = NodeReport { run: view.run_id(), prepared: u64::MAX, ..NodeReport::default() };
+            let report =
+                NodeReport { run: view.run_id(), prepared: Epoch(u64::MAX), ..NodeReport::default() };
             for message in [join, Message::Heartbeat { have, as_of: None, report: report.into() }] {
                 controller.receive(now, Link::Caller(id.0.into()), message, Bytes::new());
             }

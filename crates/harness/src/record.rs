@@ -16,6 +16,8 @@ use crate::scenario::{Kind, SwitchStep};
 use crate::timetable::Clock;
 use crate::who::{Who, list};
 
+use retune_compiler::Epoch;
+
 /// The writer of all that is not written by a client, a meter or a checker.
 pub const CONDUCTOR: &str = "conductor";
 
@@ -99,12 +101,12 @@ pub enum Event {
     },
     /// A new plan, whoever asked for it, was first seen.
     Epoch {
-        epoch: u64,
+        epoch: Epoch,
         cut: u64,
     },
     /// A plan was first seen to have left the view.
     Retired {
-        epoch: u64,
+        epoch: Epoch,
     },
     FaultBegan {
         fault: usize,

@@ -2,6 +2,7 @@
 
 use retune_graph::Fault;
 
+use crate::ViewVersion;
 use crate::agent::Agent;
 use crate::model::view::RunId;
 use crate::wire::request::{Reply, RequestError};
@@ -65,7 +66,7 @@ pub(crate) fn check_run(agent: &Agent, mine: RunId) -> Result<Option<RunId>, Fai
         return Err(Failure::Refused(refusal.into()));
     }
     match &agent.resolved.run {
-        _ if agent.view().version() == 0 => Ok(None),
+        _ if agent.view().version() == ViewVersion(0) => Ok(None),
         Some(run) if run.id == mine => Ok(Some(mine)),
         _ => Err(Failure::Stopped),
     }

@@ -8,8 +8,8 @@ use retune_graph::{
     Builder, Definition, Edge, Elem, Fault, Firing, Graph, Op, Position, Program, Shape, StageId,
 };
 
-use crate::Secret;
 use crate::model::view::{Adopted, Dealing, Member, PlanEntry, Profile, Run, RunId, SourceEntry, View};
+use crate::{Epoch, Incarnation, Secret, ViewVersion};
 
 pub const RUN: RunId = RunId(1);
 pub const FRAME: u64 = 8;
@@ -51,20 +51,28 @@ pub fn view() -> View {
     let crew = Crew::Teams(vec![Team { share: 1, shards }]);
     let plan = Arc::new(Plan { pieces: vec![Piece { stages: vec![StageId(0)], span: 8, tile: 8, crew }] });
     let mut view = View::default();
-    *view.run.edit(1) = Some(run.packed());
-    let plans = view.plans.edit(1);
-    plans.log.push(PlanEntry { epoch: 1, since: 1, cut: Position(0), plan, revision: 0, held: false });
+    *view.run.edit(ViewVersion(1)) = Some(run.packed());
+    let plans = view.plans.edit(ViewVersion(1));
+    plans.log.push(PlanEntry {
+        epoch: Epoch(1),
+        since: ViewVersion(1),
+        cut: Position(0),
+        plan,
+        revision: 0,
+        held: false,
+    });
     plans.basis = Vec::from_iter((0..3).map(NodeId));
-    view.roster.edit(1).0 = vec![Member::new(Profile::default(), 1, 1); 3];
+    view.roster.edit(ViewVersion(1)).0 = vec![Member::new(Profile::default(), 1, ViewVersion(1)); 3];
     view
 }
 
 /// The same run with no nodes and no plan. Each source is in its first incarnation, and may write so many frames.
 pub fn view_with_sources(sources: usize, frames: u64) -> View {
-    let mut source = SourceEntry { incarnation: 1, opener: SECRET.hash(), ..SourceEntry::new(0, 0..1) };
-    source.adoptions.push(1, Adopted::default());
+    let mut source =
+        SourceEntry { incarnation: Incarnation(1), opener: SECRET.hash(), ..SourceEntry::new(0, 0..1) };
+    source.adoptions.push(Incarnation(1), Adopted::default());
     let mut view = View { run: view().run, ..View::default() };
-    *view.sources.edit(1) = vec![source; sources];
-    view.marks.edit(1).limit = Position(frames * FRAME);
+    *view.sources.edit(ViewVersion(1)) = vec![source; sources];
+    view.marks.edit(ViewVersion(1)).limit = Position(frames * FRAME);
     view
 }

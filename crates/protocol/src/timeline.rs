@@ -27,7 +27,7 @@ pub(crate) fn block(label: Label, step: &str) {
 /// A task has entered a phase, or is done. `frame` is the one whose holders it goes to, if it does.
 pub(crate) fn task(job: Job, frame: Option<u64>, step: impl Debug) {
     let (epoch, piece, unit, shard) = (job.epoch, job.task.piece, job.task.unit, job.task.shard);
-    tracing::trace!(target: "timeline", frame, epoch, piece, unit, shard, "{step:?}");
+    tracing::trace!(target: "timeline", frame, epoch = epoch.0, piece, unit, shard, "{step:?}");
 }
 
 pub(crate) fn bid(frame: u64, left: Duration) {

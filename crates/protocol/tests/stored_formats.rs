@@ -8,6 +8,7 @@
 //! different values, so that a swap shows, and every variant that can be stored occurs.
 //! After a mere renaming, change the name here too.
 
+use retune_protocol::ViewVersion;
 use retune_protocol::block::Label;
 use retune_protocol::node::Memo;
 use retune_protocol::view::{Section, View, check_format};
@@ -163,12 +164,15 @@ fn the_control_store_is_written_and_read_as_it_always_was() {
     let mut views = [view(), view(), view()];
     (views[1].run, views[1].plans) = (section(run("push")), section(plans(json!({"Layout": "dealt"}))));
     (views[2].run, views[2].plans) = (section(run("ring")), section(plans(json!({"Plan": plan()}))));
-    assert_golden("control/", views.iter().flat_map(|view| view.update_since(0).entries()).collect());
+    assert_golden(
+        "control/",
+        views.iter().flat_map(|view| view.update_since(ViewVersion(0)).entries()).collect(),
+    );
 
     let stored = golden("control/");
     check_format(&stored).unwrap();
     let read = View::from_entries(&stored).unwrap();
-    assert_eq!(read.update_since(0).entries(), views[2].update_since(0).entries());
+    assert_eq!(read.update_since(ViewVersion(0)).entries(), views[2].update_since(ViewVersion(0)).entries());
 }
 
 #[test]
@@ -187,7 +191,7 @@ fn refusals_with_a_cause_are_written_as_they_always_were() {
     let entries =
         refusals.map(|it| json!({"client": 311, "id": 312, "version": 313, "progress": {"Refused": it}}));
     let view = View { feed_ledger: section(json!({"entries": entries, "evicted": 0})), ..View::default() };
-    assert_golden("refusals/", view.update_since(0).entries());
+    assert_golden("refusals/", view.update_since(ViewVersion(0)).entries());
 }
 
 #[test]

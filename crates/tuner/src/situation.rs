@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Compiled, Machines, NodeId, Proposal};
+use retune_compiler::{Compiled, Epoch, Machines, NodeId, Proposal};
 
 pub struct Situation<'a> {
     pub now: Duration,
@@ -12,7 +12,7 @@ pub struct Situation<'a> {
     /// Why the stream could not go on through a switch to a plan, if it could not: its units are too long, say.
     pub obstacle: &'a dyn Fn(&Proposal) -> Option<String>,
     /// The newest plan.
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub plan: &'a Compiled,
     /// Positions: all input before the first is acknowledged, and all output before the second is delivered.
     pub ingested: u64,

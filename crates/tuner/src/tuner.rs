@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Machines, NodeId, predict};
+use retune_compiler::{Epoch, Machines, NodeId, predict};
 use retune_graph::Graph;
 
 use crate::flow::Flow;
@@ -23,7 +23,7 @@ pub struct Tuner {
     flow: Flow,
     switching: Switching,
     /// With the epoch that it is about.
-    estimate: Option<(u64, Estimate)>,
+    estimate: Option<(Epoch, Estimate)>,
     next_decision: Duration,
 }
 
@@ -69,7 +69,7 @@ impl Tuner {
     }
 
     /// What the plan of this epoch can carry, once anything has been measured.
-    pub fn estimate(&self, epoch: u64) -> Option<Estimate> {
+    pub fn estimate(&self, epoch: Epoch) -> Option<Estimate> {
         self.estimate.filter(|&(about, _)| about == epoch).map(|(_, estimate)| estimate)
     }
 

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use retune_compiler::Epoch;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// The node's own clock, so that rates need not trust the network's timing.
@@ -34,7 +36,7 @@ pub struct Service {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PieceUsage {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub piece: usize,
     pub tasks: u64,
     /// Positions times the fraction of the piece that the shard covers.

@@ -14,7 +14,7 @@ const NODE_STATES: [&str; 6] = ["up", "joining", "silent", "down", "draining", "
 type Figure<T> = (&'static str, &'static str, fn(&T) -> f64);
 
 const OF_CLUSTER: &[Figure<Status>] = &[
-    ("epoch", "The number of the newest plan.", |it| it.epoch as f64),
+    ("epoch", "The number of the newest plan.", |it| it.epoch.0 as f64),
     ("unreadable_copies", "Copies on disk whose last read failed.", |it| it.unreadable_copies as f64),
     ("single_copies", "Blocks, tables and snapshots on only one node.", |it| it.single_copies as f64),
     ("stale_nodes", "Nodes whose figures are out of date, so that single copies may be uncounted.", |it| {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use retune_client::status::Status;
 use retune_client::{Client, DEFAULT_SUBSCRIPTION, SubmitOptions, Switch, Target};
+use retune_compiler::Epoch;
 use retune_compiler::{Crew, Plan};
 use retune_graph::Position;
 use tokio::sync::watch;
@@ -97,7 +98,7 @@ impl<'a> Conductor<'a> {
 
     /// The view is pushed to every client, so looking often costs the cluster nothing.
     async fn watch_plans(&self) {
-        let mut seen = self.client.view().plans.log.last().map_or(0, |plan| plan.epoch);
+        let mut seen = self.client.view().plans.log.last().map_or(Epoch(0), |plan| plan.epoch);
         let mut in_force = BTreeSet::from([seen]);
         loop {
             let view = self.client.view();
@@ -109,7 +110,7 @@ impl<'a> Conductor<'a> {
                     self.advance(SwitchStep::Prepare, SwitchStep::Commit);
                 }
             }
-            let is_gone = |&epoch: &u64| view.plans.log.iter().all(|plan| plan.epoch != epoch);
+            let is_gone = |&epoch: &Epoch| view.plans.log.iter().all(|plan| plan.epoch != epoch);
             in_force.extract_if(.., is_gone).for_each(|epoch| self.log.note(Event::Retired { epoch }));
             sleep(0.003).await;
         }

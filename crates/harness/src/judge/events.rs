@@ -10,6 +10,8 @@ use crate::record::Event;
 use crate::scenario::{Kind, SwitchStep};
 use crate::who::Who;
 
+use retune_compiler::Epoch;
+
 /// Seconds for which a failure may still be felt once it is over, or once its victim is dead for good.
 const AFTERMATH: f64 = 10.0;
 /// Seconds for which the old plan is taken to be retiring, once output has passed the cut.
@@ -27,7 +29,7 @@ const BRIEF: f64 = 4.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct SwitchMeasure {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub cut: u64,
     pub requested: bool,
     /// From the request until every consumer has passed the cut.
@@ -100,7 +102,7 @@ impl History<'_> {
             Event::Epoch { epoch, cut } => Some((asked.take(), at, epoch, cut)),
             _ => None,
         });
-        let measure = |(asked, committed, epoch, cut): (Option<f64>, f64, u64, u64)| {
+        let measure = |(asked, committed, epoch, cut): (Option<f64>, f64, Epoch, u64)| {
             let during =
                 asked.unwrap_or(committed - UNSEEN_PREPARATION)..self.passed(cut).fold(committed, f64::max);
             // Retiring the old plan, and the first units of the new, may still stall what comes next.
@@ -133,7 +135,7 @@ impl History<'_> {
     }
 
     /// When the plan that `epoch` took over from left the view.
-    fn retired_before(&self, epoch: u64) -> Option<f64> {
+    fn retired_before(&self, epoch: Epoch) -> Option<f64> {
         let retired = self.events().filter_map(|(at, event)| match *event {
             Event::Retired { epoch: old } if old < epoch => Some((old, at)),
             _ => None,

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 
+use retune_compiler::Epoch;
 use retune_graph::Name;
 use retune_harness::checker::Checker;
 use retune_harness::outside::cores::Cores;
@@ -15,7 +16,7 @@ const FRAMES: u64 = 20;
 fn check(program: &str) {
     let trial = small(&format!("program = '../programs/{program}.toml'\nconsumers = []"));
     let (job, graph) = (&trial.job, trial.job.graph());
-    let record = [Entry { at: 0.0, event: Event::Epoch { epoch: 2, cut: 13 * graph.frame } }];
+    let record = [Entry { at: 0.0, event: Event::Epoch { epoch: Epoch(2), cut: 13 * graph.frame } }];
     let folder = tempfile::tempdir().unwrap();
     for share in ["0/3", "1/3", "2/3"] {
         let observer = Observer { listener: &drop, interrupted: &AtomicBool::new(false) };

@@ -1,5 +1,6 @@
 //! The checks can fail: a flawless record is made up, and then spoilt in one way at a time.
 
+use retune_compiler::Epoch;
 use retune_harness::judge::{Audit, Outcome};
 use retune_harness::record::{Digest, Entry, Event};
 use retune_harness::report::Report;
@@ -68,7 +69,7 @@ fn hold_up(record: &mut [Entry], during: std::ops::Range<f64>, which: fn(&Entry)
 
 fn with_switch(record: &mut Vec<Entry>) {
     record.push(Entry { at: 30.0, event: Event::Switch { number: 1, step: SwitchStep::Prepare } });
-    record.push(Entry { at: 30.1, event: Event::Epoch { epoch: 2, cut: 303 << 16 } });
+    record.push(Entry { at: 30.1, event: Event::Epoch { epoch: Epoch(2), cut: 303 << 16 } });
 }
 
 fn with_kill(record: &mut Vec<Entry>, disk: Disk) {
@@ -176,7 +177,7 @@ fn a_switch_is_judged_until_two_seconds_after_the_old_plan_has_gone() {
     let stalled_at = |at: f64| {
         broken(|it| {
             with_switch(it);
-            it.push(Entry { at: 35.0, event: Event::Retired { epoch: 1 } });
+            it.push(Entry { at: 35.0, event: Event::Retired { epoch: Epoch(1) } });
             hold_up(it, at..at + 1.0, delivers);
         })
     };

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::Message;
 use crate::model::view::{RunId, View};
 use crate::wire::request::{Origin, Reply, Request, RequestError};
+use crate::{Message, ViewVersion};
 
 pub(super) struct Outbox {
     client: u64,
@@ -34,7 +34,7 @@ impl Outbox {
     /// The request is meant for `run`, or else for the one in `view`. Returns its number.
     pub fn push(&mut self, request: Request, run: Option<RunId>, view: &View) -> u64 {
         let state = match run.or(view.run_id()) {
-            None if view.version() == 0 => State::Unbound,
+            None if view.version() == ViewVersion(0) => State::Unbound,
             run => State::Bound(run),
         };
         self.last_id += 1;
@@ -102,10 +102,11 @@ impl Unanswered {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ViewVersion;
 
     const STOP: Request = Request::Stop { discard_unread: true };
 
-    fn view(version: u64) -> View {
+    fn view(version: ViewVersion) -> View {
         let mut view = View::default();
         view.marks.edit(version);
         view
@@ -114,22 +115,27 @@ mod tests {
     #[test]
     fn a_withdrawn_request_is_never_sent_and_is_in_doubt_only_if_it_had_been() {
         let mut outbox = Outbox::new(1);
-        let (sent, query) = (outbox.push(STOP, None, &view(1)), outbox.push(Request::Status, None, &view(1)));
-        assert_eq!(outbox.send_from(0, &view(1), |_| true).len(), 2);
-        let unsent = outbox.push(STOP, None, &view(1));
+        let (sent, query) = (
+            outbox.push(STOP, None, &view(ViewVersion(1))),
+            outbox.push(Request::Status, None, &view(ViewVersion(1))),
+        );
+        assert_eq!(outbox.send_from(0, &view(ViewVersion(1)), |_| true).len(), 2);
+        let unsent = outbox.push(STOP, None, &view(ViewVersion(1)));
         assert_eq!([sent, query, unsent].map(|id| outbox.withdraw(id)), [true, false, false]);
-        assert!(outbox.send_from(0, &view(2), |_| true).is_empty());
+        assert!(outbox.send_from(0, &view(ViewVersion(2)), |_| true).is_empty());
     }
 
     #[test]
     fn every_copy_of_a_request_has_the_origin_of_the_first() {
         let mut outbox = Outbox::new(1);
-        outbox.push(STOP, Some(RunId(9)), &view(1));
+        outbox.push(STOP, Some(RunId(9)), &view(ViewVersion(1)));
         for version in [2, 3] {
-            let [Message::Request { origin, .. }] = outbox.send_from(0, &view(version), |_| true)[..] else {
+            let [Message::Request { origin, .. }] =
+                outbox.send_from(0, &view(ViewVersion(version)), |_| true)[..]
+            else {
                 panic!()
             };
-            assert_eq!(origin, Origin { client: 1, version: 2, run: Some(RunId(9)) });
+            assert_eq!(origin, Origin { client: 1, version: ViewVersion(2), run: Some(RunId(9)) });
         }
     }
 }

@@ -6,7 +6,7 @@ use super::{Agent, MYSELF, News};
 use crate::estimate::SLACK;
 use crate::machine::ms;
 use crate::model::view::{Roster, Update, View};
-use crate::{Link, Message, Time};
+use crate::{Link, Message, Time, ViewVersion};
 
 /// How long the controller gets to tell us of a version before we ask a peer: if we need it, and if not.
 const NEEDED_VIEW: Duration = SLACK;
@@ -14,7 +14,7 @@ pub(super) const OTHER_VIEW: Duration = ms(1000);
 
 /// Someone has a newer view than ours.
 pub(super) struct Rumour {
-    version: u64,
+    version: ViewVersion,
     from: Link,
     ask_at: Time,
 }
@@ -23,7 +23,7 @@ impl Agent {
     pub(super) fn update(&mut self, link: Link, update: Update) {
         let version = self.view().version();
         // The first view comes from the controller, because only that one is sure to be fresh.
-        let trusted = link == Link::Controller || (matches!(link, Link::Node(_)) && version > 0);
+        let trusted = link == Link::Controller || (matches!(link, Link::Node(_)) && version > ViewVersion(0));
         if !trusted || update.since > version {
             return;
         }
@@ -83,11 +83,11 @@ impl Agent {
     }
 
     /// Notes that we cannot go on until we have `version`, which `from` has.
-    pub fn need_view(&mut self, from: Link, version: u64) {
+    pub fn need_view(&mut self, from: Link, version: ViewVersion) {
         self.hear_of(from, version, NEEDED_VIEW);
     }
 
-    pub(super) fn hear_of(&mut self, from: Link, version: u64, wait: Duration) {
+    pub(super) fn hear_of(&mut self, from: Link, version: ViewVersion, wait: Duration) {
         let (mine, ask_at) = (self.view().version(), self.now + wait);
         if version > mine && self.rumour.as_ref().is_none_or(|old| old.version <= mine || ask_at < old.ask_at)
         {

@@ -14,7 +14,7 @@ use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::view::RunId;
 use crate::settings::{FETCHES_IN_FLIGHT, TRANSFER_TIMEOUT, upload_time};
 use crate::wire::request::{Reply, Request, RequestError};
-use crate::{Link, Message, Time};
+use crate::{Incarnation, Link, Message, Time};
 
 const CHUNKS_IN_FLIGHT: usize = 2 * FETCHES_IN_FLIGHT;
 const REFUSAL_TIMEOUT: Duration = ms(100);
@@ -85,7 +85,7 @@ impl Operator {
         for (chunk, start) in (0..table.len()).step_by(TABLE_CHUNK).enumerate() {
             let bytes = table.slice(start..table.len().min(start + TABLE_CHUNK));
             let due = self.agent.now + upload_time(if is_live { start } else { 0 });
-            let label = Label::new(run, Key::Table { hash, chunk }, 0, &bytes);
+            let label = Label::new(run, Key::Table { hash, chunk }, Incarnation(0), &bytes);
             self.uploads.insert(
                 label,
                 Upload { bytes, due, sent: BTreeMap::new(), stored: BTreeSet::new(), done: None },

@@ -12,10 +12,10 @@ use super::plans::amending::Amending;
 use super::plans::planner::{Approved, Refusal, Replanned};
 use super::plans::tuning::Verdict;
 use super::submission::Accepted;
-use crate::Link;
 use crate::containment::{Panicked, contain};
 use crate::model::view::{RunId, View};
 use crate::wire::request::RequestError;
+use crate::{Epoch, Link, ViewVersion};
 
 pub struct BackgroundJob {
     purpose: Purpose,
@@ -66,7 +66,7 @@ pub(super) enum Prepared {
 /// What a background job takes for granted: the run and its revision, the last epoch that was proposed, whether that is still
 /// a proposal, and when a node last came back with less memory.
 #[derive(Clone, Copy, PartialEq)]
-struct Premise(Option<RunId>, usize, u64, bool, Option<u64>);
+struct Premise(Option<RunId>, usize, Epoch, bool, Option<ViewVersion>);
 
 #[derive(Default)]
 pub(super) struct BackgroundJobs {
@@ -107,7 +107,12 @@ impl Premise {
             view.amendments.log.len(),
             view.plans.last_epoch,
             view.plans.proposed.is_some(),
-            view.roster.0.iter().map(|member| member.shrunk).filter(|&version| version > 0).max(),
+            view.roster
+                .0
+                .iter()
+                .map(|member| member.shrunk)
+                .filter(|&version| version > ViewVersion(0))
+                .max(),
         )
     }
 }
@@ -158,6 +163,7 @@ impl BackgroundJobs {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ViewVersion;
 
     #[test]
     fn a_panic_while_planning_is_a_refusal_with_its_reason() {
@@ -179,7 +185,7 @@ mod tests {
         });
         assert!(jobs.finish(&view, first).is_some());
         assert!(!jobs.is_running(Purpose::Membership) && jobs.is_running(Purpose::Request));
-        view.plans.edit(1).last_epoch += 1;
+        view.plans.edit(ViewVersion(1)).last_epoch.0 += 1;
         assert!(jobs.finish(&view, second).is_none());
         assert!(!jobs.is_running(Purpose::Request));
     }

@@ -3,8 +3,8 @@
 
 use std::collections::VecDeque;
 
-use crate::Time;
 use crate::wire::status::{Decision, DecisionKind};
+use crate::{Epoch, Time};
 
 /// Of each kind.
 pub(super) const MAX_DECISIONS: usize = 50;
@@ -16,14 +16,14 @@ pub(super) struct Decisions {
 
 impl Decisions {
     /// Records a decision. One that repeats the last of its kind replaces it.
-    pub fn note(&mut self, now: Time, kind: DecisionKind, epoch: Option<u64>, reason: String) {
+    pub fn note(&mut self, now: Time, kind: DecisionKind, epoch: Option<Epoch>, reason: String) {
         let entries = &mut self.entries;
         let most = if kind == DecisionKind::Stay { 1 } else { MAX_DECISIONS };
         let last = entries.iter().rposition(|(_, old)| old.kind == kind);
         match last.filter(|&last| (entries[last].1.epoch, &entries[last].1.reason) == (epoch, &reason)) {
             Some(repeated) => drop(entries.remove(repeated)),
             None if kind == DecisionKind::Stay => tracing::debug!(reason, "staying"),
-            None => tracing::info!(?kind, epoch, reason, "decided"),
+            None => tracing::info!(?kind, epoch = epoch.map(|epoch| epoch.0), reason, "decided"),
         }
         entries.push_back((now, Decision { seconds_ago: 0.0, kind, epoch, reason }));
         let of_kind = || entries.iter().enumerate().filter(|(_, (_, old))| old.kind == kind);

@@ -6,7 +6,7 @@ use super::Effect;
 use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
 use crate::model::view::{Progress, RequestLog, View};
 use crate::wire::request::Origin;
-use crate::{Right, Time};
+use crate::{Right, Time, ViewVersion};
 
 pub(super) struct Log {
     pub draft: ResolvedView,
@@ -18,7 +18,7 @@ pub(super) struct Log {
     /// When the last commit was asked for.
     pub asked: Time,
     /// The version of this term's first commit. Until that is done, another leader may be ahead of us.
-    pub term_began: u64,
+    pub term_began: ViewVersion,
 }
 
 impl Log {
@@ -26,7 +26,7 @@ impl Log {
         let draft = ResolvedView::new(view.clone(), build);
         let committed_run = draft.run.clone();
         Log {
-            term_began: view.version() + 1,
+            term_began: view.version().next(),
             draft,
             committed: view,
             committing: None,
@@ -41,8 +41,8 @@ impl Log {
     }
 
     /// The version that edits made now will have.
-    pub fn next(&self) -> u64 {
-        self.committing.as_ref().unwrap_or(&self.committed).version() + 1
+    pub fn next(&self) -> ViewVersion {
+        self.committing.as_ref().unwrap_or(&self.committed).version().next()
     }
 
     /// Until its first commit, a leader cannot be sure that its term is the newest.

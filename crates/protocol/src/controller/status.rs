@@ -7,6 +7,7 @@ use super::membership::doubts::{is_all_input_freed, last_holders};
 use super::membership::leaving::scarce;
 use super::progress::tables::earliest_update;
 use super::waiting::{delay_of, waiting_for};
+use crate::Epoch;
 use crate::model::frames::position_bytes;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Member, Standing, State};
@@ -57,7 +58,7 @@ impl Controller {
         };
         Status {
             confirmed: false,
-            epoch: view.plans.log.last().map_or(0, |entry| entry.epoch),
+            epoch: view.plans.log.last().map_or(Epoch(0), |entry| entry.epoch),
             state: self.observed().state().into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
                 + scarce(self.observed(), view.roster.alive(), is_apart),

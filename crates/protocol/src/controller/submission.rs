@@ -11,13 +11,13 @@ use super::observed::Observed;
 use super::plans::planner::Approved;
 use super::plans::planning::first_planner;
 use super::waiting::is_store_hung;
-use crate::Time;
 use crate::machine::ms;
 use crate::model::resolved_view::{Build, ResolvedRun};
 use crate::model::revisions::{ProgramError, Revisions};
 use crate::model::view::{Run, RunId, Subscription, TableEntry, View};
 use crate::wire::bounds::{check_axes, check_packed_run};
 use crate::wire::request::{RequestError, Submission};
+use crate::{Incarnation, Time, ViewVersion};
 
 /// A submitter that has been silent for this long has gone.
 const SUBMITTER_TIMEOUT: Duration = ms(8000);
@@ -58,14 +58,14 @@ impl Accepted {
             name,
             output,
             slice: Slice::default(),
-            since: 0,
+            since: ViewVersion(0),
             confirmed: 0,
             is_best_effort: false,
         });
         let subscriptions: Vec<_> = subscriptions.collect();
         // The cost model counts the readers of each output.
-        view.subscriptions.edit(0).clone_from(&subscriptions);
-        view.tables.edit(0).clone_from(&tables);
+        view.subscriptions.edit(ViewVersion(0)).clone_from(&subscriptions);
+        view.tables.edit(ViewVersion(0)).clone_from(&tables);
         let nodes = nodes?;
         check_disks(&view, &graph, graph.frame)?;
         let running =
@@ -107,7 +107,7 @@ impl Submitters {
         };
         // Clients open no source before a run has started. If one has, its input is not ours to discard.
         heard.is_some_and(|&heard| now >= heard + SUBMITTER_TIMEOUT)
-            && view.sources.iter().all(|source| source.incarnation == 0)
+            && view.sources.iter().all(|source| source.incarnation == Incarnation(0))
             && !view.tables.iter().filter(|entry| entry.from.is_some()).all(is_stored)
     }
 }

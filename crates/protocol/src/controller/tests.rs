@@ -3,11 +3,11 @@
 use std::time::Instant;
 
 use super::*;
-use crate::Right;
 use crate::fixture::{FRAME, RUN, SECRET, build, view_with_sources as view};
 use crate::model::view::Adopted;
 use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::{Adoption, Origin, Request};
+use crate::{Incarnation, Right};
 
 const FRAMES: u64 = 10_000;
 
@@ -20,7 +20,7 @@ fn flood(controller: &mut Controller, links: std::ops::Range<u64>, right: Right,
     for client in links {
         controller.accepted(Link::Caller(client), right);
         for id in 1..=100 {
-            let origin = Origin { client, version: u64::MAX, run: Some(RUN) };
+            let origin = Origin { client, version: ViewVersion(u64::MAX), run: Some(RUN) };
             let message = Message::Request { id, origin, request: request.clone().into() };
             controller.receive(controller.now, Link::Caller(client), message, Bytes::new());
         }
@@ -62,8 +62,9 @@ fn large_requests_that_wait_take_a_bounded_memory() {
     let (mut controller, strays) = (controller(1), vec![0..0; 4096]);
     let bytes = size_of_val(strays.as_slice());
     let found = Adopted { strays, ..Adopted::default() };
-    let adoption = Adoption { found, roster: 0, write_offs: None, needs_jury: true };
-    let request = Request::Adopt { run: RUN, source: 0, incarnation: 1, adoption, secret: SECRET };
+    let adoption = Adoption { found, roster: ViewVersion(0), write_offs: None, needs_jury: true };
+    let request =
+        Request::Adopt { run: RUN, source: 0, incarnation: Incarnation(1), adoption, secret: SECRET };
     flood(&mut controller, 0..30, Right::Feed, &request);
     assert!((1..=33 << 20).contains(&(controller.callers.pending().len() * bytes)));
 }
@@ -71,8 +72,15 @@ fn large_requests_that_wait_take_a_bounded_memory() {
 #[test]
 fn a_mark_that_waits_costs_no_more_beside_many_sources() {
     let (acknowledged, note) = (FRAMES * FRAME, "note".to_owned());
-    let request =
-        Request::Mark { run: RUN, source: 0, incarnation: 1, acknowledged, note, end: false, secret: SECRET };
+    let request = Request::Mark {
+        run: RUN,
+        source: 0,
+        incarnation: Incarnation(1),
+        acknowledged,
+        note,
+        end: false,
+        secret: SECRET,
+    };
     let mut controllers = [1, 2000].map(controller);
     controllers.iter_mut().for_each(|it| flood(it, 0..2, Right::Feed, &request));
     // The least of many short times, which a busy machine does not spoil.
@@ -112,21 +120,21 @@ fn the_readers_of_a_thousand_subscriptions_are_found_without_a_search() {
                 confirmed: 0,
                 delivered: 0,
                 answered: Default::default(),
-                epoch: 0,
+                epoch: Epoch(0),
                 trial: None,
                 waiting: None,
             };
             controller.progress.keep_report(
                 Time::ZERO,
                 Link::Caller(number),
-                0,
+                ViewVersion(0),
                 false,
                 ClientReport::Consumer(report),
             );
         }
     }
     many.lost(Time::ZERO, Link::Caller(7));
-    many.progress.keep_report(Time::ZERO, Link::Caller(8), 0, false, ClientReport::Nothing);
+    many.progress.keep_report(Time::ZERO, Link::Caller(8), ViewVersion(0), false, ClientReport::Nothing);
     // The least of many short times, which a busy machine does not spoil.
     let mut least = [Duration::MAX; 2];
     for _ in 0..200 {

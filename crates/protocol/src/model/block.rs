@@ -8,6 +8,7 @@ use retune_packing::{is_whole, unpack};
 use serde::{Deserialize, Serialize};
 
 use crate::model::view::RunId;
+use crate::{Incarnation, ViewVersion};
 use retune_graph::Position;
 
 pub type Hash = [u8; 32];
@@ -48,7 +49,7 @@ pub struct Label {
     pub run: RunId,
     pub key: Key,
     /// Of the source that wrote it. Zero for snapshots and tables, which can only have one content.
-    pub incarnation: u32,
+    pub incarnation: Incarnation,
     /// In bytes. A source that flushes writes the start of a frame, and later a longer block over it.
     pub len: usize,
     pub crc: u32,
@@ -59,7 +60,7 @@ pub struct Label {
 }
 
 impl Label {
-    pub fn new(run: RunId, key: Key, incarnation: u32, bytes: &[u8]) -> Label {
+    pub fn new(run: RunId, key: Key, incarnation: Incarnation, bytes: &[u8]) -> Label {
         let crc = checksum(bytes);
         Label { run, key, incarnation, len: bytes.len(), crc, body_crc: crc, digest: None }
     }
@@ -108,7 +109,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
     pub node: NodeId,
-    pub since: u64,
+    pub since: ViewVersion,
 }
 
 /// A holder's signature under what it says it has.
@@ -117,7 +118,7 @@ pub struct Receipt {
     pub holder: Holder,
     /// The version of its roster. Whoever counts copies must know one as new, or they might count a node
     /// that the rest of the cluster has already written off.
-    pub roster: u64,
+    pub roster: ViewVersion,
 }
 
 /// One line of a node's inventory.
@@ -148,7 +149,7 @@ mod tests {
 
     #[test]
     fn a_label_is_read_back_with_its_digest_or_without() {
-        let label = Label::new(RunId(1), Key::Input { frame: 2, source: 3 }, 4, &[]);
+        let label = Label::new(RunId(1), Key::Input { frame: 2, source: 3 }, Incarnation(4), &[]);
         assert_eq!(label.encode(), [1, 0, 2, 3, 4, 0, 0, 0]);
         for label in [label, label.with_digest(&[])] {
             assert_eq!(Label::decode(&label.encode()), Some(label));

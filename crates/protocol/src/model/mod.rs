@@ -5,6 +5,7 @@ pub mod block;
 pub mod deals;
 pub(crate) mod footprint;
 pub mod frames;
+pub(crate) mod ids;
 pub(crate) mod kernels;
 pub(crate) mod resolved_view;
 pub(crate) mod revisions;

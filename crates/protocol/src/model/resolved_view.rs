@@ -6,7 +6,6 @@ use std::sync::Arc;
 use retune_compiler::{Bounds, Compiled};
 use retune_graph::{Front, Graph, Name, Position, Program, StreamId};
 
-use crate::Nodes;
 use crate::limits::MAX_TOKEN;
 use crate::model::block::{Item, Key, SourceId};
 use crate::model::deals::DealLog;
@@ -16,6 +15,7 @@ use crate::model::frames::{
 use crate::model::revisions::{ProgramError, Revisions, amended};
 use crate::model::view::{Amendment, Amendments, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View};
 use crate::wire::status::Filled;
+use crate::{Epoch, Nodes};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
 pub type Build = fn(&Program) -> Result<Arc<Graph>, String>;
@@ -43,7 +43,7 @@ pub struct ResolvedRun {
     revisions: Revisions,
     pub hedging: bool,
     /// By epoch: those in the log, and the one proposed.
-    pub plans: BTreeMap<u64, Arc<Compiled>>,
+    pub plans: BTreeMap<Epoch, Arc<Compiled>>,
     pub bounds: Bounds,
     pub floor: Front,
     pub ingested: Front,
@@ -134,7 +134,7 @@ impl ResolvedView {
     }
 
     /// Where the work of an epoch begins. To a plan that took over at a cut, the carry there is like a snapshot.
-    pub(crate) fn base(&self, epoch: u64) -> Position {
+    pub(crate) fn base(&self, epoch: Epoch) -> Position {
         let entry = self.view.plans.log.iter().skip(1).find(|entry| entry.epoch == epoch);
         entry.map_or(Position(0), |entry| entry.cut).max(self.view.marks.floor)
     }
@@ -200,7 +200,7 @@ impl ResolvedRun {
         view: &View,
         run: &Run,
         mut revisions: Revisions,
-        mut compiled: BTreeMap<u64, Arc<Compiled>>,
+        mut compiled: BTreeMap<Epoch, Arc<Compiled>>,
         build: Build,
     ) -> Result<ResolvedRun, ProgramError> {
         let Amendments { log, proposed } = &*view.amendments;

@@ -8,7 +8,7 @@ use crate::model::block::Key;
 use crate::model::frames::{frame_of, frame_tokens, input_width, source_region};
 use crate::model::resolved_view::{ResolvedRun, ResolvedView};
 use crate::model::view::{CANDIDATES, PlanEntry};
-use crate::{Job, Nodes, Urgency, Via};
+use crate::{Epoch, Job, Nodes, Urgency, Via};
 
 /// Why a name is wanted, which decides the plan that it is asked under.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,9 +16,9 @@ pub(crate) enum Origin {
     /// By a consumer: the log's cuts decide.
     Output,
     /// By a task of this epoch, or by a consumer that falls back on it.
-    Need { epoch: u64, urgency: Urgency },
+    Need { epoch: Epoch, urgency: Urgency },
     /// As part of the carry at `position`: by the next task of `epoch`, or else for a snapshot.
-    Carry { position: Position, epoch: Option<u64>, urgency: Urgency },
+    Carry { position: Position, epoch: Option<Epoch>, urgency: Urgency },
 }
 
 impl Origin {
@@ -136,7 +136,7 @@ impl Router<'_> {
         Some(routes)
     }
 
-    fn written(&self, epoch: u64, name: &Name) -> Option<Vec<Route>> {
+    fn written(&self, epoch: Epoch, name: &Name) -> Option<Vec<Route>> {
         let (graph, base) = (&self.run.graph, self.resolved.base(epoch));
         let saved = match graph[name.stream].writer {
             Writer::Stage(stage) if graph[stage].is_sequential() => {
@@ -154,7 +154,7 @@ impl Router<'_> {
     }
 
     /// Carry comes from whichever plan ran up to `position`. That is all there is to handing over state.
-    fn carry(&self, position: Position, own: Option<u64>, name: &Name) -> Option<Vec<Route>> {
+    fn carry(&self, position: Position, own: Option<Epoch>, name: &Name) -> Option<Vec<Route>> {
         if position <= self.run.bounds.floor {
             return self.snapshot(name).filter(|_| position == self.run.bounds.floor);
         }
@@ -184,7 +184,7 @@ impl Router<'_> {
         (routes.iter().map(|route| route.name.elements()).sum::<usize>() == name.elements()).then_some(routes)
     }
 
-    fn jobs(&self, epoch: u64, tasks: Vec<(TaskId, Name)>) -> Vec<Route> {
+    fn jobs(&self, epoch: Epoch, tasks: Vec<(TaskId, Name)>) -> Vec<Route> {
         let (plan, roster) = (&self.run.plans[&epoch], &self.resolved.view.roster);
         let may_run = |node: &NodeId| roster.is_alive(*node) && !self.resolved.view.is_spared(*node, epoch);
         let routes = tasks.into_iter().map(|(task, name)| {

@@ -58,6 +58,7 @@ impl MemoSchedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ViewVersion;
     use crate::fixture::{build, view};
     use crate::model::resolved_view::ResolvedView;
     use crate::model::view::View;
@@ -66,8 +67,8 @@ mod tests {
     fn a_view_is_saved_at_once_if_output_may_depend_on_it_and_otherwise_in_a_while() {
         let (mut agent, mut schedule) = (Agent::new(build, 1), MemoSchedule::new(Head::default()));
         agent.resolved = ResolvedView::new(view(), build);
-        let mut is_saved = |millis, change: &dyn Fn(&mut View, u64)| {
-            (agent.now, agent.head.version) = (ms(millis), agent.head.version + 1);
+        let mut is_saved = |millis, change: &dyn Fn(&mut View, ViewVersion)| {
+            (agent.now, agent.head.version) = (ms(millis), agent.head.version.next());
             change(&mut agent.resolved.view, agent.head.version);
             schedule.review(&agent, &BlockIndex::default());
             schedule.take_due() == Some(Memo { head: agent.head })

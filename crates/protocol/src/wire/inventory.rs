@@ -50,13 +50,14 @@ impl Page {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Incarnation;
     use crate::model::block::Label;
     use crate::model::view::RunId;
 
     #[test]
     fn pages_are_bounded_and_list_every_block_once() {
         let item = |frame| Item {
-            label: Label::new(RunId(1), Key::Input { frame, source: 0 }, 1, b"x"),
+            label: Label::new(RunId(1), Key::Input { frame, source: 0 }, Incarnation(1), b"x"),
             replicated: 0,
         };
         let synced = || (0..5000).filter(|frame| frame % 7 != 0).map(item);

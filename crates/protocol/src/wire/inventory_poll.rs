@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
 use crate::model::block::SourceId;
 use crate::model::view::{Adopted, RunId};
+use crate::{Time, ViewVersion};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
@@ -17,7 +17,7 @@ pub struct Question {
     pub began: Time,
     pub run: RunId,
     /// A node answers only under a view that is at least this new.
-    pub version: u64,
+    pub version: ViewVersion,
     /// For each source, the tokens that the leader already knows to be acknowledged.
     pub known: Vec<u64>,
     /// Tokens that a source says it does not have, and of which the leader needs an exact answer.
@@ -26,7 +26,7 @@ pub struct Question {
     pub claims: Vec<(SourceId, Adopted)>,
     /// A node that has answered takes no new input until it has this version of the view. So the answer stays true
     /// for a decision that is committed in this version or an earlier one.
-    pub sealed_until: u64,
+    pub sealed_until: ViewVersion,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -14,14 +14,14 @@ use crate::wire::inventory::Page;
 use crate::wire::inventory_poll;
 use crate::wire::report::{ClientReport, Load, NodeReport};
 use crate::wire::request::{Origin, Reply, Request, RequestError};
-use crate::{Right, Secret, SignedReceipt, Time, Vote};
+use crate::{Epoch, Incarnation, Right, Secret, SignedReceipt, Time, ViewVersion, Vote};
 
 pub type Nodes = SmallVec<[NodeId; 3]>;
 
 /// A task of one plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Job {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub task: TaskId,
 }
 
@@ -39,7 +39,7 @@ pub struct ValueRequest {
     pub id: u64,
     pub run: RunId,
     /// The node must know a view at least this new to understand the rest.
-    pub routing: u64,
+    pub routing: ViewVersion,
     pub name: Name,
     pub via: Via,
     /// The nodes that were asked first. Leave the work to one of them if it can be seen to be in hand.
@@ -84,10 +84,10 @@ pub struct Release {
 pub enum Message {
     // Liveness, and the spread of views.
     Ping {
-        version: u64,
+        version: ViewVersion,
     },
     Pong {
-        version: u64,
+        version: ViewVersion,
     },
     Tell {
         have: Head,
@@ -103,7 +103,7 @@ pub enum Message {
     Answer {
         id: u64,
         crc: u32,
-        epoch: Option<u64>,
+        epoch: Option<Epoch>,
     },
     Bid(Bid),
 
@@ -129,7 +129,7 @@ pub enum Message {
         /// Where its recovery scan found an earlier block of the frame.
         found_on: Nodes,
         /// Of its view. A node that has yet to hear of it may be about to free older input.
-        version: u64,
+        version: ViewVersion,
     },
     Grant {
         label: Label,
@@ -173,11 +173,11 @@ pub enum Message {
     RecoveryScan {
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         from_frame: u64,
     },
     Scanned {
-        incarnation: u32,
+        incarnation: Incarnation,
         page: Page,
         first_frame: u64,
         receipt: Receipt,

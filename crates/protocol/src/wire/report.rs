@@ -7,21 +7,21 @@ use retune_graph::{Fault, Position};
 pub use retune_tuner::{Meters, PieceUsage, Service, Usage, WorkerTime};
 use serde::{Deserialize, Serialize};
 
-use crate::Secret;
 use crate::machine::ms;
 use crate::model::block::{Hash, SourceId};
 use crate::model::deals::DealCursor;
 use crate::model::view::RunId;
+use crate::{Epoch, Incarnation, Secret, ViewVersion};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeReport {
     pub run: Option<RunId>,
     /// The version of the view that it speaks under.
-    pub version: u64,
+    pub version: ViewVersion,
     /// The newest epoch, proposed or committed, whose kernels are built.
-    pub prepared: u64,
+    pub prepared: Epoch,
     /// The newest epoch whose kernels it could not build, and why.
-    pub unbuildable: Option<(u64, Fault)>,
+    pub unbuildable: Option<(Epoch, Fault)>,
     /// Table versions that are whole on its disk.
     pub tables: Vec<Hash>,
     /// Those of them that its kernels are built for.
@@ -29,7 +29,7 @@ pub struct NodeReport {
     /// Snapshots that are whole on its disk.
     pub snapshots: Vec<Position>,
     /// Every block that it had before it learned of this roster version has a second copy under that roster.
-    pub repaired: u64,
+    pub repaired: ViewVersion,
     pub blocks: u64,
     /// The last frame of which it holds any input.
     pub newest_frame: u64,
@@ -73,7 +73,7 @@ pub enum DiskCondition {
 /// A task that has started and not yet ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RunningTask {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub piece: usize,
     pub position: Position,
     pub elapsed: Duration,
@@ -143,7 +143,7 @@ impl ClientReport {
 pub struct SourceReport {
     pub run: RunId,
     pub source: SourceId,
-    pub incarnation: u32,
+    pub incarnation: Incarnation,
     pub secret: Secret,
     pub acknowledged: u64,
     /// Whether it is waiting for the cluster, and so is not to blame if it falls behind.
@@ -163,7 +163,7 @@ pub struct ConsumerReport {
     /// The end of the newest answer, in or out of order.
     pub answered: Position,
     /// Of the newest plan that has shown that it answers on time, or zero.
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub trial: Option<TrialReport>,
     pub waiting: Option<Waiting>,
 }
@@ -178,7 +178,7 @@ impl ConsumerReport {
 /// A newer plan that is in charge of a consumer's next tokens, and has yet to show that.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TrialReport {
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// How often the old plan has made what this one was late with.
     pub helps: u32,
 }

@@ -15,7 +15,7 @@ use crate::model::block::SourceId;
 use crate::model::view::{Adopted, Run, RunId, TableEntry};
 use crate::wire::gateway::{GatewayReply, GatewayReport};
 use crate::wire::status::{Decision, Status};
-use crate::{Right, Secret};
+use crate::{Epoch, Incarnation, Right, Secret, ViewVersion};
 
 pub use super::request_error::RequestError;
 
@@ -25,7 +25,7 @@ pub struct Origin {
     /// Drawn at random by each client. With the request's number, it identifies the request.
     pub client: u64,
     /// Of the client's view, when it first sent the request.
-    pub version: u64,
+    pub version: ViewVersion,
     /// The run that the caller meant, or `None` if it knew of none. The request never acts on another.
     pub run: Option<RunId>,
 }
@@ -91,7 +91,7 @@ pub enum Request {
     Adopt {
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         adoption: Adoption,
         secret: Secret,
     },
@@ -99,7 +99,7 @@ pub enum Request {
     Fill {
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         gaps: Vec<Range<u64>>,
         secret: Secret,
     },
@@ -107,7 +107,7 @@ pub enum Request {
     Rejoin {
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         at: u64,
         secret: Secret,
     },
@@ -115,7 +115,7 @@ pub enum Request {
     Mark {
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         acknowledged: u64,
         note: String,
         end: bool,
@@ -164,14 +164,14 @@ pub enum Request {
     Renew {
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         is_stuck: bool,
         secret: Secret,
     },
     /// The caller saves the tables' history, and has all that was in this version of the view. For a while, the
     /// nodes keep the contents of later updates until it says that it has those too.
     FollowTables {
-        saved: u64,
+        saved: ViewVersion,
     },
     /// The caller is submitting this run, and says so again and again until it runs. If it stops before the tables
     /// are on the nodes, the run lapses.
@@ -187,9 +187,9 @@ pub enum Request {
 pub struct Adoption {
     pub found: Adopted,
     /// The version of the roster under which the nodes answered.
-    pub roster: u64,
+    pub roster: ViewVersion,
     /// The roster's version, if the recovery scan could finish only because nodes are written off in it.
-    pub write_offs: Option<u64>,
+    pub write_offs: Option<ViewVersion>,
     /// Without one, only a member can write anything new.
     pub needs_jury: bool,
 }
@@ -291,7 +291,7 @@ pub enum Target {
 pub enum Reply {
     Done,
     Switched {
-        epoch: u64,
+        epoch: Epoch,
         cut: Position,
     },
     TableSet {
@@ -299,7 +299,7 @@ pub enum Reply {
     },
     Opened {
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
     },
     /// The roster has changed under a recovery scan, or the nodes hold more than it found.
     ScanAgain,

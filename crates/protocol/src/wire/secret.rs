@@ -84,11 +84,15 @@ mod tests {
     use super::*;
     use crate::model::block::{Holder, Key};
     use crate::model::view::RunId;
+    use crate::{Incarnation, ViewVersion};
 
     #[test]
     fn a_signature_holds_for_one_key_one_block_and_one_holder() {
-        let label = |bytes| Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, 1, bytes);
-        let receipt = |node| Receipt { holder: Holder { node: NodeId(node), since: 1 }, roster: 1 };
+        let label = |bytes| Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, Incarnation(1), bytes);
+        let receipt = |node| Receipt {
+            holder: Holder { node: NodeId(node), since: ViewVersion(1) },
+            roster: ViewVersion(1),
+        };
         let (key, block) = (ReceiptKey([1; 32]), label(b"samples"));
         let signed = key.sign(block, receipt(0));
         assert!(key.has_signed(block, signed) && !ReceiptKey::default().has_signed(block, signed));

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::wire::report::Usage;
+use crate::{Epoch, Incarnation};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -10,7 +11,7 @@ pub struct Status {
     /// answer, and another controller may have changed anything here.
     pub confirmed: bool,
     /// Of the newest committed plan, or zero.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// `idle`, `loading`, `running`, `ended` or `halted`.
     pub state: String,
     pub run: Option<RunStatus>,
@@ -75,7 +76,7 @@ pub struct RunStatus {
     pub forecast: Option<f64>,
     pub plans: Vec<PlanStatus>,
     /// The epoch that nodes are preparing, if a switch is under way.
-    pub preparing: Option<u64>,
+    pub preparing: Option<Epoch>,
     pub sources: Vec<SourceStatus>,
     /// The input that is zeros, because its source was absent.
     pub filled: Vec<Filled>,
@@ -107,7 +108,7 @@ impl RunStatus {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PlanStatus {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub cut: u64,
     pub summary: String,
 }
@@ -116,7 +117,7 @@ pub struct PlanStatus {
 pub struct SourceStatus {
     pub input: String,
     pub range: (usize, usize),
-    pub incarnation: u32,
+    pub incarnation: Incarnation,
     pub acknowledged: u64,
     pub end: Option<u64>,
     pub connected: bool,
@@ -194,7 +195,7 @@ pub struct Decision {
     pub seconds_ago: f64,
     pub kind: DecisionKind,
     /// The epoch that it led to, if any.
-    pub epoch: Option<u64>,
+    pub epoch: Option<Epoch>,
     pub reason: String,
 }
 

@@ -207,7 +207,7 @@ impl<'a> Cluster<'a> {
                 .plans
                 .log
                 .last()
-                .map_or(0.0, |entry| entry.epoch as f64 - 1.0),
+                .map_or(0.0, |entry| entry.epoch.0 as f64 - 1.0),
         };
         if self.options.timeline {
             self.print_decisions();

@@ -1,7 +1,7 @@
 //! Untrue reports to the controller: a client that says it is far ahead or badly served, or a node that understates its memory.
 
-use retune_protocol::Message;
 use retune_protocol::report::{ClientReport, TrialReport};
+use retune_protocol::{Epoch, Message};
 
 use super::Fault;
 use crate::process::Pid;
@@ -27,7 +27,7 @@ pub fn falsify(world: &mut World, sender: Pid, mut message: Message) -> Message 
         && world.now() < until
     {
         let log = &world.control.records.view.plans.log;
-        let [oldest, newest] = [log.first(), log.last()].map(|it| it.map_or(0, |entry| entry.epoch));
+        let [oldest, newest] = [log.first(), log.last()].map(|it| it.map_or(Epoch(0), |entry| entry.epoch));
         let complaint = |epoch| TrialReport { epoch, helps: u32::MAX };
         world.tally.lies += u64::from(consumer.trial.is_some());
         (consumer.epoch, consumer.trial) = match lie {

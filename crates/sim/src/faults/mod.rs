@@ -11,9 +11,9 @@ mod replay;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use retune_protocol::Time;
 use retune_protocol::block::Label;
 use retune_protocol::node::ReadError;
+use retune_protocol::{Time, ViewVersion};
 
 pub use self::bad_disk::Defect;
 pub use self::draw::draw;
@@ -487,8 +487,10 @@ impl World {
             |&pid: &Pid| self.processes[pid].allegiance().is_some_and(|(known, _)| known > version);
         let witnesses: Vec<Pid> = (0..self.processes.len()).filter(knows_more).collect();
         // With a node that knows no better, there is nothing to tell the forgetful controller from a true one.
-        (is_quiet && version > 0 && witnesses.len() + self.mischief.gone.len() == self.disks.len())
-            .then_some(())?;
+        (is_quiet
+            && version > ViewVersion(0)
+            && witnesses.len() + self.mischief.gone.len() == self.disks.len())
+        .then_some(())?;
         (self.mischief.witnesses, self.mischief.rolled_back) = (witnesses, Some(self.now()));
         self.restart_all(|host| matches!(host, Host::Controller(_)), true, ms(100));
         self.control.records = self.control.backup.clone();

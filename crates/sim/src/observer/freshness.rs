@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use retune_protocol::Message;
 use retune_protocol::request::Reply;
+use retune_protocol::{Message, ViewVersion};
 
 use super::{Observer, Promise};
 use crate::process::Pid;
@@ -12,17 +12,17 @@ use crate::process::Pid;
 #[derive(Default)]
 pub struct Freshness {
     /// The newest version that any controller has shown to anybody.
-    shown: u64,
+    shown: ViewVersion,
     /// What that was when each client made each request, or with no number, asked for its first view.
-    asked: BTreeMap<(Pid, Option<u64>), u64>,
+    asked: BTreeMap<(Pid, Option<u64>), ViewVersion>,
     /// The last version that each controller sent to each client.
-    sent: BTreeMap<(Pid, Pid), u64>,
+    sent: BTreeMap<(Pid, Pid), ViewVersion>,
 }
 
 impl Observer {
     pub fn client_says(&mut self, client: Pid, message: &Message) {
         let id = match message {
-            Message::Watch { have, .. } if have.version == 0 => None,
+            Message::Watch { have, .. } if have.version == ViewVersion(0) => None,
             Message::Request { id, .. } => Some(*id),
             _ => return,
         };
@@ -37,7 +37,7 @@ impl Observer {
             sent.extend(client.map(|client| ((controller, client), update.head.version)));
         }
         let id = match message {
-            Message::Update(update) if update.since == 0 => None,
+            Message::Update(update) if update.since == ViewVersion(0) => None,
             Message::Reply { reply, .. } if matches!(&**reply, Ok(Reply::Status(it)) if !it.confirmed) => {
                 return;
             }

@@ -8,11 +8,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use retune_graph::{Name, Part, Position};
-use retune_protocol::Time;
 use retune_protocol::block::{Item, Key, Label};
 use retune_protocol::frames::standing_bytes;
 use retune_protocol::node::RELEASE_TIMEOUT;
 use retune_protocol::view::{RunId, View};
+use retune_protocol::{Incarnation, Time};
 
 use super::{Observer, Promise, Record, end_of};
 use crate::Tally;
@@ -178,8 +178,9 @@ impl Record {
 /// A disk's blocks of the same place that begin with `bytes`.
 /// A node cannot know of a flipped bit before it reads it, so for some purposes a rotten copy counts.
 fn alike(label: Label, bytes: &[u8], image: &Image, counts_rotten: bool) -> impl Iterator<Item = Label> {
-    let blocks =
-        image.blocks.range(Label { incarnation: 0, len: 0, crc: 0, body_crc: 0, digest: None, ..label }..);
+    let blocks = image
+        .blocks
+        .range(Label { incarnation: Incarnation(0), len: 0, crc: 0, body_crc: 0, digest: None, ..label }..);
     blocks
         .take_while(move |(other, _)| (other.run, other.key) == (label.run, label.key))
         .filter(move |(other, theirs)| {
@@ -421,7 +422,10 @@ impl Observer {
         let is_last = |bytes: &[u8]| ours.starts_with(bytes) && copies(bytes).is_empty();
         // Any copy must do for the first loss. But if a later incarnation's pair loses both its copies, an older
         // block that is on one node alone may never have been acknowledged, and the cluster is right to doubt it.
-        let outlived = self.destroyed.get(&(label.run, label.key)).map_or(0, |&it| it.min(label.incarnation));
+        let outlived = self
+            .destroyed
+            .get(&(label.run, label.key))
+            .map_or(Incarnation(0), |&it| it.min(label.incarnation));
         let may_be_last = |bytes: &[u8]| {
             let copies = copies(bytes);
             let is_paired = |copy: &Label| copies.iter().filter(|&other| other == copy).count() > 1;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use retune_protocol::Time;
+use retune_protocol::{Epoch, Time};
 
 use crate::chance::ms;
 
@@ -42,7 +42,7 @@ pub struct Arrival {
     pub due: Time,
     /// For a rare output, how long nodes have worked on it since the one before. Otherwise zero.
     pub work: Duration,
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 impl Arrival {
@@ -94,14 +94,14 @@ fn judge(arrivals: &[Arrival], times: Range<Time>) -> Smoothness {
     if within.first().is_none_or(|before| before.delay() > BACKLOG) {
         return Smoothness { stall, ..Smoothness::default() };
     }
-    let mut epochs: Vec<u64> = within.iter().map(|arrival| arrival.epoch).collect();
+    let mut epochs: Vec<Epoch> = within.iter().map(|arrival| arrival.epoch).collect();
     epochs.dedup();
     let usual = epochs.into_iter().map(|epoch| median_delay(arrivals, epoch)).max().unwrap_or_default();
     let worst = within.iter().map(Arrival::delay).max().unwrap_or_default();
     Smoothness { stall, slip: worst.saturating_sub(usual), least_rate: least_rate(within) }
 }
 
-fn median_delay(arrivals: &[Arrival], epoch: u64) -> Duration {
+fn median_delay(arrivals: &[Arrival], epoch: Epoch) -> Duration {
     let mut delays: Vec<_> = arrivals.iter().filter(|it| it.epoch == epoch).map(Arrival::delay).collect();
     let middle = delays.len() / 2;
     *delays.select_nth_unstable(middle).1
@@ -128,7 +128,7 @@ mod tests {
             at: ms(at(index) + 50),
             due: ms(100 * index),
             work: ms(0),
-            epoch: 1 + index / 50,
+            epoch: Epoch(1 + index / 50),
         };
         let mut switches = Switches::default();
         switches.observe(ms(4500), true);

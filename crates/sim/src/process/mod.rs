@@ -21,7 +21,7 @@ use retune_graph::{Graph, Program};
 use retune_protocol::block::Label;
 use retune_protocol::deals::DealLog;
 use retune_protocol::view::View;
-use retune_protocol::{Link, Message, Net, Right, Secret, StateMachine, Time};
+use retune_protocol::{Link, Message, Net, Right, Secret, StateMachine, Time, ViewVersion};
 
 pub(crate) use self::filler::start_fillers;
 pub use self::operator::Errand;
@@ -109,7 +109,7 @@ trait Shell {
     fn act(&mut self, turn: &mut Turn) -> Option<Time>;
 
     /// The version of a node's view, and whether it refuses its controller.
-    fn allegiance(&self) -> Option<(u64, bool)> {
+    fn allegiance(&self) -> Option<(ViewVersion, bool)> {
         None
     }
 }
@@ -125,7 +125,7 @@ impl Process {
             (now, if is_forward { reading + by } else { reading.saturating_sub(by) });
     }
 
-    pub fn allegiance(&self) -> Option<(u64, bool)> {
+    pub fn allegiance(&self) -> Option<(ViewVersion, bool)> {
         self.shell.as_ref()?.allegiance()
     }
 }

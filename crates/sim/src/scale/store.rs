@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use retune_protocol::deals::DealLog;
 use retune_protocol::view::{Roster, Section, State, Update, View};
+use retune_protocol::{Epoch, ViewVersion};
 
 use crate::chance::ms;
 
@@ -13,12 +14,12 @@ const KEPT_ROSTERS: usize = 64;
 pub struct Store {
     entries: BTreeMap<String, Vec<u8>>,
     /// The last few, by version.
-    rosters: BTreeMap<u64, Section<Roster>>,
+    rosters: BTreeMap<ViewVersion, Section<Roster>>,
     term: u64,
     delay: Duration,
     is_down: Vec<bool>,
     marked_down: u64,
-    last_epoch: u64,
+    last_epoch: Epoch,
 }
 
 impl Store {
@@ -26,7 +27,15 @@ impl Store {
 
     pub fn new() -> Store {
         let (entries, rosters, is_down) = Default::default();
-        Store { entries, rosters, term: 0, delay: Self::USUAL_DELAY, is_down, marked_down: 0, last_epoch: 0 }
+        Store {
+            entries,
+            rosters,
+            term: 0,
+            delay: Self::USUAL_DELAY,
+            is_down,
+            marked_down: 0,
+            last_epoch: Epoch(0),
+        }
     }
 
     pub fn term(&self) -> u64 {
@@ -45,7 +54,7 @@ impl Store {
 
     /// How many plans have been proposed.
     pub fn plans(&self) -> u64 {
-        self.last_epoch
+        self.last_epoch.0
     }
 
     pub fn set_delay(&mut self, delay: Duration) {
@@ -62,7 +71,7 @@ impl Store {
             self.marked_down += u64::from(is_down && !std::mem::replace(was_down, is_down));
             *was_down = is_down;
         }
-        if changes.roster.changed > 0 {
+        if changes.roster.changed > ViewVersion(0) {
             self.rosters.insert(changes.roster.changed, changes.roster);
         }
         if self.rosters.len() > KEPT_ROSTERS {

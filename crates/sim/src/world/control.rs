@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_protocol::Time;
 use retune_protocol::deals::DealLog;
 use retune_protocol::limits::MAX_COMMIT_BYTES;
 use retune_protocol::view::{State, View};
+use retune_protocol::{Time, ViewVersion};
 
 use super::trace::BriefView;
 use super::{Event, Host, World};
@@ -20,7 +20,7 @@ pub(super) const ELECTION_EVERY: Duration = ms(150);
 
 #[derive(Clone, Default)]
 pub struct Records {
-    pub version: u64,
+    pub version: ViewVersion,
     entries: BTreeMap<String, Vec<u8>>,
     /// The same, decoded, for the faults to aim by.
     pub view: View,
@@ -44,8 +44,8 @@ pub struct ControlStore {
 pub struct Commit {
     pub pid: Pid,
     pub term: u64,
-    pub expect: u64,
-    pub version: u64,
+    pub expect: ViewVersion,
+    pub version: ViewVersion,
     pub entries: Vec<(String, Vec<u8>)>,
 }
 
@@ -130,7 +130,7 @@ impl World {
         records.version = commit.version;
         records.entries.extend(commit.entries);
         let is_checked = !self.scenario.is_garbled && self.mischief.rolled_back.is_none();
-        if is_checked && new.run.changed > 0 && new.run_id() != records.view.run_id() {
+        if is_checked && new.run.changed > ViewVersion(0) && new.run_id() != records.view.run_id() {
             self.observer.run_changed(records.view.run_id(), new.run_id());
         }
         let view = &mut records.view;
@@ -139,7 +139,7 @@ impl World {
         self.tally.juries_renewed +=
             juries.filter(|(old, new)| old.adoptions.latest() != new.adoptions.latest()).count() as u64;
         macro_rules! take {
-            ($($section:ident)*) => { $(if new.$section.changed > 0 { view.$section = new.$section; })* };
+            ($($section:ident)*) => { $(if new.$section.changed > ViewVersion(0) { view.$section = new.$section; })* };
         }
         take!(roster run amendments plans placements tables sources marks);
 
@@ -172,7 +172,7 @@ impl World {
                 (Step::Committed, last > was_last),
                 (Step::Retired, plans.log.len() < old.log.len()),
             ];
-            let epochs = plans.log[plans.log.len() - 1].epoch + 1 - plans.log[0].epoch;
+            let epochs = plans.log[plans.log.len() - 1].epoch.0 + 1 - plans.log[0].epoch.0;
             let outlived = epochs - plans.log.len() as u64;
             self.tally.retired_out_of_turn = self.tally.retired_out_of_turn.max(outlived);
             if last > was_last {

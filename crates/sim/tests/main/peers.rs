@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use retune_compiler::{Bounds, Circuit, Compiled, Layout, Machines, NodeId, TaskId, best_where, seat};
 use retune_graph::Graph;
+use retune_protocol::ViewVersion;
 use retune_protocol::view::{Member, Placement, Placements, Profile, Roster};
 use retune_sim::Scenario;
 use retune_stages::chain::KernelCosts;
@@ -25,8 +26,9 @@ fn kestrel() -> Arc<Graph> {
 
 /// Ten nodes to a host.
 fn roster() -> Roster {
-    let member =
-        |index| Member::new(Profile { host: format!("host{}", index / 10), ..Profile::default() }, 0, 0);
+    let member = |index| {
+        Member::new(Profile { host: format!("host{}", index / 10), ..Profile::default() }, 0, ViewVersion(0))
+    };
     Roster((0..NODES).map(member).collect())
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use retune_compiler::rate_text;
+use retune_compiler::{Epoch, rate_text};
 
 use super::contrast::Contrast;
 use super::efficiency::Efficiency;
@@ -27,7 +27,7 @@ const MIN_TASKS: u64 = 8;
 const MIN_TASK_SIZE: f64 = 0.4;
 
 /// An epoch, and a piece of its plan.
-pub(super) type PieceId = (u64, usize);
+pub(super) type PieceId = (Epoch, usize);
 
 /// The speed of each core, and the bytes a second of the link and the disk.
 #[derive(Clone, Copy, Debug, Default)]

@@ -8,7 +8,7 @@ mod search;
 
 use std::time::Duration;
 
-use retune_compiler::{Machines, Prediction, Proposal, predict};
+use retune_compiler::{Epoch, Machines, Prediction, Proposal, predict};
 
 use self::lessons::Lessons;
 use self::probation::Probation;
@@ -37,7 +37,7 @@ const MAX_NAMED: usize = 3;
 
 #[derive(Clone, Default)]
 pub(crate) struct Switching {
-    epoch: u64,
+    epoch: Epoch,
     /// When this epoch was first seen with input to work on.
     began: Option<Duration>,
     held_until: Duration,

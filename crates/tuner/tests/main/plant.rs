@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use retune_compiler::{Crew, Layout, Machine, Machines, NodeId, Piece, Proposal, Style, predict};
+use retune_compiler::{Crew, Epoch, Layout, Machine, Machines, NodeId, Piece, Proposal, Style, predict};
 use retune_graph::{Graph, StageId};
 use retune_stages::chain::KernelCosts;
 use retune_tuner::{Action, Decision, PieceUsage, Service, Situation, Tuner, Usage};
@@ -48,7 +48,7 @@ pub struct Plant {
     pub hidden_loss: f64,
     /// What the controller would say against a plan.
     pub obstacle: fn(&Proposal) -> Option<String>,
-    epoch: u64,
+    epoch: Epoch,
     preparing: Option<(f64, Proposal)>,
     usages: Vec<Usage>,
     ingested: f64,
@@ -89,7 +89,7 @@ impl Plant {
             longest_decision: Duration::ZERO,
             hidden_loss: 1.0,
             obstacle: |_| None,
-            epoch: 1,
+            epoch: Epoch(1),
             preparing: None,
             usages: vec![Usage::default(); nodes],
             ingested: 0.0,
@@ -105,7 +105,7 @@ impl Plant {
             self.flow(tuner, &conditions);
             match self.preparing.take_if(|(ready, _)| self.now >= *ready) {
                 Some((_, next)) => {
-                    (self.present, self.epoch) = (next, self.epoch + 1);
+                    (self.present, self.epoch) = (next, self.epoch.next());
                     self.usages.iter_mut().for_each(|usage| usage.pieces.clear());
                 }
                 None if self.preparing.is_none() && tuner.is_due(Duration::from_secs_f64(self.now)) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Layout, NodeId};
+use retune_compiler::{Epoch, Layout, NodeId};
 use retune_tuner::{Service, Tuner, Usage};
 
 use crate::cases::{NODES, SLOW, noisy, one, start};
@@ -55,7 +55,11 @@ fn links_that_are_all_scarce_are_known_and_only_the_worse_ones_are_blamed() {
     let link = |node| [50e6, 90e6].get(node).copied().unwrap_or(250e6);
     plant.run(&mut tuner, 30.0, noisy(|node, _| Condition { link: link(node), ..SOUND }));
     assert_eq!(named(&tuner), [(0, "link"), (1, "link")]);
-    assert!((tuner.estimate(1).unwrap().present / plant.limit - 1.0).abs() < 0.1, "{}", plant.last_stay);
+    assert!(
+        (tuner.estimate(Epoch(1)).unwrap().present / plant.limit - 1.0).abs() < 0.1,
+        "{}",
+        plant.last_stay
+    );
     assert!(plant.last_stay.contains("limited by the link"), "{}", plant.last_stay);
 }
 

@@ -367,6 +367,7 @@ mod tests {
     use retune_graph::{Program, StageId};
 
     use super::*;
+    use crate::ViewVersion;
     use crate::fixture::{build, view};
     use crate::model::resolved_view::ResolvedView;
 
@@ -374,7 +375,7 @@ mod tests {
     fn a_stand_in_that_is_spared_after_it_was_asked_is_replaced() {
         let (mut agent, mut puller) = (Agent::new(build, 1), Puller::new());
         let mut view = view();
-        view.roster.edit(1)[NodeId(0)].shrunk = 1;
+        view.roster.edit(ViewVersion(1))[NodeId(0)].shrunk = ViewVersion(1);
         agent.resolved = ResolvedView::new(view, build);
         let graph = build(&Program::default()).unwrap();
         let stream = graph[StageId(0)].writes[0].stream;
@@ -385,7 +386,7 @@ mod tests {
         };
 
         let (first, old) = (asked(&puller), agent.view().clone());
-        agent.resolved.view.roster.edit(2)[first].shrunk = 2;
+        agent.resolved.view.roster.edit(ViewVersion(2))[first].shrunk = ViewVersion(2);
         puller.hear(&mut agent, &News::View(Box::new(old)));
         assert!(![NodeId(0), first].contains(&asked(&puller)));
     }

@@ -6,16 +6,17 @@ use retune_buffer::Buffer;
 use retune_graph::{Name, Part, Region, StreamId, assemble};
 
 use super::Delivery;
+use crate::Epoch;
 
 /// The answers that have not been delivered in full. No two of them overlap.
 #[derive(Default)]
 pub(super) struct Assembly {
     /// By first token, with the epochs that made them.
-    parts: BTreeMap<u64, Vec<(Part, u64)>>,
+    parts: BTreeMap<u64, Vec<(Part, Epoch)>>,
 }
 
 impl Assembly {
-    pub fn insert(&mut self, part: Part, epoch: u64) {
+    pub fn insert(&mut self, part: Part, epoch: Epoch) {
         self.parts.entry(part.name.tokens.start).or_default().push((part, epoch));
     }
 

@@ -27,7 +27,7 @@ use crate::model::route::Origin;
 use crate::model::view::{RunId, View};
 use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::{Reply, Request};
-use crate::{Message, Time};
+use crate::{Epoch, Message, Time};
 
 const MAX_ASKS: usize = 32768;
 /// After a stage has failed, outputs from before the failure get this long to stop coming.
@@ -49,7 +49,7 @@ pub struct Delivery {
     pub count: u64,
     pub bytes: Bytes,
     /// Of the plan that it was asked under.
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 pub struct Consumer {
@@ -332,7 +332,7 @@ impl Consumer {
 
     /// Asks the last plan that passed its trial for the next tokens too, if a newer plan is late with them.
     /// [`Cutover::poll`] explains `committed`.
-    fn fall_back(&mut self, committed: Option<u64>) {
+    fn fall_back(&mut self, committed: Option<Epoch>) {
         let (Some(reading), Some(run)) = (&mut self.reading, &self.agent.resolved.run) else { return };
         let awaited = reading.name(reading.delivered..reading.asked);
         let Some((origin, name)) = reading.cutover.poll(&self.agent, run, awaited, committed) else { return };
@@ -340,7 +340,7 @@ impl Consumer {
     }
 
     /// Takes in an answer, and delivers all that is then whole.
-    fn accept(&mut self, tag: Tag, part: Part, epoch: u64) {
+    fn accept(&mut self, tag: Tag, part: Part, epoch: Epoch) {
         let Some(reading) = &mut self.reading else { return };
         reading.answered = reading.answered.max(part.name.tokens.end);
         match tag {
@@ -530,7 +530,7 @@ impl Client for Consumer {
             && let Some((tag, value)) =
                 self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body)
         {
-            self.accept(tag, value.open(), epoch.unwrap_or(0));
+            self.accept(tag, value.open(), epoch.unwrap_or(Epoch(0)));
         }
     }
 

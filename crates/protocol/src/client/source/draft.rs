@@ -4,6 +4,7 @@ use bytes::Bytes;
 use crc_fast::Digest;
 use retune_packing::Packing;
 
+use crate::Incarnation;
 use crate::model::block::{CHECKSUM, Key, Label};
 use crate::model::view::RunId;
 
@@ -25,7 +26,7 @@ impl Draft {
         Draft { bytes, body, crc, body_crc }
     }
 
-    pub(super) fn label(&self, run: RunId, key: Key, incarnation: u32) -> Label {
+    pub(super) fn label(&self, run: RunId, key: Key, incarnation: Incarnation) -> Label {
         let (len, crc, body_crc) = (self.bytes.len(), self.crc, self.body_crc);
         Label { run, key, incarnation, len, crc, body_crc, digest: None }
     }

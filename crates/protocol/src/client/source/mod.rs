@@ -33,7 +33,7 @@ use crate::model::block::{Key, Refusal};
 use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::view::RunId;
 use crate::wire::report::{ClientReport, SourceReport};
-use crate::{Link, Message, Packing, Right, Secret, Time};
+use crate::{Link, Message, Packing, Right, Secret, Time, ViewVersion};
 
 /// A source that a node has fenced waits this long for the view, in order to tell its caller why.
 const FENCE_VIEW_TIMEOUT: Duration = ms(500);
@@ -67,7 +67,7 @@ pub struct Source {
     next_renewal: Time,
     predecessor: Option<Box<Writer>>,
     /// The version of the roster under which its jury was last found good enough.
-    jury_kept_under: u64,
+    jury_kept_under: ViewVersion,
     mark: Mark,
     role: Role,
     filling: Filling,
@@ -105,7 +105,7 @@ impl Source {
             renewal: None,
             next_renewal: Time::ZERO,
             predecessor: None,
-            jury_kept_under: 0,
+            jury_kept_under: ViewVersion(0),
             mark: Mark::Done,
             role: Role::Real,
             filling: Filling::Undecided,

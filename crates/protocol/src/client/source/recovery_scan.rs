@@ -16,14 +16,14 @@ use crate::model::resolved_view::ResolvedView;
 use crate::model::view::{RunId, Standing, State};
 use crate::settings::RETRY_INTERVAL;
 use crate::wire::inventory::{Condition, Page};
-use crate::{Link, Message, Time};
+use crate::{Incarnation, Link, Message, Time, ViewVersion};
 
 #[derive(Default)]
 pub(super) struct RecoveryScan {
     answers: BTreeMap<NodeId, Answer>,
     asked: BTreeMap<NodeId, Time>,
     /// The version of the roster under which they were asked.
-    roster: u64,
+    roster: ViewVersion,
     /// The highest that any node has trimmed to.
     pub first_frame: u64,
 }
@@ -52,9 +52,9 @@ pub(super) struct Conclusion {
     /// By frame.
     pub findings: BTreeMap<u64, Finding>,
     /// The version of the roster under which the nodes answered.
-    pub roster: u64,
+    pub roster: ViewVersion,
     /// The roster's version, if too few nodes answered and the others are written off in it.
-    pub write_offs: Option<u64>,
+    pub write_offs: Option<ViewVersion>,
 }
 
 impl RecoveryScan {
@@ -86,7 +86,7 @@ impl RecoveryScan {
         agent: &mut Agent,
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
     ) -> Option<Conclusion> {
         let roster = agent.view().roster.clone();
         // Repair may move a block to a node that has answered, from one that then loses it and answers too.

@@ -58,7 +58,7 @@ impl Source {
             Ok(Some(_)) => None,
             // When very many sources renew at once, the request log may have no room for all. The view says it too.
             Err(Failure::OutcomeUnknown) => {
-                let (entry, next) = (&self.agent.view().sources[id.source], id.incarnation + 1);
+                let (entry, next) = (&self.agent.view().sources[id.source], id.incarnation.next());
                 entry.is_opened_by(next, id.secret).then_some(next)
             }
             // A reply follows the view that it speaks of. The caller then reports the fencing as a typed failure.
@@ -96,17 +96,17 @@ mod tests {
     use crate::fixture::{build, view};
     use crate::model::resolved_view::ResolvedView;
     use crate::model::view::{Jury, RunId, SourceEntry};
-    use crate::{Link, Message, Secret, StateMachine, Time};
+    use crate::{Incarnation, Link, Message, Secret, StateMachine, Time, ViewVersion};
 
     const SECRET: Secret = Secret([1; 16]);
 
     /// Answers the source's latest request, with a view in which `secret` has opened `incarnation`.
-    fn answer(source: &mut Source, (incarnation, secret): (u32, Secret), reply: Reply) {
+    fn answer(source: &mut Source, (incarnation, secret): (Incarnation, Secret), reply: Reply) {
         let id = match (source.renewal, &source.phase) {
             (Some(id), _) | (None, &Phase::Opening(Some(id)) | &Phase::Adopting(id, _)) => id,
             _ => panic!("it waits for no reply"),
         };
-        let entry = &mut source.agent.resolved.view.sources.edit(1)[0];
+        let entry = &mut source.agent.resolved.view.sources.edit(ViewVersion(1))[0];
         (entry.incarnation, entry.opener) = (incarnation, secret.hash());
         let message = Message::Reply { id, reply: Box::new(Ok(reply)) };
         source.receive(Time::ZERO, Link::Controller, message, Bytes::new());
@@ -118,13 +118,17 @@ mod tests {
         let mut view = view();
         let mut jury = Jury::appoint(&view.roster, 0);
         jury.unseat(NodeId(0));
-        view.sources.edit(1).push(SourceEntry { jury: Some(jury), ..SourceEntry::new(0, 0..1) });
+        view.sources.edit(ViewVersion(1)).push(SourceEntry { jury: Some(jury), ..SourceEntry::new(0, 0..1) });
         let mut source = Source::new(RunId(1), "x", None, 1 << 20, build, 0, SECRET);
         source.agent.resolved = ResolvedView::new(view, build);
         source.tick(Time::ZERO);
         while source.poll(Time::ZERO).is_some() {}
-        answer(&mut source, (1, SECRET), Reply::Opened { source: 0, incarnation: 1 });
-        answer(&mut source, (1, SECRET), Reply::Done);
+        answer(
+            &mut source,
+            (Incarnation(1), SECRET),
+            Reply::Opened { source: 0, incarnation: Incarnation(1) },
+        );
+        answer(&mut source, (Incarnation(1), SECRET), Reply::Done);
         assert!(source.found().is_some() && source.renewal.is_some());
         source
     }
@@ -134,18 +138,22 @@ mod tests {
         let mut source = renewing();
         // The renewal has acted, then the adoption may have, then a renewal has not, and then one has.
         for incarnation in [2, 2, 2, 3] {
-            answer(&mut source, (incarnation, SECRET), Reply::OutcomeUnknown);
+            answer(&mut source, (Incarnation(incarnation), SECRET), Reply::OutcomeUnknown);
             assert!(source.failure().is_none());
         }
-        answer(&mut source, (3, SECRET), Reply::Done);
-        assert!(matches!(&source.phase, Phase::Writing(writer) if writer.id.incarnation == 3));
+        answer(&mut source, (Incarnation(3), SECRET), Reply::Done);
+        assert!(matches!(&source.phase, Phase::Writing(writer) if writer.id.incarnation == Incarnation(3)));
     }
 
     #[test]
     fn a_renewal_adopts_nothing_while_acknowledged_tokens_are_missing() {
         let mut source = renewing();
-        source.agent.resolved.view.sources.edit(1)[0].acknowledged = 1;
-        answer(&mut source, (2, SECRET), Reply::Opened { source: 0, incarnation: 2 });
+        source.agent.resolved.view.sources.edit(ViewVersion(1))[0].acknowledged = 1;
+        answer(
+            &mut source,
+            (Incarnation(2), SECRET),
+            Reply::Opened { source: 0, incarnation: Incarnation(2) },
+        );
         assert!(matches!(source.phase, Phase::Scanning(..)));
         assert!(source.failure().is_none() && source.found().is_some());
     }
@@ -154,7 +162,7 @@ mod tests {
     fn a_renewal_never_takes_the_slice_back_from_another_client() {
         for reply in [Reply::Done, Reply::OutcomeUnknown] {
             let mut source = renewing();
-            answer(&mut source, (2, Secret([2; 16])), reply);
+            answer(&mut source, (Incarnation(2), Secret([2; 16])), reply);
             assert!(matches!(source.failure(), Some(Failure::Fenced)));
         }
     }

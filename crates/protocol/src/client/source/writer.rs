@@ -18,7 +18,7 @@ use crate::model::frames::{frame_of, frame_tokens};
 use crate::model::resolved_view::ResolvedView;
 use crate::model::view::{Adopted, CANDIDATES, RunId, View};
 use crate::settings::{FETCHES_IN_FLIGHT, RETRY_INTERVAL, TRANSFER_TIMEOUT};
-use crate::{Link, Message, Nodes, Packing, Secret, Time};
+use crate::{Incarnation, Link, Message, Nodes, Packing, Secret, Time};
 
 /// Even a small buffer takes this many tiny blocks, so that they can share syncs.
 const MIN_BUFFERED_BLOCKS: usize = 256;
@@ -30,7 +30,7 @@ pub(super) struct Identity {
     pub graph: Arc<Graph>,
     pub input: usize,
     pub source: SourceId,
-    pub incarnation: u32,
+    pub incarnation: Incarnation,
     pub secret: Secret,
     pub token_bytes: usize,
     pub packing: Packing,
@@ -480,6 +480,7 @@ mod tests {
     use retune_graph::{Builder, Definition, Edge, Elem, Fault, Firing, Op, Shape};
 
     use super::*;
+    use crate::ViewVersion;
     use crate::model::view::SourceEntry;
 
     #[derive(Debug)]
@@ -513,15 +514,15 @@ mod tests {
             graph: Arc::new(builder.output("y", "idle").finish().unwrap()),
             input: 0,
             source: 0,
-            incarnation: 2,
+            incarnation: Incarnation(2),
             secret: Secret([0; 16]),
             token_bytes: 1,
             packing: Packing::default(),
             has_jury: false,
         };
         let mut agent = Agent::new(|_| Err(String::new()), 0);
-        agent.resolved.view.sources.edit(1).push(SourceEntry::new(0, 0..1));
-        let label = Label::new(id.run, id.key(1), 1, stray);
+        agent.resolved.view.sources.edit(ViewVersion(1)).push(SourceEntry::new(0, 0..1));
+        let label = Label::new(id.run, id.key(1), Incarnation(1), stray);
         let finding = Finding { label, len: stray.len(), nodes: vec![NodeId(0)], copies: 1 };
         let (mut writer, _) = Writer::new(id, [(1, finding)].into(), agent.view()).unwrap();
         writer.fetched.insert(1, stray.into());
@@ -536,7 +537,7 @@ mod tests {
             let (mut writer, mut agent) = beside_a_stray(b"left");
             writer.push(b"gap "[..].into());
             writer.advance(&mut agent).unwrap();
-            agent.resolved.view.marks.edit(2).first_frame = 2;
+            agent.resolved.view.marks.edit(ViewVersion(2)).first_frame = 2;
             writer.advance(&mut agent).unwrap();
             writer.push(tokens.into());
             writer.flush();

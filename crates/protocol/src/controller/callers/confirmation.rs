@@ -13,7 +13,7 @@ use crate::controller::observed::Observed;
 use crate::controller::requests::Pending;
 use crate::controller::waiting::is_store_hung;
 use crate::wire::request::Request;
-use crate::{Right, Time};
+use crate::{Right, Time, ViewVersion};
 
 /// So many commits are made at once for callers who change nothing. After that they share one for each tick.
 const BURST: u32 = 40;
@@ -40,17 +40,17 @@ impl Callers {
     }
 
     /// Holds a query until `version` is committed or, if it `is_due`, only until its turn comes.
-    pub fn queue_query(&mut self, right: Right, version: u64, query: Pending, is_due: bool) {
+    pub fn queue_query(&mut self, right: Right, version: ViewVersion, query: Pending, is_due: bool) {
         self.queries.hold(right, version, query, is_due);
     }
 
     /// The query whose turn it is. The time until the next call is charged to its caller's right.
-    pub fn next_query(&mut self, now: Time) -> Option<(Right, u64, Pending)> {
+    pub fn next_query(&mut self, now: Time) -> Option<(Right, ViewVersion, Pending)> {
         self.queries.next(now)
     }
 
     /// A member's query that is due. Those need not wait for a turn.
-    pub fn next_query_of_member(&mut self) -> Option<(u64, Pending)> {
+    pub fn next_query_of_member(&mut self) -> Option<(ViewVersion, Pending)> {
         self.queries.next_of(Right::Member)
     }
 

@@ -33,13 +33,12 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::controller::Controller;
-    use crate::controller::Effect;
+    use crate::controller::{Controller, Effect};
     use crate::machine::ms;
     use crate::model::view::{Head, View};
     use crate::wire::report::ClientReport;
     use crate::wire::request::{Origin, Request};
-    use crate::{Message, Net, StateMachine};
+    use crate::{Message, Net, StateMachine, ViewVersion};
 
     const LINK: Link = Link::Caller(1);
 
@@ -69,7 +68,7 @@ mod tests {
         };
         exchange(&mut controller, Time::ZERO, [heartbeat(None)]);
         exchange(&mut controller, delay, [heartbeat(Some(heard))]);
-        let origin = Origin { client: 1, version: 1, run: None };
+        let origin = Origin { client: 1, version: ViewVersion(1), run: None };
         let request = Box::new(Request::Stop { discard_unread: true });
         let stops = [1, 2].map(|id| Message::Request { id, origin, request: request.clone() });
         let effects = exchange(&mut controller, delay, stops);

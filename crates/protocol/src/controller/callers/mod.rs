@@ -26,7 +26,7 @@ use super::requests::Pending;
 use crate::model::deals::DealCursor;
 use crate::model::view::Head;
 use crate::wire::request::{Reply, RequestError};
-use crate::{Link, Net, Right, Time};
+use crate::{Link, Net, Right, Time, ViewVersion};
 
 /// The leader's connections, with what has come in on them and what is to go out.
 #[derive(Default)]
@@ -38,13 +38,13 @@ pub struct Callers {
     closing: BTreeSet<Link>,
     broadcasts: Broadcasts,
     /// The newest committed version for which no broadcast is waiting.
-    announced: u64,
+    announced: ViewVersion,
     pending: Vec<Pending>,
     throttle: Throttle,
     confirmations: Confirmations,
     queries: Queries,
     /// Replies that wait for a version to be committed.
-    owed: Vec<(u64, Link, u64, Result<Reply, RequestError>)>,
+    owed: Vec<(ViewVersion, Link, u64, Result<Reply, RequestError>)>,
     out: VecDeque<Net>,
 }
 
@@ -53,7 +53,7 @@ struct Caller {
     /// What it has, or has been sent.
     have: Head,
     /// For a client that has no view yet: the version that must be committed before it gets one.
-    first_view: Option<u64>,
+    first_view: Option<ViewVersion>,
     /// When we sent the last update that it is known to have got, or else the first. Its lease counts from then.
     heard: Option<Time>,
     node: Option<NodeId>,
@@ -123,7 +123,7 @@ impl Callers {
     }
 
     /// Sends a new client no view until `version` is committed.
-    pub fn withhold_view(&mut self, link: Link, have: Head, version: u64) {
+    pub fn withhold_view(&mut self, link: Link, have: Head, version: ViewVersion) {
         self.greet(link, have).first_view = Some(version);
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::controller::Pending;
 use crate::machine::ms;
 use crate::wire::request::Request;
-use crate::{Link, Right, Time};
+use crate::{Link, Right, Time, ViewVersion};
 
 /// Each right but a member's gets one of so many parts of the time.
 const TIME_PARTS: u32 = 5;
@@ -33,8 +33,8 @@ pub(in crate::controller) struct Queries {
 /// Each query comes with the version that must be committed first.
 #[derive(Default)]
 struct Queue {
-    held: Vec<(u64, Pending)>,
-    due: VecDeque<(u64, Pending)>,
+    held: Vec<(ViewVersion, Pending)>,
+    due: VecDeque<(ViewVersion, Pending)>,
     bytes: usize,
     /// A token bucket, kept as the time at which it would be full again.
     full_at: Time,
@@ -50,21 +50,21 @@ impl Queries {
         self.queues.get(&right).map_or(0, |queue| queue.bytes)
     }
 
-    pub fn hold(&mut self, right: Right, version: u64, query: Pending, is_due: bool) {
+    pub fn hold(&mut self, right: Right, version: ViewVersion, query: Pending, is_due: bool) {
         *self.counts.entry(query.link).or_default() += 1;
         let queue = self.queues.entry(right).or_default();
         queue.bytes += query.request.waiting_bytes();
         if is_due { queue.due.push_back((version, query)) } else { queue.held.push((version, query)) }
     }
 
-    pub fn release(&mut self, is_due: impl Fn(Right, u64, &Request) -> bool) {
+    pub fn release(&mut self, is_due: impl Fn(Right, ViewVersion, &Request) -> bool) {
         for (&right, Queue { held, due, .. }) in &mut self.queues {
             due.extend(held.extract_if(.., |(version, query)| is_due(right, *version, &query.request)));
         }
     }
 
     /// The next to answer. All the time until the following call is charged for it, so call until there is none.
-    pub fn next(&mut self, now: Time) -> Option<(Right, u64, Pending)> {
+    pub fn next(&mut self, now: Time) -> Option<(Right, ViewVersion, Pending)> {
         if let Some((right, began)) = self.unpaid.take() {
             let queue = self.queues.entry(right).or_default();
             queue.full_at = queue.full_at.max(began) + now.saturating_sub(began).min(MAX_CHARGE) * TIME_PARTS;
@@ -77,7 +77,7 @@ impl Queries {
     }
 
     /// The next of one right, free of charge.
-    pub fn next_of(&mut self, right: Right) -> Option<(u64, Pending)> {
+    pub fn next_of(&mut self, right: Right) -> Option<(ViewVersion, Pending)> {
         self.drop_orphans();
         let queue = self.queues.get_mut(&right)?;
         let (version, query) = queue.due.pop_front()?;

@@ -14,7 +14,7 @@ use crate::model::deals::DealCursor;
 use crate::model::view::{Update, View};
 use crate::wire::inventory_poll::Question;
 use crate::wire::request::{Reply, RequestError};
-use crate::{Link, Message, Net, Time};
+use crate::{Link, Message, Net, Time, ViewVersion};
 
 impl Callers {
     pub fn send(&mut self, link: Link, message: Message) {
@@ -90,7 +90,7 @@ impl Callers {
     }
 
     /// Holds a reply back until `version` has been committed and broadcast.
-    pub fn owe(&mut self, version: u64, request: &Pending, reply: Result<Reply, RequestError>) {
+    pub fn owe(&mut self, version: ViewVersion, request: &Pending, reply: Result<Reply, RequestError>) {
         self.owed.push((version, request.link, request.id, reply));
     }
 

@@ -6,10 +6,10 @@ use retune_compiler::{Crew, NodeId};
 
 use super::Ingest;
 use super::dealer::{Dealer, Table};
-use crate::Time;
 use crate::controller::observed::Observed;
 use crate::model::view::{Dealing, RunId};
 use crate::wire::report::Load;
+use crate::{Time, ViewVersion};
 
 impl Ingest {
     pub fn dealer(&self) -> Option<&Dealer> {
@@ -22,8 +22,8 @@ impl Ingest {
     }
 
     /// Call when the start or the stop of a run has been committed.
-    pub fn replace_dealer(&mut self, now: Time, run: Option<RunId>, term_began: u64) {
-        self.dealer = run.map(|run| Dealer::new(run, term_began, now));
+    pub fn replace_dealer(&mut self, now: Time, run: Option<RunId>, term_began: ViewVersion) {
+        self.dealer = run.map(|run| Dealer::new(run, term_began.0, now));
     }
 
     /// Records a node's load, and returns whether the node should be sent the deals now. `None` if there is no dealer.

@@ -25,7 +25,7 @@ use crate::model::view::{Adopted, Roster, Standing};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::request::Reply;
-use crate::{Link, Time};
+use crate::{Link, Time, ViewVersion};
 
 /// An operator's request waits this long for the nodes, which outlasts a change of leader, and is then refused.
 const INVENTORY_POLL_TIMEOUT: Duration = ms(10_000);
@@ -47,7 +47,7 @@ pub struct InventoryPolls {
     /// The recovery scans that it is to check.
     claims: BTreeMap<SourceId, Adopted>,
     /// The last version for which any inventory poll has sealed the nodes.
-    sealed_until: u64,
+    sealed_until: ViewVersion,
     /// How many versions the last seal was for, while a stop still waits.
     sealed_versions: u64,
 }
@@ -55,7 +55,7 @@ pub struct InventoryPolls {
 pub struct InventoryPoll {
     question: Question,
     /// The version of the roster. Any loss of a node's blocks shows there, so answers count only while it stands.
-    roster: u64,
+    roster: ViewVersion,
     /// The nodes that may hold input and have not answered, and when each was last asked.
     missing: BTreeMap<NodeId, Option<Time>>,
     in_doubt: BTreeSet<NodeId>,
@@ -88,7 +88,7 @@ impl Stretches {
 }
 
 impl InventoryPoll {
-    fn new(question: Question, roster: &Roster, roster_version: u64) -> InventoryPoll {
+    fn new(question: Question, roster: &Roster, roster_version: ViewVersion) -> InventoryPoll {
         // The operator has accepted the loss of whatever only those that are written off may hold.
         let counted = roster.iter().filter(|(_, member)| member.standing < Standing::WrittenOff);
         let asked = counted.clone().filter(|&(node, member)| roster.is_alive(node) || member.is_awaited());
@@ -284,8 +284,9 @@ impl Ingest {
         if seals {
             inventory_polls.sealed_versions =
                 (2 * inventory_polls.sealed_versions).clamp(MIN_SEALED_VERSIONS, MAX_SEALED_VERSIONS);
-            inventory_polls.sealed_until =
-                inventory_polls.sealed_until.max(seen.log.next() + inventory_polls.sealed_versions);
+            inventory_polls.sealed_until = inventory_polls
+                .sealed_until
+                .max(ViewVersion(seen.log.next().0 + inventory_polls.sealed_versions));
         }
         let (view, run) = (seen.view(), seen.running());
         let mut stretches = 0;
@@ -324,7 +325,7 @@ impl Ingest {
     }
 
     /// Call while no stop waits. Returns whether the nodes are still sealed in this `version` of the view.
-    pub fn lift_seal(&mut self, version: u64) -> bool {
+    pub fn lift_seal(&mut self, version: ViewVersion) -> bool {
         self.inventory_polls.sealed_versions = 0;
         version <= self.inventory_polls.sealed_until
     }
@@ -366,23 +367,24 @@ mod tests {
     use super::*;
     use crate::model::view::{Doubt, Member, Profile, RunId, State};
 
-    const DOUBT: Option<Doubt> = Some(Doubt { version: 2, limit: Position(100), has_restarted: true });
+    const DOUBT: Option<Doubt> =
+        Some(Doubt { version: ViewVersion(2), limit: Position(100), has_restarted: true });
 
     fn four_nodes() -> Roster {
-        Roster(vec![Member::new(Profile::default(), 0, 1); 4])
+        Roster(vec![Member::new(Profile::default(), 0, ViewVersion(1)); 4])
     }
 
     fn answered_by(roster: &Roster, nodes: &[u32]) -> InventoryPoll {
         let question = Question {
             began: ms(5),
             run: RunId(1),
-            version: 1,
+            version: ViewVersion(1),
             known: vec![0],
             probed: vec![(0, 22), (0, 25), (0, 30)],
             claims: Vec::new(),
-            sealed_until: 0,
+            sealed_until: ViewVersion(0),
         };
-        let mut inventory_poll = InventoryPoll::new(question, roster, 1);
+        let mut inventory_poll = InventoryPoll::new(question, roster, ViewVersion(1));
         for &node in nodes {
             inventory_poll.record(NodeId(node), Answer { began: ms(5), ..Answer::default() });
         }

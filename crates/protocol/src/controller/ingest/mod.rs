@@ -41,7 +41,7 @@ impl Ingest {
     /// For a new leader. `view` and `deals` are what the control store holds.
     pub fn new(now: Time, view: &View, deals: DealLog) -> Ingest {
         Ingest {
-            dealer: view.run_id().map(|run| Dealer::resume(run, deals, view.version() + 1, now)),
+            dealer: view.run_id().map(|run| Dealer::resume(run, deals, view.version().next().0, now)),
             absences: Absences::of_new_leader(now),
             inventory_polls: InventoryPolls::default(),
             notices: Notices::default(),

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use retune_graph::overlap;
 
+use crate::Incarnation;
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
 use crate::model::frames::{frame_tokens, input_width};
@@ -58,7 +59,7 @@ fn source_entry(
     seen: Observed<'_>,
     run: RunId,
     source: SourceId,
-    incarnation: u32,
+    incarnation: Incarnation,
 ) -> Result<&SourceEntry, RequestError> {
     seen.current(Some(run))?;
     let entry = seen.view().sources.get(source).filter(|entry| entry.incarnation == incarnation);
@@ -70,7 +71,7 @@ pub fn vouched(
     seen: Observed,
     run: RunId,
     source: SourceId,
-    incarnation: u32,
+    incarnation: Incarnation,
     acknowledged: u64,
 ) -> Result<(), RequestError> {
     let (input, graph) =
@@ -93,7 +94,7 @@ pub fn check_gaps(
     seen: Observed,
     run: RunId,
     source: SourceId,
-    incarnation: u32,
+    incarnation: Incarnation,
     gaps: &[Range<u64>],
 ) -> Result<(), RequestError> {
     let (entry, running) = (source_entry(seen, run, source, incarnation)?, seen.current(Some(run))?);

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use retune_compiler::NodeId;
 
+use crate::ViewVersion;
 use crate::controller::observed::Observed;
 use crate::model::frames::frame_tokens;
 use crate::model::view::{Doubt, Member, Standing};
@@ -31,7 +32,7 @@ pub fn settled_doubts(seen: Observed) -> Vec<NodeId> {
 }
 
 /// Whether every live node has made all its older blocks safe under this roster or a later one.
-pub(super) fn is_repaired(seen: Observed, version: u64) -> bool {
+pub(super) fn is_repaired(seen: Observed, version: ViewVersion) -> bool {
     seen.view().roster.alive().all(|node| seen.report(node).is_some_and(|report| report.repaired >= version))
 }
 

@@ -3,9 +3,9 @@
 use retune_compiler::NodeId;
 
 use super::doubts::new_doubt;
-use crate::Link;
 use crate::controller::observed::Observed;
 use crate::model::view::{Member, Profile, Standing};
+use crate::{Link, ViewVersion};
 
 /// A node that may join.
 pub struct Joining {
@@ -47,7 +47,7 @@ pub fn judge_join(
     let doubt = old.as_ref().filter(|old| old.is_relied_on()).and_then(|_| new_doubt(seen, true));
     let shrunk = match old {
         Some(old) if profile.memory_bytes < old.profile.memory_bytes => seen.log.next(),
-        old => old.map_or(0, |old| old.shrunk),
+        old => old.map_or(ViewVersion(0), |old| old.shrunk),
     };
     let member = Member { doubt, shrunk, ..Member::new(profile, boot, seen.log.next()) };
     Some(Joining { node, new_process: Some(member) })

@@ -6,11 +6,11 @@ use retune_compiler::NodeId;
 
 use super::Membership;
 use super::doubts::{is_all_input_freed, is_repaired};
-use crate::Time;
 use crate::controller::observed::Observed;
 use crate::model::view::{PlanEntry, Standing, State};
 use crate::wire::report::NodeReport;
 use crate::wire::request::RequestError;
+use crate::{Time, ViewVersion};
 
 /// How long `forget` waits for a lost node's blocks to be copied again.
 const FORGET_TIMEOUT: Duration = Duration::from_secs(8);
@@ -29,7 +29,7 @@ pub enum DrainStep {
 
 impl Membership {
     /// Records a step that is being taken in this `version` of the view.
-    pub fn note_drain(&mut self, now: Time, version: u64, step: DrainStep) {
+    pub fn note_drain(&mut self, now: Time, version: ViewVersion, step: DrainStep) {
         match step {
             DrainStep::Begin => self.drain_began = now,
             DrainStep::AskAgain => self.handed_over = version,

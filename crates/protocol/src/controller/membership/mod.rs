@@ -22,7 +22,7 @@ use retune_compiler::NodeId;
 use self::detector::FailureDetector;
 use crate::model::view::{Profile, Roster};
 use crate::wire::report::NodeReport;
-use crate::{Link, Time};
+use crate::{Link, Time, ViewVersion};
 
 /// What this leader has heard from the nodes, and how far their drains have got.
 pub struct Membership {
@@ -33,7 +33,7 @@ pub struct Membership {
     /// When the last drain began.
     drain_began: Time,
     /// The version of the roster that was made once the draining nodes had handed over their blocks.
-    handed_over: u64,
+    handed_over: ViewVersion,
 }
 
 impl Membership {
@@ -44,7 +44,7 @@ impl Membership {
             reports: BTreeMap::new(),
             is_roster_limited: true,
             drain_began: now,
-            handed_over: 0,
+            handed_over: ViewVersion(0),
         }
     }
 

@@ -13,7 +13,6 @@ use super::cut::{earliest_cut, earliest_live_cut, has_lost_none};
 use super::orders::{REPLAN_INTERVAL, STALL_TIMEOUT};
 use super::planner::{Approved, Planner, Refusal};
 use super::switch::{MAX_PLANS, SwitchRequest};
-use crate::Time;
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Prepared, Purpose};
 use crate::controller::callers::admission::check_room_to_subscribe;
 use crate::controller::ingest::disks::{check_backlog, check_disks};
@@ -28,6 +27,7 @@ use crate::settings::CONTACT_TIMEOUT;
 use crate::wire::bounds::{check_amendments, check_axes};
 use crate::wire::report::ClientReport;
 use crate::wire::request::{Addition, RequestError, Target};
+use crate::{Time, ViewVersion};
 
 /// Unless it is told otherwise, a guest starts this far ahead of the input, which is the time for planning and preparing.
 /// Each time that this proves too little, it is doubled.
@@ -210,7 +210,7 @@ fn checked_baggage(
             name: name.clone(),
             output: output.ok_or("the subscriptions do not match the program")?,
             slice: Slice::default(),
-            since: 0,
+            since: ViewVersion(0),
             confirmed: 0,
             is_best_effort: addition.is_best_effort,
         })

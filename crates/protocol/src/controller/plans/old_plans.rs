@@ -7,6 +7,7 @@ use retune_graph::{Position, Writer};
 use super::Switcher;
 use super::retirement::Usage;
 use super::switch::MAX_PLANS;
+use crate::Epoch;
 use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Reader;
 use crate::machine::ms;
@@ -18,7 +19,7 @@ const OVERLAP_TIMEOUT: Duration = ms(7000);
 
 impl Switcher {
     /// The epoch of an old plan that may leave the view now.
-    pub fn plan_to_retire(&mut self, seen: Observed) -> Option<u64> {
+    pub fn plan_to_retire(&mut self, seen: Observed) -> Option<Epoch> {
         let log = &seen.view().plans.log;
         let old: Vec<_> =
             (1..log.len()).map(|next| (log[next - 1].epoch, self.usage(seen, next - 1))).collect();
@@ -86,7 +87,7 @@ pub(super) fn is_served_by(seen: Observed, entry: &PlanEntry, (reader, stream): 
     let run = seen.log.draft.run.as_ref().expect("plans belong to a run");
     let first = run.graph.written(&run.graph.front(entry.cut, &run.bounds.ends), stream);
     // One that has had nothing yet starts wherever it is.
-    let is_answered = reader.epoch >= entry.epoch || reader.epoch == 0;
+    let is_answered = reader.epoch >= entry.epoch || reader.epoch == Epoch(0);
     (reader.delivered > first && is_answered) || reader.delivered >= run.length(stream)
 }
 

@@ -9,12 +9,12 @@ use super::Switcher;
 use super::old_plans::is_served_by;
 use super::planner::{Approved, Refusal};
 use super::switch::{MAX_PLANS, SwitchRequest};
-use crate::Time;
 use crate::controller::background_jobs::{BackgroundJobs, Prepared, Purpose};
 use crate::controller::observed::Observed;
 use crate::controller::requests::{Outcome, Pending};
 use crate::machine::ms;
 use crate::wire::request::{Reply, RequestError, Switch, Target};
+use crate::{Epoch, Time};
 
 /// A switch has taken over when output passes its cut, or after this long if none does.
 const TAKEOVER_TIMEOUT: Duration = ms(1000);
@@ -68,7 +68,7 @@ impl Switcher {
     }
 
     /// The reply to a request whose plan was proposed with `epoch`, once that has taken over or been called off.
-    pub fn await_takeover(&self, seen: Observed, epoch: u64, pending: &mut Pending) -> Outcome {
+    pub fn await_takeover(&self, seen: Observed, epoch: Epoch, pending: &mut Pending) -> Outcome {
         if let Some(why) = self.trials.why_called_off(epoch) {
             return Err(RequestError::CalledOff(why.into()));
         }

@@ -8,11 +8,11 @@ use std::time::Duration;
 use retune_graph::Fault;
 
 use super::Switcher;
-use crate::Time;
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
 use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::model::view::PlanEntry;
+use crate::{Epoch, Time};
 
 /// A plan that nobody asked for is not made again for this long, since it is likely to fail in the same way.
 const RETRY_TIMEOUT: Duration = ms(5000);
@@ -43,7 +43,7 @@ impl Switcher {
 }
 
 /// In words, and as the fault that a node has reported.
-pub fn failure_to_build(seen: Observed, epoch: u64) -> Option<(String, Fault)> {
+pub fn failure_to_build(seen: Observed, epoch: Epoch) -> Option<(String, Fault)> {
     let roster = &seen.view().roster;
     roster.alive().find_map(|node| {
         let (_, fault) = seen.report(node)?.unbuildable.as_ref().filter(|it| it.0 == epoch)?;

@@ -16,6 +16,7 @@ use retune_graph::Position;
 use super::stalls::{MIN_SHARE_OF_PRESENT, Traffic};
 use super::switch::Overlap;
 use super::trial::Failed;
+use crate::Epoch;
 use crate::controller::ingest::disks::check_disks;
 use crate::model::frames::span_to_hold;
 use crate::model::kernels::kernels_on;
@@ -431,7 +432,7 @@ impl Planner {
     }
 
     /// The structure of a plan that is in force, on other nodes; or else whatever fits them.
-    pub fn place_again(&self, epoch: u64) -> Result<Proposal, RequestError> {
+    pub fn place_again(&self, epoch: Epoch) -> Result<Proposal, RequestError> {
         let (plan, machines) = (self.run.plans.get(&epoch), &self.machines);
         // One that is proposed may bring an amendment with it.
         let graph = plan.map_or(&self.run.graph, |plan| &plan.graph);

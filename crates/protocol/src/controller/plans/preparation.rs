@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use crate::Time;
 use crate::machine::ms;
 use crate::settings::RETRY_INTERVAL;
 use crate::wire::request::RequestError;
+use crate::{Epoch, Time};
 
 /// How long the last nodes get to prepare, once half have. Those for the first plan must fetch the tables.
 const MIN_TIMEOUT: Duration = ms(3000);
@@ -24,7 +24,7 @@ const ATTEMPTS_TIMEOUT: Duration = ms(50_000);
 /// The last switch that was dropped for nodes that it needed, and that never got ready.
 pub(in crate::controller) struct Unprepared {
     /// The epoch with which it began.
-    pub attempt: u64,
+    pub attempt: Epoch,
     pub at: Time,
     pub why: RequestError,
 }
@@ -32,7 +32,7 @@ pub(in crate::controller) struct Unprepared {
 impl Unprepared {
     /// A switch that was dropped is begun again. This ends that for a request that was made at `since`, if its own
     /// attempts have been timing out. One that has only waited behind them may need none of those nodes.
-    pub fn check(&self, last_attempt: Option<u64>, since: Time) -> Result<(), RequestError> {
+    pub fn check(&self, last_attempt: Option<Epoch>, since: Time) -> Result<(), RequestError> {
         let is_last = last_attempt == Some(self.attempt) && self.at >= since + ATTEMPTS_TIMEOUT;
         if is_last { Err(self.why.clone()) } else { Ok(()) }
     }
@@ -144,9 +144,12 @@ mod tests {
 
     #[test]
     fn a_request_is_refused_only_for_attempts_of_its_own() {
-        let dropped = Unprepared { attempt: 7, at: ms(60_000), why: "never got ready".into() };
-        assert!(dropped.check(Some(7), Time::ZERO).is_err() && dropped.check(Some(7), ms(40_000)).is_ok());
-        assert!(dropped.check(None, Time::ZERO).is_ok() && dropped.check(Some(6), Time::ZERO).is_ok());
+        let dropped = Unprepared { attempt: Epoch(7), at: ms(60_000), why: "never got ready".into() };
+        assert!(
+            dropped.check(Some(Epoch(7)), Time::ZERO).is_err()
+                && dropped.check(Some(Epoch(7)), ms(40_000)).is_ok()
+        );
+        assert!(dropped.check(None, Time::ZERO).is_ok() && dropped.check(Some(Epoch(6)), Time::ZERO).is_ok());
     }
 
     #[test]

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::Time;
 use crate::settings::RETIRE_TIMEOUT;
+use crate::{Epoch, Time};
 
 /// How an old plan is being used.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,7 +31,7 @@ pub(in crate::controller) struct Usage {
 #[derive(Default)]
 pub(in crate::controller) struct Retirement {
     /// By epoch.
-    plans: BTreeMap<u64, Countdown>,
+    plans: BTreeMap<Epoch, Countdown>,
 }
 
 #[derive(Default)]
@@ -42,7 +42,7 @@ struct Countdown {
 
 impl Retirement {
     /// Takes the epoch and usage of every plan but the newest, oldest first. Returns one that may go now.
-    pub fn next(&mut self, now: Time, old: &[(u64, Usage)]) -> Option<u64> {
+    pub fn next(&mut self, now: Time, old: &[(Epoch, Usage)]) -> Option<Epoch> {
         self.plans.retain(|epoch, _| old.iter().any(|(kept, _)| kept == epoch));
         let mut due = None;
         for (index, &(epoch, usage)) in old.iter().enumerate() {
@@ -92,9 +92,9 @@ mod tests {
     };
 
     /// The first second at which a plan goes, and which.
-    fn first_retirement(old: impl Fn(u64) -> Vec<(u64, Usage)>) -> Option<(u64, u64)> {
+    fn first_retirement(old: impl Fn(u64) -> Vec<(Epoch, Usage)>) -> Option<(u64, u64)> {
         let mut retirement = Retirement::default();
-        (0..60).find_map(|second| Some((second, retirement.next(ms(1000 * second), &old(second))?)))
+        (0..60).find_map(|second| Some((second, retirement.next(ms(1000 * second), &old(second))?.0)))
     }
 
     fn trailed(progress: u64) -> Usage {
@@ -105,7 +105,7 @@ mod tests {
     fn a_plan_stays_until_a_newer_one_answers() {
         let serving = Usage { is_superseded: false, progress: Some(0), ..LEFT };
         assert_eq!(
-            first_retirement(|second| vec![(1, if second < 9 { serving } else { LEFT })]),
+            first_retirement(|second| vec![(Epoch(1), if second < 9 { serving } else { LEFT })]),
             Some((9, 1))
         );
     }
@@ -113,23 +113,26 @@ mod tests {
     #[test]
     fn a_plan_stays_until_every_reader_has_tried_the_new_one() {
         let tried = |second| Usage { is_standing_by: second < 9, progress: Some(0), ..LEFT };
-        assert_eq!(first_retirement(|second| vec![(1, tried(second))]), Some((9, 1)));
+        assert_eq!(first_retirement(|second| vec![(Epoch(1), tried(second))]), Some((9, 1)));
     }
 
     #[test]
     fn only_state_is_worth_keeping_for_a_reader_that_trails_and_only_while_it_advances() {
         let stateless = |second| Usage { has_unsaved_state: false, ..trailed(second) };
-        assert_eq!(first_retirement(|second| vec![(1, stateless(second))]), Some((3, 1)));
-        assert_eq!(first_retirement(|second| vec![(1, trailed(second))]), None);
-        assert_eq!(first_retirement(|second| vec![(1, trailed(second.min(20)))]), Some((23, 1)));
+        assert_eq!(first_retirement(|second| vec![(Epoch(1), stateless(second))]), Some((3, 1)));
+        assert_eq!(first_retirement(|second| vec![(Epoch(1), trailed(second))]), None);
+        assert_eq!(first_retirement(|second| vec![(Epoch(1), trailed(second.min(20)))]), Some((23, 1)));
         let damaged = |second| Usage { has_lost_nodes: true, ..trailed(second) };
-        assert_eq!(first_retirement(|second| vec![(1, damaged(second))]), Some((3, 1)));
+        assert_eq!(first_retirement(|second| vec![(Epoch(1), damaged(second))]), Some((3, 1)));
     }
 
     #[test]
     fn a_plan_between_a_trailing_reader_and_the_punctual_ones_goes_first() {
         let middle =
             |second| if second < 5 { trailed(second) } else { Usage { progress: None, ..trailed(0) } };
-        assert_eq!(first_retirement(|second| vec![(1, trailed(second)), (2, middle(second))]), Some((5, 2)));
+        assert_eq!(
+            first_retirement(|second| vec![(Epoch(1), trailed(second)), (Epoch(2), middle(second))]),
+            Some((5, 2))
+        );
     }
 }

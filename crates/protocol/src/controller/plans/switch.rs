@@ -10,12 +10,12 @@ use super::amending::{Baggage, awaits_clients};
 use super::planner::Approved;
 use super::preparation::{Preparation, Readiness, Step, Unprepared};
 use super::trial::Failed;
-use crate::Time;
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
 use crate::controller::observed::Observed;
 use crate::controller::requests::Pending;
 use crate::model::view::{PlanEntry, Plans};
 use crate::wire::request::{RequestError, Target};
+use crate::{Epoch, Time};
 
 pub const MAX_PLANS: usize = 3;
 
@@ -60,7 +60,7 @@ pub struct Switching {
     reason: String,
     preparation: Preparation,
     /// The epoch of its first proposal. It gets another whenever stragglers are left out.
-    attempt: u64,
+    attempt: Epoch,
 }
 
 /// What becomes of a proposed plan at this tick.
@@ -85,14 +85,14 @@ pub enum Placed {
 
 /// A plan that has been given its cut.
 pub struct Committed {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub nodes: Vec<NodeId>,
     pub reason: String,
 }
 
 impl Switcher {
     /// Begins to wait for `nodes` to prepare the plan that has just been proposed.
-    pub fn begin_preparation(&mut self, seen: Observed, epoch: u64, nodes: Vec<NodeId>, reason: String) {
+    pub fn begin_preparation(&mut self, seen: Observed, epoch: Epoch, nodes: Vec<NodeId>, reason: String) {
         let earlier = self.switching.as_ref().map(|switching| &switching.preparation);
         let preparation = Preparation::new(seen.now, seen.view().plans.log.is_empty(), earlier);
         let attempt = self.switching.as_ref().map_or(epoch, |earlier| earlier.attempt);
@@ -135,7 +135,7 @@ impl Switcher {
     }
 
     /// A reader may have fallen behind while the nodes prepared. Only a lost node is worth that stall.
-    fn commit_unless_state_lags(&self, seen: Observed, epoch: u64, ready: Vec<NodeId>) -> Advance {
+    fn commit_unless_state_lags(&self, seen: Observed, epoch: Epoch, ready: Vec<NodeId>) -> Advance {
         let plan = seen.running().plans.get(&epoch).filter(|_| needed_overlap(seen) == Overlap::Required);
         match plan.and_then(|plan| self.planner(seen, ready).lagging_state(plan)) {
             Some(why) => Advance::Drop(why),
@@ -147,7 +147,7 @@ impl Switcher {
     fn leave_out_stragglers(
         &mut self,
         seen: Observed,
-        epoch: u64,
+        epoch: Epoch,
         nodes: Vec<NodeId>,
         jobs: &mut BackgroundJobs,
     ) -> Advance {
@@ -213,7 +213,7 @@ impl Switcher {
     }
 
     /// See [`Unprepared::check`].
-    pub fn check_attempts(&self, last_attempt: Option<u64>, since: Time) -> Result<(), RequestError> {
+    pub fn check_attempts(&self, last_attempt: Option<Epoch>, since: Time) -> Result<(), RequestError> {
         self.unprepared.as_ref().map_or(Ok(()), |it| it.check(last_attempt, since))
     }
 

@@ -14,7 +14,6 @@ use retune_compiler::{Compiled, NodeId};
 use super::Switcher;
 use super::planner::Approved;
 use super::switch::{MAX_PLANS, SwitchRequest};
-use crate::Time;
 use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Reader;
 use crate::machine::ms;
@@ -23,6 +22,7 @@ use crate::model::view::{PlanEntry, Plans, State, Subscription};
 use crate::settings::{MAX_HELPS, RETIRE_TIMEOUT, TRIAL_TIMEOUT};
 use crate::wire::report::ConsumerReport;
 use crate::wire::request::Target;
+use crate::{Epoch, Time};
 
 /// A plan that was called off is not tried again for this long.
 const BAN_TIME: Duration = ms(60_000);
@@ -33,28 +33,28 @@ pub struct Trials {
     way_back: Option<WayBack>,
     called_off: Option<(Time, Failed)>,
     /// The epoch of the old plan that stays for readers whose complaint was contradicted. There is room for only one.
-    kept: Option<u64>,
+    kept: Option<Epoch>,
 }
 
 /// How things were before the switch to the plan of `epoch`.
 struct WayBack {
-    epoch: u64,
+    epoch: Epoch,
     /// The epoch of the plan that was in charge.
-    from: Option<u64>,
+    from: Option<Epoch>,
     nodes: Vec<NodeId>,
     without: Vec<NodeId>,
     target: Target,
-    last_ordered: u64,
+    last_ordered: Epoch,
 }
 
 /// A plan that has failed its trial.
 #[derive(Clone)]
 pub struct Failed {
-    epoch: u64,
+    epoch: Epoch,
     summary: String,
     nodes: Vec<NodeId>,
     /// The epoch of the last plan before it that an operator asked for.
-    last_ordered: u64,
+    last_ordered: Epoch,
     why: String,
 }
 
@@ -67,7 +67,7 @@ impl Failed {
 
 impl Trials {
     /// The plan of `epoch` is about to be committed, and `before` has yet to show anything of it.
-    pub fn begin(&mut self, epoch: u64, before: &Plans) {
+    pub fn begin(&mut self, epoch: Epoch, before: &Plans) {
         self.way_back = Some(WayBack {
             epoch,
             from: before.log.last().map(|entry| entry.epoch),
@@ -87,10 +87,10 @@ impl Trials {
     }
 
     /// Why the switch to the plan of `epoch` was called off, if it was.
-    pub fn why_called_off(&self, epoch: u64) -> Option<&str> {
+    pub fn why_called_off(&self, epoch: Epoch) -> Option<&str> {
         let (_, failed) = self.called_off.as_ref()?;
         // It has a later epoch than it was proposed with if stragglers were left out.
-        (failed.last_ordered + 1..=failed.epoch).contains(&epoch).then_some(&failed.why)
+        (failed.last_ordered.next()..=failed.epoch).contains(&epoch).then_some(&failed.why)
     }
 
     pub fn banned(&self, now: Time) -> Option<Failed> {
@@ -120,7 +120,11 @@ impl Switcher {
         newest.into_iter().flat_map(move |entry| self.readers_trying(seen, entry.epoch))
     }
 
-    fn readers_trying<'a>(&self, seen: Observed<'a>, epoch: u64) -> impl Iterator<Item = &'a ConsumerReport> {
+    fn readers_trying<'a>(
+        &self,
+        seen: Observed<'a>,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = &'a ConsumerReport> {
         let epoch = Some(epoch).filter(|_| seen.now < self.switched + TRIAL_TIMEOUT);
         seen.consumers().filter_map(move |(reader, stream)| {
             let is_unfinished = reader.delivered < seen.running().length(stream);
@@ -165,7 +169,7 @@ impl Switcher {
     }
 
     /// The epoch of the plan that is kept, while it is in force and a reader relies on it.
-    fn kept_plan(&self, seen: Observed) -> Option<u64> {
+    fn kept_plan(&self, seen: Observed) -> Option<Epoch> {
         let kept = self.trials.kept.filter(|&kept| is_old_plan(seen, kept))?;
         let relies_on_it = |(reader, stream): Reader| {
             reader.epoch == kept
@@ -219,7 +223,7 @@ impl Switcher {
     }
 
     /// For a reader whose complaint about the plan of `epoch` does not stand.
-    fn keep_old_plan(&mut self, seen: Observed, epoch: u64) -> Option<TrialVerdict> {
+    fn keep_old_plan(&mut self, seen: Observed, epoch: Epoch) -> Option<TrialVerdict> {
         let complaint = self
             .trying_readers(seen)
             .filter(|reader| self.complains(seen, reader) && is_old_plan(seen, reader.epoch))
@@ -275,7 +279,7 @@ fn subscription_of<'a>(seen: Observed<'a>, reader: &ConsumerReport) -> Option<&'
     subscriptions.find(|it| it.name == reader.subscription && it.output == reader.output)
 }
 
-fn is_old_plan(seen: Observed, epoch: u64) -> bool {
+fn is_old_plan(seen: Observed, epoch: Epoch) -> bool {
     seen.view().plans.log.iter().rev().skip(1).any(|entry| entry.epoch == epoch)
 }
 
@@ -287,18 +291,19 @@ mod tests {
     use retune_graph::Position;
 
     use super::*;
+    use crate::ViewVersion;
 
     /// Of the epochs 1 to 3, if this one is held.
     fn helped(held: Option<u64>) -> Vec<u64> {
         let log = [1, 2, 3].map(|epoch| PlanEntry {
-            epoch,
-            since: epoch,
+            epoch: Epoch(epoch),
+            since: ViewVersion(epoch),
             cut: Position(epoch),
             plan: Arc::new(Plan { pieces: Vec::new() }),
             revision: 0,
             held: held == Some(epoch),
         });
-        helped_plans(&log).iter().map(|entry| entry.epoch).collect()
+        helped_plans(&log).iter().map(|entry| entry.epoch.0).collect()
     }
 
     #[test]

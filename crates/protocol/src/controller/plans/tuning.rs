@@ -11,7 +11,6 @@ use super::cut::has_lost_none;
 use super::planner::Approved;
 use super::planning::known_machines;
 use super::switch::Overlap;
-use crate::Time;
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
 use crate::controller::decisions::MAX_DECISIONS;
 use crate::controller::observed::Observed;
@@ -20,6 +19,7 @@ use crate::model::view::Standing;
 use crate::wire::report::NodeReport;
 use crate::wire::status;
 use crate::wire::status::DecisionKind;
+use crate::{Epoch, Time};
 
 /// A switch waits for the first timings of work for this long after the stream has begun to move. Perhaps none is done.
 const TIMINGS_TIMEOUT: Duration = ms(8000);
@@ -27,7 +27,7 @@ const TIMINGS_TIMEOUT: Duration = ms(8000);
 /// A copy of the tuner is deciding, on another thread.
 pub struct Deliberation {
     /// The epoch and the nodes that it was told of. `None` once its decision is unwanted whatever they are now.
-    premise: Option<(u64, Vec<NodeId>)>,
+    premise: Option<(Epoch, Vec<NodeId>)>,
     /// The reports that the copy has missed.
     missed: Vec<(Time, NodeId, Usage)>,
 }
@@ -117,7 +117,7 @@ impl Switcher {
     }
 
     /// What a decision would be about, if one can be carried out now. A node that has gone is dealt with first.
-    fn premise(&self, seen: Observed) -> Option<(u64, Vec<NodeId>)> {
+    fn premise(&self, seen: Observed) -> Option<(Epoch, Vec<NodeId>)> {
         let plans = &seen.view().plans;
         (has_lost_none(seen) && self.switching.is_none())
             .then_some((plans.log.last()?.epoch, plans.basis.clone()))

@@ -9,11 +9,11 @@ use std::time::Duration;
 use retune_graph::Position;
 
 use super::StreamProgress;
-use crate::Time;
 use crate::controller::Pending;
 use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::model::view::{Following, TableEntry};
+use crate::{Time, ViewVersion};
 
 /// How long a follower has to save a version, and how long one that is silent still counts.
 const FOLLOWER_TIMEOUT: Duration = ms(60_000);
@@ -22,16 +22,16 @@ pub const REQUEST_TIMEOUT: Duration = ms(5000);
 /// Any beyond these count as having saved nothing.
 const MAX_FOLLOWERS: usize = 64;
 /// What a follower says that it has saved when it leaves.
-const ALL: u64 = u64::MAX;
+const ALL: ViewVersion = ViewVersion(u64::MAX);
 
 #[derive(Default)]
 pub struct Followers {
     /// By client: the version of the view that it has saved, and when it said so.
-    known: BTreeMap<u64, (u64, Time)>,
+    known: BTreeMap<u64, (ViewVersion, Time)>,
     /// When there last may have been others.
     unknown: Option<Time>,
     /// By update: a version of the view that has it with a position, and since when.
-    updates: BTreeMap<u64, (u64, Time)>,
+    updates: BTreeMap<u64, (ViewVersion, Time)>,
     /// The furthest that the earliest position for an update has been, while it allowed for a wait for them.
     pub(super) earliest_update: Position,
 }
@@ -39,7 +39,7 @@ pub struct Followers {
 impl Followers {
     pub fn of_new_leader(following: &Following, now: Time) -> Followers {
         Followers {
-            known: following.clients.iter().map(|&client| (client, (0, now))).collect(),
+            known: following.clients.iter().map(|&client| (client, (ViewVersion(0), now))).collect(),
             unknown: following.has_others.then_some(now),
             ..Followers::default()
         }
@@ -53,7 +53,7 @@ impl Followers {
         }
     }
 
-    fn hear(&mut self, now: Time, client: u64, saved: u64) {
+    fn hear(&mut self, now: Time, client: u64, saved: ViewVersion) {
         if self.known.len() < MAX_FOLLOWERS || self.known.contains_key(&client) {
             self.known.insert(client, (saved, now));
         } else if saved != ALL {
@@ -62,7 +62,7 @@ impl Followers {
     }
 
     /// Drops the silent followers. `updates` are those that the nodes keep in this `version` of the view.
-    fn tick(&mut self, now: Time, version: u64, updates: impl Iterator<Item = u64>) {
+    fn tick(&mut self, now: Time, version: ViewVersion, updates: impl Iterator<Item = u64>) {
         self.known.retain(|_, (_, heard)| now < *heard + FOLLOWER_TIMEOUT);
         self.unknown.take_if(|heard| now >= *heard + FOLLOWER_TIMEOUT);
         let seen = |update| self.updates.get(&update).copied().unwrap_or((version, now));
@@ -70,8 +70,8 @@ impl Followers {
     }
 
     /// The version of the view that all have saved. `None` if there is no follower.
-    fn saved(&self) -> Option<u64> {
-        self.known.values().map(|&(saved, _)| saved).chain(self.unknown.map(|_| 0)).min()
+    fn saved(&self) -> Option<ViewVersion> {
+        self.known.values().map(|&(saved, _)| saved).chain(self.unknown.map(|_| ViewVersion(0))).min()
     }
 
     fn awaits(&self, now: Time, update: u64) -> bool {
@@ -84,7 +84,7 @@ impl Followers {
 
 impl StreamProgress {
     /// Records that a follower has saved the tables of this version of the view.
-    pub fn hear_follower(&mut self, now: Time, client: u64, saved: u64) {
+    pub fn hear_follower(&mut self, now: Time, client: u64, saved: ViewVersion) {
         self.followers.hear(now, client, saved);
     }
 
@@ -98,7 +98,7 @@ impl StreamProgress {
     }
 
     /// Drops the silent followers. `updates` are those that the nodes keep in this `version` of the view.
-    pub fn tick_followers(&mut self, now: Time, version: u64, updates: impl Iterator<Item = u64>) {
+    pub fn tick_followers(&mut self, now: Time, version: ViewVersion, updates: impl Iterator<Item = u64>) {
         self.followers.tick(now, version, updates);
     }
 
@@ -143,36 +143,40 @@ mod tests {
     fn a_version_is_kept_until_every_follower_has_saved_it_or_has_had_its_time() {
         let mut followers = Followers::default();
         assert!(!followers.awaits(ms(0), 1));
-        [1, 2].into_iter().for_each(|client| followers.hear(ms(0), client, 0));
-        followers.tick(ms(0), 10, [1].into_iter());
-        followers.tick(ms(50), 20, [1, 2].into_iter());
-        [(1, 20), (2, 10)].into_iter().for_each(|(client, saved)| followers.hear(ms(59_000), client, saved));
+        [1, 2].into_iter().for_each(|client| followers.hear(ms(0), client, ViewVersion(0)));
+        followers.tick(ms(0), ViewVersion(10), [1].into_iter());
+        followers.tick(ms(50), ViewVersion(20), [1, 2].into_iter());
+        [(1, 20), (2, 10)]
+            .into_iter()
+            .for_each(|(client, saved)| followers.hear(ms(59_000), client, ViewVersion(saved)));
         assert_eq!([1, 2, 3].map(|update| followers.awaits(ms(59_000), update)), [false, true, true]);
         assert!(!followers.awaits(ms(61_000), 2));
-        followers.tick(ms(120_000), 30, [].into_iter());
+        followers.tick(ms(120_000), ViewVersion(30), [].into_iter());
         assert_eq!(followers.saved(), None);
     }
 
     #[test]
     fn a_new_leader_waits_only_for_the_followers_that_have_neither_left_nor_spoken() {
         let mut old = Followers::default();
-        [(1, 5), (2, 5), (3, ALL)].into_iter().for_each(|(client, saved)| old.hear(ms(0), client, saved));
+        [(1, ViewVersion(5)), (2, ViewVersion(5)), (3, ALL)]
+            .into_iter()
+            .for_each(|(client, saved)| old.hear(ms(0), client, saved));
         let mut new = Followers::of_new_leader(&old.following(), ms(0));
-        new.hear(ms(1000), 1, 7);
-        assert_eq!(new.saved(), Some(0));
-        new.hear(ms(1000), 2, 6);
-        assert_eq!(new.saved(), Some(6));
+        new.hear(ms(1000), 1, ViewVersion(7));
+        assert_eq!(new.saved(), Some(ViewVersion(0)));
+        new.hear(ms(1000), 2, ViewVersion(6));
+        assert_eq!(new.saved(), Some(ViewVersion(6)));
     }
 
     #[test]
     fn followers_that_are_not_known_count_as_having_saved_nothing() {
         let mut followers =
             Followers::of_new_leader(&Following { clients: vec![0], has_others: true }, ms(0));
-        followers.hear(ms(1000), 0, 7);
-        assert_eq!(followers.saved(), Some(0));
-        followers.tick(ms(60_000), 8, [].into_iter());
-        assert_eq!(followers.saved(), Some(7));
-        (0..1000).for_each(|client| followers.hear(ms(60_000), client, 8));
-        assert_eq!((followers.known.len(), followers.saved()), (MAX_FOLLOWERS, Some(0)));
+        followers.hear(ms(1000), 0, ViewVersion(7));
+        assert_eq!(followers.saved(), Some(ViewVersion(0)));
+        followers.tick(ms(60_000), ViewVersion(8), [].into_iter());
+        assert_eq!(followers.saved(), Some(ViewVersion(7)));
+        (0..1000).for_each(|client| followers.hear(ms(60_000), client, ViewVersion(8)));
+        assert_eq!((followers.known.len(), followers.saved()), (MAX_FOLLOWERS, Some(ViewVersion(0))));
     }
 }

@@ -28,7 +28,7 @@ use self::tables::Unawaited;
 use crate::model::block::SourceId;
 use crate::model::view::{Following, Watermarks};
 use crate::wire::report::ClientReport;
-use crate::{Link, Time};
+use crate::{Link, Time, ViewVersion};
 
 /// What this leader has heard from clients, and what it has measured of the stream.
 pub struct StreamProgress {
@@ -68,7 +68,7 @@ impl StreamProgress {
         &mut self,
         now: Time,
         link: Link,
-        version: u64,
+        version: ViewVersion,
         is_checking: bool,
         report: ClientReport,
     ) {

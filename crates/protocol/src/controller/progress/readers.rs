@@ -3,11 +3,11 @@
 use retune_graph::{Position, StreamId};
 
 use super::reports::{Client, Reader};
-use crate::Time;
 use crate::controller::observed::Observed;
 use crate::model::view::Subscription;
 use crate::settings::CONTACT_TIMEOUT;
 use crate::wire::report::{ClientReport, ConsumerReport};
+use crate::{Epoch, Time};
 
 impl<'a> Observed<'a> {
     /// The last reports of the clients that are still there.
@@ -44,7 +44,7 @@ impl<'a> Observed<'a> {
     pub(super) fn starts_beyond_state(self, consumer: &ConsumerReport) -> bool {
         let reached = self.flow().state.position().max(self.view().marks.delivered);
         let backlog = Position(reached.0 + 1)..=self.flow().frontier.position();
-        let is_new = consumer.epoch == 0 && consumer.delivered > 0;
+        let is_new = consumer.epoch == Epoch(0) && consumer.delivered > 0;
         is_new
             && backlog.contains(&consumer.answered)
             && self.log.draft.run.as_ref().is_some_and(|run| run.graph.is_sequential())

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use retune_graph::StreamId;
 
 use crate::wire::report::{ClientReport, ConsumerReport};
-use crate::{Link, Time};
+use crate::{Link, Time, ViewVersion};
 
 /// A consumer's last report, and the stream that it reads.
 pub type Reader<'a> = (&'a ConsumerReport, StreamId);
@@ -17,7 +17,7 @@ pub type Reader<'a> = (&'a ConsumerReport, StreamId);
 pub struct Client {
     pub heard: Time,
     /// Of the view that it had then.
-    pub version: u64,
+    pub version: ViewVersion,
     /// Whether it was checking a program.
     pub is_checking: bool,
     pub report: ClientReport,

@@ -8,7 +8,6 @@ use retune_graph::{Position, TableId};
 use super::StreamProgress;
 use super::followers::{REQUEST_TIMEOUT, is_followed};
 use super::watermarks::oldest_table_use;
-use crate::Time;
 use crate::controller::ingest::disks::check_disks;
 use crate::controller::observed::Observed;
 use crate::limits::MAX_TABLES_BYTES;
@@ -18,6 +17,7 @@ use crate::model::storage::table_bytes;
 use crate::model::view::TableEntry;
 use crate::settings::upload_time;
 use crate::wire::request::RequestError;
+use crate::{Time, ViewVersion};
 
 /// How long an update waits for the last nodes, so that it does not stall them when it takes effect.
 const TABLE_TIMEOUT: Duration = ms(5000);
@@ -61,7 +61,7 @@ pub fn tables_with(
     }
     // One staged version for each table, so that abandoned ones do not pile up.
     let mut view = seen.view().clone();
-    let tables = view.tables.edit(0);
+    let tables = view.tables.edit(ViewVersion(0));
     tables.retain(|old| old.from.is_some() || old.table != entry.table);
     tables.push(TableEntry { from: None, expired: false, ..entry.clone() });
     let forgotten = forget_oldest(tables);

@@ -6,7 +6,7 @@ use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending};
 use crate::model::view::Progress;
 use crate::wire::request::{Reply, Request};
-use crate::{Link, Message, Right, StateMachine, Time};
+use crate::{Link, Message, Right, StateMachine, Time, ViewVersion};
 
 impl Controller {
     pub(in crate::controller) fn attempt(&mut self, mut pending: Pending) {
@@ -51,7 +51,7 @@ impl Controller {
     }
 
     /// Asks for a commit that has not begun yet, and returns its version.
-    pub(in crate::controller) fn confirmation(&mut self) -> u64 {
+    pub(in crate::controller) fn confirmation(&mut self) -> ViewVersion {
         edit!(self, marks);
         self.is_commit_due = self.is_commit_due || self.callers.may_confirm_at_once(self.now);
         self.log.next()
@@ -87,7 +87,7 @@ impl Controller {
     }
 
     /// An answer is made only now, so that it shows every request that had acted on the draft when it was asked for.
-    fn answer(&mut self, right: Right, version: u64, mut query: Pending) {
+    fn answer(&mut self, right: Right, version: ViewVersion, mut query: Pending) {
         let Some(mut reply) = self.carry_out(&mut query).transpose() else {
             return self.callers.queue_query(right, version, query, false);
         };

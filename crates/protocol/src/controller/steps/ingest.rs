@@ -20,7 +20,7 @@ use crate::model::view::{Jury, Roster, RunId, SourceEntry};
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::Load;
 use crate::wire::request::{Adoption, Reply, Request, RequestError};
-use crate::{Link, Secret, Time};
+use crate::{Incarnation, Link, Secret, Time};
 
 impl Controller {
     pub(in crate::controller) fn open(
@@ -42,7 +42,7 @@ impl Controller {
         }
         let source = old.map_or_else(|| self.add_source(input, range), Ok)?;
         let entry = &mut edit!(self, sources)[source];
-        (entry.incarnation, entry.last_mark, entry.is_absent) = (entry.incarnation + 1, 0, is_filler);
+        (entry.incarnation, entry.last_mark, entry.is_absent) = (entry.incarnation.next(), 0, is_filler);
         entry.opener = secret.hash();
         self.ingest.opened(self.now, source);
         // Now, so that the adoption which follows finds room in the view as soon as input has been freed.
@@ -64,7 +64,7 @@ impl Controller {
     pub(in crate::controller) fn renew(
         &mut self,
         run: RunId,
-        (source, incarnation): (SourceId, u32),
+        (source, incarnation): (SourceId, Incarnation),
         is_stuck: bool,
         secret: Secret,
     ) -> Outcome {
@@ -113,7 +113,7 @@ impl Controller {
         &mut self,
         pending: &mut Pending,
         run: RunId,
-        (source, incarnation): (SourceId, u32),
+        (source, incarnation): (SourceId, Incarnation),
         acknowledged: u64,
         note: String,
         end: bool,
@@ -206,7 +206,7 @@ impl Controller {
         &mut self,
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         gaps: &[Range<u64>],
     ) -> Outcome {
         check_gaps(self.observed(), run, source, incarnation, gaps)?;
@@ -232,7 +232,7 @@ impl Controller {
         &mut self,
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         at: u64,
     ) -> Outcome {
         vouched(self.observed(), run, source, incarnation, at)?;

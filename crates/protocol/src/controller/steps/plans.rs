@@ -22,6 +22,7 @@ use crate::controller::requests::{Outcome, Pending};
 use crate::model::view::{Amendment, PlanEntry};
 use crate::wire::request::{Request, RequestError, Switch, Target};
 use crate::wire::status::DecisionKind;
+use crate::{Epoch, ViewVersion};
 
 impl Controller {
     pub(super) fn switch(&mut self, switch: Switch, pending: &mut Pending) -> Outcome {
@@ -45,12 +46,12 @@ impl Controller {
     }
 
     /// Returns the plan's epoch.
-    pub(super) fn propose(&mut self, approved: Approved) -> u64 {
+    pub(super) fn propose(&mut self, approved: Approved) -> Epoch {
         let Approved { plan, nodes, held, reason } = approved;
         let amendments = &self.view().amendments;
         let revision = amendments.log.len() + usize::from(amendments.proposed.is_some());
         let (since, plans) = (self.log.next(), edit!(self, plans));
-        plans.last_epoch += 1;
+        plans.last_epoch = plans.last_epoch.next();
         let epoch = plans.last_epoch;
         plans.proposed = Some(PlanEntry {
             epoch,
@@ -198,7 +199,7 @@ impl Controller {
         let present = self.view().plans.log.last().expect("a plan is in force").clone();
         for &node in nodes {
             if self.view().roster.has_shrunk(node, &present) {
-                edit!(self, roster)[node].shrunk = present.since - 1;
+                edit!(self, roster)[node].shrunk = ViewVersion(present.since.0 - 1);
             }
         }
     }

@@ -3,7 +3,6 @@
 use retune_graph::{Position, Slice};
 
 use super::requests::DONE;
-use crate::Time;
 use crate::controller::Controller;
 use crate::controller::ingest::sources::{credible, vouched};
 use crate::controller::log::edit;
@@ -19,9 +18,10 @@ use crate::limits::MAX_GUEST_TABLES;
 use crate::model::view::{RunId, Subscription, TableEntry};
 use crate::wire::report::ClientReport;
 use crate::wire::request::{Reply, Request};
+use crate::{Time, ViewVersion};
 
 impl Controller {
-    pub(in crate::controller) fn watch(&mut self, report: &ClientReport, version: u64) {
+    pub(in crate::controller) fn watch(&mut self, report: &ClientReport, version: ViewVersion) {
         match report {
             ClientReport::Source(source)
                 if vouched(
@@ -101,7 +101,7 @@ impl Controller {
         name: &str,
         output: usize,
         confirmed: u64,
-        version: u64,
+        version: ViewVersion,
     ) -> bool {
         let mut subscriptions = self.view().subscriptions.iter().enumerate();
         let Some((index, old)) = subscriptions.find(|(_, it)| it.name == name && it.output == output) else {
@@ -232,7 +232,7 @@ impl Controller {
         }
     }
 
-    pub(in crate::controller) fn hear_follower(&mut self, pending: &Pending, saved: u64) -> Outcome {
+    pub(in crate::controller) fn hear_follower(&mut self, pending: &Pending, saved: ViewVersion) -> Outcome {
         self.observed().current(pending.origin.run)?;
         self.progress.hear_follower(self.now, pending.origin.client, saved);
         self.record_followers();

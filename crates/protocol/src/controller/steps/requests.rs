@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::ViewVersion;
 use crate::controller::Controller;
 use crate::controller::background_jobs::{Prepared, Purpose};
 use crate::controller::callers::admission::check_room;
@@ -119,7 +120,11 @@ impl Controller {
             }
             Request::Confirm { run, name, output, confirmed } => {
                 self.observed().current(Some(run))?;
-                let version = self.progress.clients().get(&pending.link).map_or(0, |client| client.version);
+                let version = self
+                    .progress
+                    .clients()
+                    .get(&pending.link)
+                    .map_or(ViewVersion(0), |client| client.version);
                 Ok(self.confirm(&name, output, confirmed, version).then_some(Reply::Done))
             }
             Request::Unsubscribe { name } => {

@@ -10,6 +10,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Incarnation;
+
 /// What one scan found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Adopted {
@@ -48,11 +50,11 @@ impl Adopted {
 
 /// The incarnations that got as far as writing, in order, with what each found.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Adoptions(Vec<(u32, Adopted)>);
+pub struct Adoptions(Vec<(Incarnation, Adopted)>);
 
 impl Adoptions {
     /// The newest incarnation that may write.
-    pub fn latest(&self) -> Option<u32> {
+    pub fn latest(&self) -> Option<Incarnation> {
         self.0.last().map(|&(incarnation, _)| incarnation)
     }
 
@@ -73,22 +75,22 @@ impl Adoptions {
             .is_some_and(|(_, adopted)| token > adopted.extent && adopted.first_missing(token) > token)
     }
 
-    fn after(&self, incarnation: u32) -> impl Iterator<Item = &Adopted> {
+    fn after(&self, incarnation: Incarnation) -> impl Iterator<Item = &Adopted> {
         self.0.iter().rev().take_while(move |(later, _)| *later > incarnation).map(|(_, adopted)| adopted)
     }
 
     /// The first frame that an incarnation after this one set out to write, though it may have died before it did.
-    pub(crate) fn taken_over_from(&self, incarnation: u32) -> Option<u64> {
+    pub(crate) fn taken_over_from(&self, incarnation: Incarnation) -> Option<u64> {
         self.after(incarnation).map(|adopted| adopted.from).min()
     }
 
     /// How many tokens stand, from its start, of a block that `incarnation` wrote.
-    pub fn standing(&self, incarnation: u32, tokens: Range<u64>) -> u64 {
+    pub fn standing(&self, incarnation: Incarnation, tokens: Range<u64>) -> u64 {
         let ends = self.after(incarnation).map(|adopted| adopted.first_missing(tokens.start));
         ends.fold(tokens.end, u64::min) - tokens.start
     }
 
-    pub(crate) fn push(&mut self, incarnation: u32, adopted: Adopted) {
+    pub(crate) fn push(&mut self, incarnation: Incarnation, adopted: Adopted) {
         self.0.retain(|(_, earlier)| !earlier.is_implied_by(&adopted));
         self.0.push((incarnation, adopted));
     }
@@ -110,34 +112,34 @@ mod tests {
         Adopted { from: extent / 10, extent, strays: strays.iter().map(|&(start, end)| start..end).collect() }
     }
 
-    fn standing(adoptions: &Adoptions, incarnation: u32) -> [u64; 6] {
+    fn standing(adoptions: &Adoptions, incarnation: Incarnation) -> [u64; 6] {
         [0, 10, 20, 30, 40, 50].map(|start| adoptions.standing(incarnation, start..start + 10))
     }
 
     #[test]
     fn a_block_stands_as_far_as_every_later_scan_found_it() {
         let mut adoptions = Adoptions::default();
-        adoptions.push(1, adopted(0, &[]));
-        adoptions.push(2, adopted(14, &[(30, 45)]));
-        assert_eq!(standing(&adoptions, 1), [10, 4, 0, 10, 5, 0]);
-        adoptions.push(4, adopted(52, &[]));
-        assert_eq!(standing(&adoptions, 1), [10, 4, 0, 10, 5, 0]);
-        assert_eq!(standing(&adoptions, 2), [10, 10, 10, 10, 10, 2]);
-        assert_eq!(standing(&adoptions, 4), [10; 6]);
+        adoptions.push(Incarnation(1), adopted(0, &[]));
+        adoptions.push(Incarnation(2), adopted(14, &[(30, 45)]));
+        assert_eq!(standing(&adoptions, Incarnation(1)), [10, 4, 0, 10, 5, 0]);
+        adoptions.push(Incarnation(4), adopted(52, &[]));
+        assert_eq!(standing(&adoptions, Incarnation(1)), [10, 4, 0, 10, 5, 0]);
+        assert_eq!(standing(&adoptions, Incarnation(2)), [10, 10, 10, 10, 10, 2]);
+        assert_eq!(standing(&adoptions, Incarnation(4)), [10; 6]);
     }
 
     #[test]
     fn a_record_is_dropped_only_if_no_block_can_tell() {
         let mut adoptions = Adoptions::default();
-        adoptions.push(1, adopted(0, &[]));
-        (2..9).for_each(|incarnation| adoptions.push(incarnation, adopted(14, &[(30, 40)])));
-        adoptions.push(9, adopted(17, &[(30, 40)]));
-        assert_eq!((adoptions.0.len(), standing(&adoptions, 1)), (3, [10, 4, 0, 10, 0, 0]));
+        adoptions.push(Incarnation(1), adopted(0, &[]));
+        (2..9).for_each(|incarnation| adoptions.push(Incarnation(incarnation), adopted(14, &[(30, 40)])));
+        adoptions.push(Incarnation(9), adopted(17, &[(30, 40)]));
+        assert_eq!((adoptions.0.len(), standing(&adoptions, Incarnation(1))), (3, [10, 4, 0, 10, 0, 0]));
 
-        adoptions.push(10, adopted(60, &[]));
+        adoptions.push(Incarnation(10), adopted(60, &[]));
         adoptions.forget_before(30);
-        assert_eq!(standing(&adoptions, 8)[3..], [10, 0, 0]);
+        assert_eq!(standing(&adoptions, Incarnation(8))[3..], [10, 0, 0]);
         adoptions.forget_before(40);
-        assert_eq!((adoptions.0.len(), &standing(&adoptions, 1)[4..]), (2, &[0, 0][..]));
+        assert_eq!((adoptions.0.len(), &standing(&adoptions, Incarnation(1))[4..]), (2, &[0, 0][..]));
     }
 }

@@ -4,6 +4,7 @@ use retune_graph::{Fault, Position};
 use serde::{Deserialize, Serialize};
 
 use super::PackedProgram;
+use crate::ViewVersion;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Amendments {
@@ -16,7 +17,7 @@ pub struct Amendments {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AmendmentEntry {
     /// Of the view in which it was committed.
-    pub version: u64,
+    pub version: ViewVersion,
     pub amendment: Amendment,
 }
 
@@ -79,8 +80,8 @@ impl Amendments {
     }
 
     /// The first version of the view that has that revision.
-    pub(crate) fn version_at(&self, position: Position) -> u64 {
-        self.revision_at(position).checked_sub(1).map_or(0, |last| self.log[last].version)
+    pub(crate) fn version_at(&self, position: Position) -> ViewVersion {
+        self.revision_at(position).checked_sub(1).map_or(ViewVersion(0), |last| self.log[last].version)
     }
 }
 
@@ -92,10 +93,13 @@ mod tests {
     fn an_amendment_renames_only_the_snapshots_beyond_it() {
         let removal = |at| Amendment::Remove { outputs: vec![0], at: Position(at), fault: None };
         let all = [removal(300), Amendment::Retire { floor: Position(50) }, removal(100)];
-        let log = all.into_iter().zip(7..).map(|(amendment, version)| AmendmentEntry { version, amendment });
+        let log = all
+            .into_iter()
+            .zip((7..).map(ViewVersion))
+            .map(|(amendment, version)| AmendmentEntry { version, amendment });
         let mut amendments = Amendments { log: log.collect(), proposed: None };
         let names = |it: &Amendments| {
-            [100, 101, 301].map(|at| (it.revision_at(Position(at)), it.version_at(Position(at))))
+            [100, 101, 301].map(|at| (it.revision_at(Position(at)), it.version_at(Position(at)).0))
         };
         assert_eq!(names(&amendments), [(0, 0), (3, 9), (3, 9)]);
         amendments.log.pop();

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use retune_compiler::Plan;
 
 use super::{PlanEntry, Plans, Section, Update, View};
+use crate::ViewVersion;
 
 impl Plans {
     fn entries(&self) -> impl Iterator<Item = &PlanEntry> {
@@ -15,7 +16,7 @@ impl Plans {
     }
 
     /// Those that a view of version `since` has already.
-    fn entries_known_at(&mut self, since: u64) -> impl Iterator<Item = &mut PlanEntry> {
+    fn entries_known_at(&mut self, since: ViewVersion) -> impl Iterator<Item = &mut PlanEntry> {
         self.log.iter_mut().chain(&mut self.proposed).filter(move |entry| entry.since <= since)
     }
 }
@@ -66,16 +67,17 @@ mod tests {
     use retune_graph::Position;
 
     use super::*;
+    use crate::Epoch;
     use crate::model::view::{Member, Profile, State};
     use crate::wire::bounds::encoded_bytes;
 
-    fn member(index: u32, version: u64) -> Member {
+    fn member(index: u32, version: ViewVersion) -> Member {
         Member::new(Profile { name: format!("node{index}"), ..Profile::default() }, 0, version)
     }
 
     /// Makes the next version, and returns it with the update that leads to it.
-    fn edited(old: &View, edit: impl FnOnce(&mut View, u64)) -> (View, Update) {
-        let (mut new, version) = (old.clone(), old.version() + 1);
+    fn edited(old: &View, edit: impl FnOnce(&mut View, ViewVersion)) -> (View, Update) {
+        let (mut new, version) = (old.clone(), old.version().next());
         edit(&mut new, version);
         new.roster.edit(version).date_changes(&old.roster, version);
         let mut update = new.update_since(old.version());
@@ -101,8 +103,14 @@ mod tests {
     fn a_plan_is_sent_when_it_is_proposed_and_not_again_when_it_is_committed() {
         let plan = Arc::new(Plan { pieces: Vec::new() });
         let (mut follower, proposal) = edited(&View::default(), |view, since| {
-            let entry =
-                PlanEntry { epoch: 1, revision: 0, since, cut: Position(0), plan: plan.clone(), held: false };
+            let entry = PlanEntry {
+                epoch: Epoch(1),
+                revision: 0,
+                since,
+                cut: Position(0),
+                plan: plan.clone(),
+                held: false,
+            };
             view.plans.edit(since).proposed = Some(entry);
         });
         let (_, commit) = edited(&follower, |view, version| {

@@ -24,13 +24,14 @@ pub fn check_format(entries: &[(String, Vec<u8>)]) -> Result<(), OtherFormat> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ViewVersion;
     use crate::model::view::View;
 
     #[test]
     fn a_store_with_no_mark_is_refused_unless_it_is_empty() {
         let mut view = View::default();
-        view.lineage.edit(1).begin_term(7, 1);
-        let mut entries = view.update_since(0).entries();
+        view.lineage.edit(ViewVersion(1)).begin_term(7, ViewVersion(1));
+        let mut entries = view.update_since(ViewVersion(0)).entries();
         assert!(check_format(&[]).is_ok() && check_format(&entries).is_ok());
         entries.retain(|(key, _)| key != KEY);
         assert!(check_format(&entries).is_err());

@@ -124,10 +124,12 @@ impl Jury {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ViewVersion;
     use crate::model::view::{Member, Profile, State};
 
     fn roster(hosts: &str) -> Roster {
-        let member = |host: char| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, 1);
+        let member =
+            |host: char| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, ViewVersion(1));
         Roster(hosts.chars().map(member).collect())
     }
 

@@ -24,9 +24,9 @@ use retune_compiler::NodeId;
 use retune_graph::{Front, Graph, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
 use crate::limits::MAX_TOKEN;
 use crate::model::block::Key;
+use crate::{Epoch, Time, ViewVersion};
 
 pub use adoptions::*;
 pub use amendments::*;
@@ -44,7 +44,7 @@ pub use term_history::*;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Section<T> {
     /// The version in which it last changed.
-    pub changed: u64,
+    pub changed: ViewVersion,
     value: Arc<T>,
 }
 
@@ -57,7 +57,7 @@ impl<T> Deref for Section<T> {
 }
 
 impl<T: Clone> Section<T> {
-    pub fn edit(&mut self, version: u64) -> &mut T {
+    pub fn edit(&mut self, version: ViewVersion) -> &mut T {
         self.changed = version;
         Arc::make_mut(&mut self.value)
     }
@@ -73,7 +73,7 @@ macro_rules! sections {
         /// The sections that changed after version `since`.
         #[derive(Clone, Debug, Serialize, Deserialize)]
         pub struct Update {
-            pub since: u64,
+            pub since: ViewVersion,
             pub head: Head,
             /// The leader's, as it sent this. Zero from anybody else.
             pub clock: Time,
@@ -83,11 +83,11 @@ macro_rules! sections {
         }
 
         impl View {
-            pub fn version(&self) -> u64 {
-                0$(.max(self.$name.changed))*
+            pub fn version(&self) -> ViewVersion {
+                ViewVersion(0)$(.max(self.$name.changed))*
             }
 
-            pub fn update_since(&self, since: u64) -> Update {
+            pub fn update_since(&self, since: ViewVersion) -> Update {
                 $(let $name = (self.$name.changed > since).then(|| self.$name.clone());)*
                 Update { since, head: self.head(), clock: Time::ZERO, members: None, $($name,)* }
             }
@@ -164,7 +164,7 @@ impl View {
 
     /// Whether a node is to be spared the tasks of a plan, for which it may have too little memory. That is so if it has
     /// shrunk, or is smaller than all that the newest plan counts on. But if none of those is left, the stream comes first.
-    pub(crate) fn is_spared(&self, node: NodeId, epoch: u64) -> bool {
+    pub(crate) fn is_spared(&self, node: NodeId, epoch: Epoch) -> bool {
         let (roster, Plans { log, basis, .. }) = (&self.roster, &*self.plans);
         let Some(plan) = log.iter().find(|entry| entry.epoch == epoch) else { return false };
         let memory = |node| roster.get(node).map(|member| member.profile.memory_bytes);
@@ -182,7 +182,7 @@ impl View {
     }
 
     /// The last version that changed whom to ask for what. Others only moved marks.
-    pub fn routing(&self) -> u64 {
+    pub fn routing(&self) -> ViewVersion {
         let changes = [
             &self.roster.changed,
             &self.run.changed,

@@ -202,11 +202,13 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::ViewVersion;
     use crate::model::view::{Member, Profile};
 
     #[test]
     fn a_frame_that_was_dealt_to_one_host_has_a_candidate_on_another() {
-        let member = |host: &str| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, 1);
+        let member =
+            |host: &str| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, ViewVersion(1));
         let roster = Roster(["a", "a", "a", "b"].map(member).into());
         let shares = (0..4).map(|node| (NodeId(node), 1000));
         let placements = Placements(vec![Placement::new(0, shares.collect(), None)]);
@@ -215,7 +217,8 @@ mod tests {
 
     #[test]
     fn a_host_that_the_ring_lacks_has_a_candidate_of_every_frame_and_its_nodes_share_them() {
-        let member = |host: &str| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, 1);
+        let member =
+            |host: &str| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, ViewVersion(1));
         let roster = Roster(["a", "a", "a", "b", "b"].map(member).into());
         let shares = (0..3).map(|node| (NodeId(node), 1000));
         let placements = Placements(vec![Placement::new(0, shares.collect(), None)]);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAX_LEDGER_BYTES;
 use crate::wire::bounds::encoded_bytes;
 use crate::wire::request::{Origin, Reply, RequestError};
+use crate::{Epoch, ViewVersion};
 
 /// A longer reason for a refusal is cut short.
 const MAX_REASON_BYTES: usize = 512;
@@ -19,7 +20,7 @@ pub struct RequestLog {
     /// Oldest first.
     entries: VecDeque<Entry>,
     /// The newest version in which an evicted entry was written.
-    evicted: u64,
+    evicted: ViewVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ struct Entry {
     client: u64,
     id: u64,
     /// The version in which it was last written.
-    version: u64,
+    version: ViewVersion,
     progress: Progress,
 }
 
@@ -35,7 +36,7 @@ struct Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Progress {
     /// It has been taken up, and is waiting. A switch has an `epoch` once its plan is proposed.
-    Begun { epoch: Option<u64> },
+    Begun { epoch: Option<Epoch> },
     /// It was granted, or refused with the text of a [`RequestError::Other`].
     Answered(Result<Reply, String>),
     /// It was refused for any other cause.
@@ -68,7 +69,7 @@ impl RequestLog {
     }
 
     /// `version` is the one that will commit the entry.
-    pub(crate) fn record(&mut self, origin: &Origin, id: u64, progress: Progress, version: u64) {
+    pub(crate) fn record(&mut self, origin: &Origin, id: u64, progress: Progress, version: ViewVersion) {
         self.entries.retain(|entry| (entry.client, entry.id) != (origin.client, id));
         self.entries.push_back(Entry { client: origin.client, id, version, progress });
         // With room for `evicted` to grow.
@@ -84,19 +85,32 @@ impl RequestLog {
 mod tests {
     use super::*;
 
-    fn origin(client: u64, version: u64) -> Origin {
+    fn origin(client: u64, version: ViewVersion) -> Origin {
         Origin { client, version, run: None }
     }
 
     #[test]
     fn a_request_is_known_by_its_client_and_its_number() {
         let mut request_log = RequestLog::default();
-        request_log.record(&origin(1, 5), 7, Progress::Begun { epoch: Some(2) }, 6);
-        request_log.record(&origin(1, 5), 7, Progress::Answered(Ok(Reply::Done)), 7);
-        assert!(matches!(request_log.progress(&origin(1, 5), 7), Some(Progress::Answered(Ok(Reply::Done)))));
+        request_log.record(
+            &origin(1, ViewVersion(5)),
+            7,
+            Progress::Begun { epoch: Some(Epoch(2)) },
+            ViewVersion(6),
+        );
+        request_log.record(
+            &origin(1, ViewVersion(5)),
+            7,
+            Progress::Answered(Ok(Reply::Done)),
+            ViewVersion(7),
+        );
+        assert!(matches!(
+            request_log.progress(&origin(1, ViewVersion(5)), 7),
+            Some(Progress::Answered(Ok(Reply::Done)))
+        ));
         assert!(
-            request_log.progress(&origin(2, 5), 7).is_none()
-                && request_log.progress(&origin(1, 5), 8).is_none()
+            request_log.progress(&origin(2, ViewVersion(5)), 7).is_none()
+                && request_log.progress(&origin(1, ViewVersion(5)), 8).is_none()
         );
     }
 
@@ -105,12 +119,17 @@ mod tests {
         let mut request_log = RequestLog::default();
         for id in 0..5000 {
             let reply = if id % 50 == 0 { Err("é".repeat(5000).into()) } else { Ok(Reply::Done) };
-            request_log.record(&origin(u64::MAX, id), id, Progress::answered(reply), id + 1);
+            request_log.record(
+                &origin(u64::MAX, ViewVersion(id)),
+                id,
+                Progress::answered(reply),
+                ViewVersion(id + 1),
+            );
         }
         assert!(postcard::to_stdvec(&request_log).unwrap().len() <= MAX_LEDGER_BYTES);
-        assert!((0..5000).all(|id| request_log.progress(&origin(u64::MAX, id), id).is_some()));
-        let oldest = request_log.progress(&origin(u64::MAX, 0), 0);
+        assert!((0..5000).all(|id| request_log.progress(&origin(u64::MAX, ViewVersion(id)), id).is_some()));
+        let oldest = request_log.progress(&origin(u64::MAX, ViewVersion(0)), 0);
         assert!(matches!(oldest, Some(Progress::Answered(Ok(Reply::OutcomeUnknown)))));
-        assert!(request_log.progress(&origin(1, 5000), 0).is_none());
+        assert!(request_log.progress(&origin(1, ViewVersion(5000)), 0).is_none());
     }
 }

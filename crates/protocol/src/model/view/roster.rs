@@ -7,8 +7,8 @@ use retune_graph::Position;
 use serde::{Deserialize, Serialize};
 
 use super::PlanEntry;
-use crate::Footprint;
 use crate::model::block::Holder;
+use crate::{Footprint, ViewVersion};
 
 /// What a node says of itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,15 +39,15 @@ pub struct Member {
     pub boot: u64,
     pub state: State,
     /// The version in which it last came up.
-    pub since: u64,
+    pub since: ViewVersion,
     pub doubt: Option<Doubt>,
     pub standing: Standing,
     /// Whether it was drained when it went down. Unless it has been restarted, it then comes back drained.
     pub was_drained: bool,
     /// Plans that were proposed in this version or earlier may count on more memory than it has now.
-    pub shrunk: u64,
+    pub shrunk: ViewVersion,
     /// The version in which any of the above last changed.
-    pub changed: u64,
+    pub changed: ViewVersion,
 }
 
 /// How far a node that is down has been given up. Each step includes those before it.
@@ -68,7 +68,7 @@ pub enum Standing {
 /// Until every one of those is known to have two other copies, its "I have nothing there" proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Doubt {
-    pub version: u64,
+    pub version: ViewVersion,
     /// It can have had nothing beyond this.
     pub limit: Position,
     /// Whether another process has taken its place. If not, it still has all that it had, should it come back.
@@ -77,7 +77,7 @@ pub struct Doubt {
 
 impl Member {
     /// One that has come up in version `since`, and is in no doubt.
-    pub fn new(profile: Profile, boot: u64, since: u64) -> Member {
+    pub fn new(profile: Profile, boot: u64, since: ViewVersion) -> Member {
         Member {
             profile,
             boot,
@@ -86,7 +86,7 @@ impl Member {
             doubt: None,
             standing: Standing::Member,
             was_drained: false,
-            shrunk: 0,
+            shrunk: ViewVersion(0),
             changed: since,
         }
     }
@@ -195,7 +195,7 @@ impl Roster {
     }
 
     /// Dates the members that differ from those of `old`.
-    pub(crate) fn date_changes(&mut self, old: &Roster, version: u64) {
+    pub(crate) fn date_changes(&mut self, old: &Roster, version: ViewVersion) {
         for (index, member) in self.0.iter_mut().enumerate() {
             if old.0.get(index) != Some(member) {
                 member.changed = version;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Adoptions, Fills, Jury, PackedProgram};
 use crate::model::block::{Hash, TABLE_CHUNK};
 use crate::wire::request::Target;
-use crate::{Secret, SecretHash};
+use crate::{Epoch, Incarnation, Secret, SecretHash, ViewVersion};
 
 /// Drawn at random for each submission, so that nothing of an earlier run is ever believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,23 +93,23 @@ pub struct Plans {
     pub log: Vec<PlanEntry>,
     /// What nodes are to prepare.
     pub proposed: Option<PlanEntry>,
-    pub last_epoch: u64,
+    pub last_epoch: Epoch,
     pub tune: bool,
     /// Nodes that the operator wants left out.
     pub without: Vec<NodeId>,
     /// What the operator last asked for.
     pub target: Target,
     /// The newest epoch that was committed because the operator asked for it.
-    pub last_ordered: u64,
+    pub last_ordered: Epoch,
     /// The nodes that the newest plan and placement were made for, in order.
     pub basis: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PlanEntry {
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The version in which it was proposed. Every view from then until it retires has it.
-    pub since: u64,
+    pub since: ViewVersion,
     pub cut: Position,
     pub plan: Arc<Plan>,
     /// Of the graph whose stages it has. See [`super::Amendments`].
@@ -123,7 +123,7 @@ pub struct SourceEntry {
     pub input: usize,
     /// Along the input's first axis; `0..1` if it has none.
     pub range: Range<usize>,
-    pub incarnation: u32,
+    pub incarnation: Incarnation,
     /// Of the client that opened it.
     pub opener: SecretHash,
     pub adoptions: Adoptions,
@@ -147,7 +147,7 @@ impl SourceEntry {
     }
 
     /// Whether its newest incarnation is this one, and was opened with this secret.
-    pub(crate) fn is_opened_by(&self, incarnation: u32, secret: Secret) -> bool {
+    pub(crate) fn is_opened_by(&self, incarnation: Incarnation, secret: Secret) -> bool {
         self.incarnation == incarnation && self.opener == secret.hash()
     }
 
@@ -157,7 +157,7 @@ impl SourceEntry {
     }
 
     /// Whether a later incarnation set out to write `frame` again, though it may have died before it did.
-    pub(crate) fn is_taken_over(&self, incarnation: u32, frame: u64) -> bool {
+    pub(crate) fn is_taken_over(&self, incarnation: Incarnation, frame: u64) -> bool {
         self.adoptions.taken_over_from(incarnation).is_some_and(|from| frame >= from)
     }
 }
@@ -199,7 +199,7 @@ pub struct Subscription {
     /// What its last consumer asked for.
     pub slice: Slice,
     /// The version in which that one took it up. It may have gone back, so confirmations from before do not count.
-    pub since: u64,
+    pub since: ViewVersion,
     /// Every token before this is safe with its consumer.
     pub confirmed: u64,
     /// Input is not held for it, so its consumer may miss outputs.
@@ -242,7 +242,7 @@ pub struct Watermarks {
     pub fault: Option<Fault>,
     /// The version in which nodes were last expelled, or zero. Values that were computed or asked for under an
     /// older view may come from input that has been replaced since, so everybody discards them.
-    pub last_expulsion: u64,
+    pub last_expulsion: ViewVersion,
     /// The latest position of any table version whose record has been dropped for want of room.
     pub last_forgotten: Option<Position>,
 }

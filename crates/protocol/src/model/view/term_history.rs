@@ -5,13 +5,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ViewVersion;
+
 const TERMS_KEPT: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     pub cluster: u64,
     pub term: u64,
-    pub version: u64,
+    pub version: ViewVersion,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,11 +21,11 @@ pub struct TermHistory {
     /// The first term ever.
     cluster: u64,
     /// Each term with its first version.
-    terms: Vec<(u64, u64)>,
+    terms: Vec<(u64, ViewVersion)>,
 }
 
 impl TermHistory {
-    pub(crate) fn begin_term(&mut self, term: u64, version: u64) {
+    pub(crate) fn begin_term(&mut self, term: u64, version: ViewVersion) {
         if self.terms.is_empty() {
             self.cluster = term;
         }
@@ -31,13 +33,13 @@ impl TermHistory {
         self.terms.drain(..self.terms.len().saturating_sub(TERMS_KEPT));
     }
 
-    pub(crate) fn head(&self, version: u64) -> Head {
+    pub(crate) fn head(&self, version: ViewVersion) -> Head {
         Head { cluster: self.cluster, term: self.terms.last().map_or(0, |&(term, _)| term), version }
     }
 
     /// Whether this history, which has reached `version`, passed through `head`.
-    pub(crate) fn extends(&self, version: u64, head: Head) -> bool {
-        if head.version == 0 {
+    pub(crate) fn extends(&self, version: ViewVersion, head: Head) -> bool {
+        if head.version == ViewVersion(0) {
             return true;
         }
         let term = self.terms.iter().rev().find(|&&(_, first)| first <= head.version);

@@ -8,13 +8,13 @@ use retune_compiler::{Circuit, Compiled, NodeId, budget};
 use retune_graph::{Fault, Slice, TableId};
 
 use super::tables::Tables;
-use crate::Time;
 use crate::agent::Agent;
 use crate::machine::ms;
 use crate::model::block::Hash;
 use crate::model::kernels::kernels_on;
 use crate::model::view::{RunId, View};
 use crate::node::{Effect, TableIndex};
+use crate::{Epoch, Time};
 
 /// Building reads tables from disk. Where many nodes share a host, all at once would hold up the writing of input.
 const TURN: Duration = ms(2);
@@ -22,17 +22,17 @@ const TURN: Duration = ms(2);
 #[derive(Default)]
 pub(super) struct Kernels {
     /// The epoch that was last proposed, and when it is our turn to build for it.
-    turn: (u64, Time),
+    turn: (Epoch, Time),
     building: Option<Order>,
     built: Order,
     /// The plans that are being built, by epoch.
-    plans: Vec<(u64, Arc<Compiled>)>,
+    plans: Vec<(Epoch, Arc<Compiled>)>,
     /// The epochs whose kernels could not be built, and are not tried again.
-    failures: BTreeMap<(Option<RunId>, u64), Fault>,
+    failures: BTreeMap<(Option<RunId>, Epoch), Fault>,
     /// The epochs whose kernels have been built at least once.
-    successes: BTreeSet<(Option<RunId>, u64)>,
+    successes: BTreeSet<(Option<RunId>, Epoch)>,
     /// The epochs whose plans were too large for us, so that their kernels were left out.
-    left_out: Vec<u64>,
+    left_out: Vec<Epoch>,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
     /// The part of that which is the shards' tables and tiles, and not the program itself.
@@ -44,13 +44,13 @@ pub(super) struct Kernels {
 #[derive(Clone, Default, PartialEq)]
 struct Order {
     run: Option<RunId>,
-    epochs: Vec<u64>,
+    epochs: Vec<Epoch>,
     tables: Arc<TableIndex>,
 }
 
 impl Kernels {
-    pub fn epoch(&self, run: Option<RunId>) -> u64 {
-        self.built.epochs.last().copied().filter(|_| self.built.run == run).unwrap_or(0)
+    pub fn epoch(&self, run: Option<RunId>) -> Epoch {
+        self.built.epochs.last().copied().filter(|_| self.built.run == run).unwrap_or(Epoch(0))
     }
 
     pub fn tables(&self) -> Vec<Hash> {
@@ -66,7 +66,7 @@ impl Kernels {
 
     /// The plans whose tasks must wait. One that stops the world was committed unprepared, and a panic in building its
     /// kernels is contained only while they are prepared. That cannot be done while a table is missing.
-    pub fn untried(&self, view: &View, tables: &Tables) -> Vec<u64> {
+    pub fn untried(&self, view: &View, tables: &Tables) -> Vec<Epoch> {
         let held = view.plans.log.iter().filter(|entry| entry.held).map(|entry| (view.run_id(), entry.epoch));
         let must_wait = |key: &_| {
             self.failures.contains_key(key)
@@ -85,8 +85,9 @@ impl Kernels {
         self.finished(false);
     }
 
-    pub fn unbuildable(&self, run: Option<RunId>) -> Option<(u64, Fault)> {
-        let (&(_, epoch), fault) = self.failures.range((run, 0)..=(run, u64::MAX)).next_back()?;
+    pub fn unbuildable(&self, run: Option<RunId>) -> Option<(Epoch, Fault)> {
+        let (&(_, epoch), fault) =
+            self.failures.range((run, Epoch(0))..=(run, Epoch(u64::MAX))).next_back()?;
         Some((epoch, fault.clone()))
     }
 
@@ -107,14 +108,14 @@ impl Kernels {
         let is_listed = |epoch| view.plans.log.iter().chain(&view.plans.proposed).any(|it| it.epoch == epoch);
         self.failures.retain(|&(run, epoch), _| run == view.run_id() && is_listed(epoch));
         self.successes.retain(|&(run, epoch)| run == view.run_id() && is_listed(epoch));
-        let can_build = |&epoch: &u64| {
+        let can_build = |&epoch: &Epoch| {
             tables.missing_from.is_none() && !self.failures.contains_key(&(view.run_id(), epoch))
         };
         let epochs = entries.map(|entry| entry.epoch).filter(can_build).collect();
         let order = Order { run: view.run_id(), epochs, tables: tables.index.clone() };
         let is_in_use = view.plans.basis.binary_search(&me).is_ok()
             && !view.plans.log.last().is_some_and(|newest| view.is_spared(me, newest.epoch));
-        let is_counted_on = |epoch: &u64| is_in_use && !view.is_spared(me, *epoch);
+        let is_counted_on = |epoch: &Epoch| is_in_use && !view.is_spared(me, *epoch);
         // Kernels are not thrown away just because one table is being fetched.
         if self.building.is_some()
             || (order == self.built && !self.left_out.iter().any(is_counted_on))
@@ -122,7 +123,7 @@ impl Kernels {
         {
             return None;
         }
-        let plan = |&epoch: &u64| Some((epoch, agent.resolved.run.as_ref()?.plans.get(&epoch)?.clone()));
+        let plan = |&epoch: &Epoch| Some((epoch, agent.resolved.run.as_ref()?.plans.get(&epoch)?.clone()));
         self.plans = order.epochs.iter().filter_map(plan).collect();
         // The controller gives no work to a node that is too small for it. One that it counts on must do what it can.
         let room = budget(view.roster[me].profile.memory_bytes);
@@ -165,15 +166,15 @@ fn kernel_bytes(plan: &Compiled, node: NodeId) -> u64 {
 }
 
 /// Whether we have a plan's graph, and a version of every table that it uses. A guest's may still be on their way.
-fn is_at_hand(agent: &Agent, epoch: u64, tables: &TableIndex) -> bool {
+fn is_at_hand(agent: &Agent, epoch: Epoch, tables: &TableIndex) -> bool {
     let Some(plan) = agent.resolved.run.as_ref().and_then(|run| run.plans.get(&epoch)) else { return false };
     let mut used = plan.graph.stages.iter().flat_map(|stage| &stage.tables);
     used.all(|table| tables.versions.get(table.0).is_some_and(|versions| !versions.is_empty()))
 }
 
 /// Whether a plan gives us a kernel that no plan in force does.
-fn needs_building(agent: &Agent, me: NodeId, epoch: u64) -> bool {
-    let kernels = |epoch: u64| {
+fn needs_building(agent: &Agent, me: NodeId, epoch: Epoch) -> bool {
+    let kernels = |epoch: Epoch| {
         let plan = agent.resolved.run.as_ref().and_then(|run| run.plans.get(&epoch));
         plan.into_iter().flat_map(move |plan| kernels_on(plan, me).map(|(_, kernel)| kernel))
     };

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use retune_graph::{Name, Position, StreamId};
 
 use super::work::Chain;
-use crate::Job;
 use crate::model::resolved_view::ResolvedView;
+use crate::{Epoch, Job};
 
 /// Why a result is pinned. If even these do not fit, the least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +34,7 @@ pub(super) struct Pins {
     /// For each stream, the first token that the readers just behind it may yet need.
     first_needed: Vec<u64>,
     /// The plans in force.
-    epochs: Vec<u64>,
+    epochs: Vec<Epoch>,
     /// The foremost unit that has given out carry, for each chain.
     foremost: BTreeMap<Chain, u64>,
     /// Where carry is handed over, and the stream and the last token of each part of it.
@@ -114,7 +114,7 @@ impl Pins {
 #[cfg(test)]
 impl Pins {
     /// With one plan in force, and a cut at which this carry is handed over.
-    pub fn at_a_cut(epoch: u64, carry: &Name) -> Pins {
+    pub fn at_a_cut(epoch: Epoch, carry: &Name) -> Pins {
         Pins { epochs: vec![epoch], carry: [(carry.stream, carry.tokens.end)].into(), ..Pins::default() }
     }
 

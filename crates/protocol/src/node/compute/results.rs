@@ -427,12 +427,13 @@ mod tests {
     use retune_graph::Region;
 
     use super::*;
+    use crate::Epoch;
 
     /// Keeps the tip of a chain of its own, and returns its name.
     fn keep_tip(results: &mut Results, piece: usize, bytes: usize) -> Name {
         let name =
             Name { stream: StreamId(piece), tokens: 0..bytes as u64, region: Region(Default::default()) };
-        let job = Job { epoch: 1, task: TaskId { piece, unit: 7, shard: 0 } };
+        let job = Job { epoch: Epoch(1), task: TaskId { piece, unit: 7, shard: 0 } };
         results.keep(Part { name: name.clone(), bytes: vec![0; bytes].into() }, job, Role::Carry);
         name
     }
@@ -460,13 +461,13 @@ mod tests {
 
     /// What is left of four units, each of which has made 100 bytes of each stream. The first ends at a cut.
     fn left(total: usize, least_pinned: usize) -> Vec<(usize, u64)> {
-        left_under(Pins::at_a_cut(1, &name(STATE, 0)), total, least_pinned)
+        left_under(Pins::at_a_cut(Epoch(1), &name(STATE, 0)), total, least_pinned)
     }
 
     fn left_under(pins: Pins, total: usize, least_pinned: usize) -> Vec<(usize, u64)> {
         let mut results = Results { pins, ..Results::default() };
         for unit in 0..4 {
-            let job = Job { epoch: 1, task: TaskId { piece: 0, unit, shard: 0 } };
+            let job = Job { epoch: Epoch(1), task: TaskId { piece: 0, unit, shard: 0 } };
             let roles = [Role::Carry, Role::FromState(Position(unit + 1)), Role::Stateless];
             for (stream, role) in [STATE, FROM_STATE, STATELESS].into_iter().zip(roles) {
                 results.keep(Part { name: name(stream, unit), bytes: vec![0; 100].into() }, job, role);
@@ -484,7 +485,7 @@ mod tests {
 
     #[test]
     fn outputs_stay_for_a_reader_that_is_just_behind_the_foremost() {
-        let pins = Pins::at_a_cut(1, &name(STATE, 0)).with_readers(Position(3), vec![1; 3]);
+        let pins = Pins::at_a_cut(Epoch(1), &name(STATE, 0)).with_readers(Position(3), vec![1; 3]);
         let outputs = [(FROM_STATE, 1), (FROM_STATE, 2), (FROM_STATE, 3)];
         assert_eq!(left_under(pins, 500, 0)[2..], outputs);
     }
@@ -496,9 +497,9 @@ mod tests {
 
     #[test]
     fn an_output_stays_pinned_although_the_carry_has_the_same_name() {
-        let mut results = Results { pins: Pins::at_a_cut(1, &name(STATE, 9)), ..Results::default() };
+        let mut results = Results { pins: Pins::at_a_cut(Epoch(1), &name(STATE, 9)), ..Results::default() };
         for unit in 0..2 {
-            let job = Job { epoch: 1, task: TaskId { piece: 0, unit, shard: 0 } };
+            let job = Job { epoch: Epoch(1), task: TaskId { piece: 0, unit, shard: 0 } };
             for role in [Role::FromState(Position(unit + 1)), Role::Carry] {
                 results.keep(Part { name: name(FROM_STATE, unit), bytes: vec![0; 100].into() }, job, role);
             }
@@ -511,7 +512,7 @@ mod tests {
     fn the_parts_of_an_older_carry_go_together() {
         let mut results = Results::default();
         for (unit, stream) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-            let job = Job { epoch: 1, task: TaskId { piece: 0, unit, shard: 0 } };
+            let job = Job { epoch: Epoch(1), task: TaskId { piece: 0, unit, shard: 0 } };
             results.keep(Part { name: name(stream, unit), bytes: vec![0; 100].into() }, job, Role::Carry);
         }
         results.shrink_unpinned(300);

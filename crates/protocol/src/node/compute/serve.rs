@@ -23,7 +23,7 @@ use crate::node::Context;
 use crate::node::clients::Clients;
 use crate::node::storage::Storage;
 use crate::settings::{FETCHES_IN_FLIGHT, MAX_UNSEEN_FRAMES};
-use crate::{Job, Link, Message, Time, Urgency, ValueRequest, Via};
+use crate::{Epoch, Job, Link, Message, Time, Urgency, ValueRequest, Via};
 
 /// A request's link and id.
 pub(super) type Asker = (Link, u64);
@@ -501,12 +501,12 @@ impl Compute {
         may_read
     }
 
-    fn answer(&mut self, cx: &mut Context, asker: Asker, bytes: Bytes, epoch: Option<u64>) {
+    fn answer(&mut self, cx: &mut Context, asker: Asker, bytes: Bytes, epoch: Option<Epoch>) {
         let crc = if asker.0 == MYSELF { 0 } else { checksum(&bytes) };
         self.send_answer(cx, asker, bytes, crc, epoch);
     }
 
-    fn send_answer(&mut self, cx: &mut Context, asker: Asker, body: Bytes, crc: u32, epoch: Option<u64>) {
+    fn send_answer(&mut self, cx: &mut Context, asker: Asker, body: Bytes, crc: u32, epoch: Option<Epoch>) {
         let (link, id) = asker;
         let body = match link {
             MYSELF => body,
@@ -538,8 +538,8 @@ mod tests {
     use retune_graph::{Region, StreamId};
 
     use super::*;
-    use crate::Right;
     use crate::model::view::RunId;
+    use crate::{Right, ViewVersion};
 
     #[test]
     fn a_crowd_of_requests_is_looked_at_in_part_and_then_reviewed_until_none_was_missed() {
@@ -555,7 +555,7 @@ mod tests {
         let request = ValueRequest {
             id: 0,
             run: RunId(1),
-            routing: 0,
+            routing: ViewVersion(0),
             name: Name { stream: StreamId(0), tokens: 0..1, region: Region::default() },
             via,
             ahead: Default::default(),

@@ -8,7 +8,6 @@ use retune_buffer::Buffer;
 use retune_graph::{Name, Part, Position, gather};
 
 use super::work::Tag;
-use crate::Urgency;
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
 use crate::model::block::{Key, Label};
@@ -16,6 +15,7 @@ use crate::model::frames::{SNAPSHOT_CHUNK, snapshot_names};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::route::Origin;
 use crate::node::storage::{BlockIndex, Storage};
+use crate::{Incarnation, Urgency};
 
 /// The chunks that are being pulled or written may fill one of so many parts of the memory, or else two of the largest.
 const MEMORY_PARTS: usize = 16;
@@ -93,7 +93,7 @@ impl Snapshots {
         {
             let mut buffer = Buffer::new(run.graph.bytes(&name));
             gather(&parts, &name, &mut buffer);
-            let label = Label::new(run.id, key, 0, &buffer);
+            let label = Label::new(run.id, key, Incarnation(0), &buffer);
             let outcome = storage.save_snapshot(label, buffer.freeze());
             assert!(outcome.is_ok(), "two computations of {name:?} differ");
         }

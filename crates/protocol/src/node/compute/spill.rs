@@ -21,7 +21,7 @@ use crate::model::block::{Key, Label};
 use crate::model::view::{Profile, RunId};
 use crate::node::Effect;
 use crate::settings::DISK_TIMEOUT;
-use crate::{Footprint, Job, Link, Time};
+use crate::{Footprint, Incarnation, Job, Link, Time};
 
 /// Spilling goes on for so long after memory was last short, and pauses for so long after the disk has failed it.
 const PERIOD: Duration = ms(10_000);
@@ -155,7 +155,7 @@ impl Spill {
         self.shrink(room, values);
         self.next_number += 1;
         let number = self.next_number;
-        let label = Label::new(run, Key::Spill { number }, 0, &part.bytes);
+        let label = Label::new(run, Key::Spill { number }, Incarnation(0), &part.bytes);
         self.values.insert(number, Value { name: part.name.clone(), job, label });
         self.by_name.insert((part.name.stream, part.name.tokens.end, number));
         self.disk_bytes += size;
@@ -277,8 +277,9 @@ mod tests {
     use retune_graph::Region;
 
     use super::*;
+    use crate::Epoch;
 
-    const JOB: Job = Job { epoch: 1, task: TaskId { piece: 0, unit: 0, shard: 0 } };
+    const JOB: Job = Job { epoch: Epoch(1), task: TaskId { piece: 0, unit: 0, shard: 0 } };
     const ASKER: Asker = (Link::Caller(1), 7);
 
     fn name(token: u64) -> Name {

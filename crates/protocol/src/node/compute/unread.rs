@@ -12,12 +12,12 @@ use super::work::{Chain, Tag, task_of};
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
 use crate::model::route::Origin;
-use crate::{Job, Urgency};
+use crate::{Epoch, Job, Urgency};
 
 #[derive(Default)]
 pub(super) struct UnreadState {
     /// The plan under which carry is being asked for, and the earliest position at which it is.
-    asked: Option<(u64, Position)>,
+    asked: Option<(Epoch, Position)>,
 }
 
 impl UnreadState {

@@ -11,7 +11,7 @@ use super::quarantine::Quarantine;
 use crate::agent::Agent;
 use crate::model::block::{Holder, Item, Key, Label, Refusal};
 use crate::node::{Effect, ReadError};
-use crate::{Footprint, Link, Time};
+use crate::{Footprint, Link, Time, ViewVersion};
 
 #[derive(Default)]
 pub(in crate::node) struct BlockIndex {
@@ -40,14 +40,14 @@ pub(in crate::node) struct Held {
     /// Another node that has it.
     pub partner: Option<Holder>,
     /// The version of our roster when it was synced, or when the first block was that it has replaced.
-    pub arrived: u64,
+    pub arrived: ViewVersion,
     /// Of the form in which it rests, which may be packed.
     body_len: usize,
 }
 
 impl Held {
     pub fn new(item: Item, body_len: usize) -> Held {
-        Held { item, partner: None, arrived: 0, body_len: body_len.min(item.label.len) }
+        Held { item, partner: None, arrived: ViewVersion(0), body_len: body_len.min(item.label.len) }
     }
 
     /// The partner, if its word still stands.
@@ -225,11 +225,11 @@ impl BlockIndex {
                 false => different.push(label),
             }
         }
-        different.into_iter().map(|label| (label, self.written(label, false, 0))).collect()
+        different.into_iter().map(|label| (label, self.written(label, false, ViewVersion(0)))).collect()
     }
 
     /// Returns who is owed word of how the write went.
-    pub fn written(&mut self, label: Label, is_synced: bool, roster: u64) -> Vec<Link> {
+    pub fn written(&mut self, label: Label, is_synced: bool, roster: ViewVersion) -> Vec<Link> {
         let writes = self.writing.entry(label.key).or_default();
         let write =
             writes.iter().position(|write| write.held.item.label == label).map(|index| writes.remove(index));
@@ -426,6 +426,7 @@ pub(super) fn keys(frames: Range<u64>) -> Range<Key> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Incarnation;
     use crate::model::view::RunId;
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
@@ -433,13 +434,13 @@ mod tests {
     const LONG: Bytes = Bytes::from_static(b"samples");
 
     fn label(bytes: &[u8]) -> Label {
-        Label::new(RunId(1), KEY, 1, bytes)
+        Label::new(RunId(1), KEY, Incarnation(1), bytes)
     }
 
     fn write(block_index: &mut BlockIndex, bytes: Bytes, is_synced: bool) {
         let label = label(&bytes);
         assert_eq!(block_index.put(Item { label, replicated: 0 }, bytes, None), Ok(None));
-        block_index.written(label, is_synced, 0);
+        block_index.written(label, is_synced, ViewVersion(0));
     }
 
     fn freed(block_index: &mut BlockIndex) -> Vec<Label> {
@@ -461,7 +462,7 @@ mod tests {
         let counts = |it: &BlockIndex| (it.writing_bytes, it.cached_bytes, it.held_bytes);
         block_index.put(Item { label: label(&LONG), replicated: 0 }, LONG, None).unwrap();
         assert_eq!(counts(&block_index), (4096, 0, 0));
-        block_index.written(label(&LONG), true, 0);
+        block_index.written(label(&LONG), true, ViewVersion(0));
         assert_eq!(counts(&block_index), (0, 4096, 4196));
         block_index.free(label(&LONG));
         assert_eq!(counts(&block_index), (0, 0, 0));
@@ -482,7 +483,7 @@ mod tests {
         write(&mut block_index, LONG, true);
         block_index.check(label(&LONG));
         assert!(block_index.read_failed(label(&LONG), ReadError::Checksum));
-        block_index.written(label(&LONG), true, 0);
+        block_index.written(label(&LONG), true, ViewVersion(0));
         assert_eq!((block_index.body(KEY), block_index.quarantine.is_empty()), (Some(LONG), true));
     }
 
@@ -523,7 +524,7 @@ mod tests {
         let mut block_index = BlockIndex::default();
         block_index.put(Item { label: label(&LONG), replicated: 0 }, LONG, None).unwrap();
         assert_eq!(block_index.put(item, other.clone(), None), Err(Refusal::Different));
-        block_index.written(label(&LONG), true, 0);
+        block_index.written(label(&LONG), true, ViewVersion(0));
         assert_eq!(block_index.put(item, other.clone(), None), Err(Refusal::Different));
 
         block_index.uncache(KEY);
@@ -539,7 +540,7 @@ mod tests {
     fn a_new_incarnation_that_needs_digests_replaces_no_block_that_cannot_be_read() {
         let (mut block_index, other) = (BlockIndex::default(), Bytes::from(forged(&LONG)));
         block_index.recover(vec![(label(&LONG), LONG.len())]);
-        let new = Label { incarnation: 2, ..label(&other) }.with_digest(&other);
+        let new = Label { incarnation: Incarnation(2), ..label(&other) }.with_digest(&other);
         assert_eq!(block_index.put(Item { label: new, replicated: 0 }, other, None), Ok(None));
         assert_eq!(block_index.resume_writes(label(&LONG), None), [(new, vec![])]);
     }

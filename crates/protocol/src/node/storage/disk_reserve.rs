@@ -154,11 +154,11 @@ fn front(view: &View, run: &ResolvedRun) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixture;
     use crate::model::resolved_view::ResolvedView;
     use crate::model::view::RunId;
+    use crate::{Incarnation, ViewVersion, fixture};
 
-    fn block(frame: u64, incarnation: u32, len: usize) -> Label {
+    fn block(frame: u64, incarnation: Incarnation, len: usize) -> Label {
         Label::new(RunId(1), Key::Input { frame, source: 0 }, incarnation, &vec![0; len])
     }
 
@@ -172,9 +172,9 @@ mod tests {
     impl Disk {
         fn new(disk_bytes: u64, front: u64) -> Disk {
             let (mut view, profile) = (fixture::view(), Profile { disk_bytes, ..Profile::default() });
-            view.roster.edit(1).0.iter_mut().for_each(|member| member.profile = profile.clone());
-            view.sources.edit(1).push(SourceEntry::new(0, 0..1));
-            view.marks.edit(1).ingested = Position(8 * front);
+            view.roster.edit(ViewVersion(1)).0.iter_mut().for_each(|member| member.profile = profile.clone());
+            view.sources.edit(ViewVersion(1)).push(SourceEntry::new(0, 0..1));
+            view.marks.edit(ViewVersion(1)).ingested = Position(8 * front);
             let resolved = ResolvedView::new(view, fixture::build);
             let disk_reserve = DiskReserve::new(&profile, &resolved.view, resolved.run.as_ref().unwrap());
             Disk { resolved, disk_reserve, block_index: BlockIndex::default() }
@@ -191,7 +191,7 @@ mod tests {
 
         /// Takes all that it will of these frames.
         fn fill(&mut self, frames: Range<u64>) {
-            for label in frames.map(|frame| block(frame, 1, 8)) {
+            for label in frames.map(|frame| block(frame, Incarnation(1), 8)) {
                 if self.admits(label) {
                     self.block_index.recover(vec![(label, label.len)]);
                 }
@@ -204,17 +204,18 @@ mod tests {
         for disk_bytes in 16..200 {
             let mut disk = Disk::new(disk_bytes, 0);
             disk.fill(1..100);
-            assert!(disk.admits(block(0, 1, 8)), "on {disk_bytes} bytes");
+            assert!(disk.admits(block(0, Incarnation(1), 8)), "on {disk_bytes} bytes");
         }
     }
 
     #[test]
     fn a_full_disk_takes_a_block_that_replaces_another_and_has_room_for_both() {
         for disk_bytes in 16..200 {
-            let (mut disk, again) = (Disk::new(disk_bytes, 100), block(0, 2, 8));
+            let (mut disk, again) = (Disk::new(disk_bytes, 100), block(0, Incarnation(2), 8));
             disk.fill(0..100);
             assert!(
-                disk.block_index.has(block(0, 1, 8)) && !disk.admits(block(100, 1, 8)),
+                disk.block_index.has(block(0, Incarnation(1), 8))
+                    && !disk.admits(block(100, Incarnation(1), 8)),
                 "on {disk_bytes} bytes"
             );
             assert!(
@@ -230,7 +231,7 @@ mod tests {
         let disk_reserve =
             DiskReserve { near_frames: 5, front_bytes: 100, share_bytes: 50.0, ..DiskReserve::default() };
         let mut block_index = BlockIndex::default();
-        block_index.recover(frames.iter().map(|&frame| (block(frame, 1, 100), 100)).collect());
+        block_index.recover(frames.iter().map(|&frame| (block(frame, Incarnation(1), 100), 100)).collect());
         disk_reserve.leaves_room_for(12..frame, 10, &block_index, free)
     }
 

@@ -172,12 +172,13 @@ impl GrantQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Incarnation;
     use crate::model::view::RunId;
 
     const MEMORY_BYTES: u64 = 64 << 20;
 
     fn block(frame: u64, source: usize, len: usize) -> (Link, Label) {
-        let label = Label::new(RunId(1), Key::Input { frame, source }, 1, &[]);
+        let label = Label::new(RunId(1), Key::Input { frame, source }, Incarnation(1), &[]);
         (Link::Caller(source as u64), Label { len, ..label })
     }
 

@@ -11,7 +11,7 @@ use crate::model::view::{RunId, SourceEntry, TableEntry};
 use crate::node::{Context, WriteError};
 use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::wire::inventory::{Condition, Page};
-use crate::{Link, Message, timeline};
+use crate::{Incarnation, Link, Message, timeline};
 
 /// How many restarts a source may be ahead of all that a node has heard of.
 const UNSEEN_INCARNATIONS: u32 = 16;
@@ -44,12 +44,13 @@ impl Storage {
                 // The sender's view may be newer than ours: by a whole window of input, and a few restarts.
                 let limit = view.marks.limit.0.div_ceil(run.graph.frame);
                 let last_frame = limit + limit.saturating_sub(view.marks.first_frame).max(MAX_UNSEEN_FRAMES);
-                let incarnation = view.sources.get(source).map_or(0, |entry| entry.incarnation);
-                frame <= last_frame && label.incarnation <= incarnation.saturating_add(UNSEEN_INCARNATIONS)
+                let incarnation = view.sources.get(source).map_or(Incarnation(0), |entry| entry.incarnation);
+                frame <= last_frame
+                    && label.incarnation.0 <= incarnation.0.saturating_add(UNSEEN_INCARNATIONS)
             }
             Key::Table { hash, chunk } => {
                 let has_chunk = |entry: &TableEntry| entry.hash == hash && chunk < entry.chunks();
-                label.incarnation == 0 && view.tables.iter().any(has_chunk)
+                label.incarnation == Incarnation(0) && view.tables.iter().any(has_chunk)
             }
             Key::Snapshot { .. } => true,
             Key::Spill { .. } => false,
@@ -121,7 +122,7 @@ impl Storage {
             return Err(Refusal::NotNow);
         }
         // An old incarnation's block must not gain a second copy behind the back of the new one's scan.
-        let fence = entry.incarnation.max(self.fences.get(&source).copied().unwrap_or(0));
+        let fence = entry.incarnation.max(self.fences.get(&source).copied().unwrap_or(Incarnation(0)));
         // A recovery scan finds every replicated block, unless it passes over nodes that are written off. Even then no
         // source may begin before `ingested`.
         let is_ingested = || {
@@ -243,7 +244,7 @@ impl Storage {
         from: Link,
         run: RunId,
         source: SourceId,
-        incarnation: u32,
+        incarnation: Incarnation,
         from_frame: u64,
     ) {
         // An incarnation that the controller never gave out would fence every real one. A real one asks again.
@@ -278,8 +279,9 @@ impl Storage {
 
     /// Frees the blocks that are overruled by adoptions which `old`, an earlier list of the sources, lacks.
     pub(super) fn free_overruled(&mut self, cx: &Context, old: &[SourceEntry]) {
-        let known =
-            |source: SourceId| old.get(source).and_then(|entry| entry.adoptions.latest()).unwrap_or(1);
+        let known = |source: SourceId| {
+            old.get(source).and_then(|entry| entry.adoptions.latest()).unwrap_or(Incarnation(1))
+        };
         let sources = cx.agent.view().sources.iter().enumerate();
         let changed = sources.filter_map(|(source, entry)| entry.adoptions.taken_over_from(known(source)));
         let Some(from) = changed.min() else { return };
@@ -336,7 +338,7 @@ mod tests {
     use crate::model::view::{Adopted, Member, Profile};
     use crate::node::Node;
     use crate::node::storage::DiskReserve;
-    use crate::{Net, ValueRequest, Via};
+    use crate::{Net, ValueRequest, Via, ViewVersion};
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
     const PEER: Link = Link::Node(NodeId(1));
@@ -345,19 +347,21 @@ mod tests {
     fn node(acknowledged: u64) -> Node {
         let profile = Profile { memory_bytes: 1 << 30, disk_bytes: 1 << 30, ..Profile::default() };
         let mut node = Node::new(profile.clone(), None, Vec::new(), build, 1);
-        let mut source = SourceEntry { incarnation: 2, acknowledged, ..SourceEntry::new(0, 0..1) };
-        source.adoptions.push(2, Adopted { from: 0, extent: 3, strays: Vec::new() });
+        let mut source =
+            SourceEntry { incarnation: Incarnation(2), acknowledged, ..SourceEntry::new(0, 0..1) };
+        source.adoptions.push(Incarnation(2), Adopted { from: 0, extent: 3, strays: Vec::new() });
         let mut view = view();
-        view.sources.edit(1).push(source);
-        view.roster.edit(1).0 = vec![Member::new(profile.clone(), node.cx.boot, 1); 3];
-        view.marks.edit(1).limit = Position(80);
+        view.sources.edit(ViewVersion(1)).push(source);
+        view.roster.edit(ViewVersion(1)).0 =
+            vec![Member::new(profile.clone(), node.cx.boot, ViewVersion(1)); 3];
+        view.marks.edit(ViewVersion(1)).limit = Position(80);
         (node.cx.agent.resolved, node.cx.agent.me) = (ResolvedView::new(view, build), Some(NodeId(0)));
         node.storage.disk_reserve =
             DiskReserve::new(&profile, node.cx.agent.view(), node.cx.agent.resolved.run.as_ref().unwrap());
         node
     }
 
-    fn label(incarnation: u32, bytes: &[u8]) -> Label {
+    fn label(incarnation: Incarnation, bytes: &[u8]) -> Label {
         Label::new(RunId(1), KEY, incarnation, bytes)
     }
 
@@ -371,7 +375,7 @@ mod tests {
             .find_map(|it| if let Net::Send { message, .. } = it { Some(message) } else { None })
     }
 
-    fn put(node: &mut Node, incarnation: u32, bytes: &'static [u8]) -> Result<(), Refusal> {
+    fn put(node: &mut Node, incarnation: Incarnation, bytes: &'static [u8]) -> Result<(), Refusal> {
         let label = label(incarnation, bytes);
         if let Some(Message::Refused { why, .. }) =
             tell(node, Message::Put(Item { label, replicated: 0 }), bytes)
@@ -389,7 +393,7 @@ mod tests {
         let request = ValueRequest {
             id: 0,
             run: RunId(1),
-            routing: 1,
+            routing: ViewVersion(1),
             name,
             via,
             ahead: Default::default(),
@@ -402,7 +406,7 @@ mod tests {
     fn of_a_block_that_is_not_replicated_only_the_acknowledged_part_that_stands_is_served() {
         for (acknowledged, served) in [(0, 0), (2, 2), (8, 3)] {
             let mut holder = node(acknowledged);
-            assert_eq!(put(&mut holder, 1, b"samples!"), Ok(()));
+            assert_eq!(put(&mut holder, Incarnation(1), b"samples!"), Ok(()));
             assert!(served == 0 || serves(&mut holder, served));
             assert!(!serves(&mut holder, served + 1));
         }

@@ -12,7 +12,7 @@ use crate::model::frames::{block_name, frame_of};
 use crate::node::Context;
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::report::SourceReport;
-use crate::{Link, Message, Time};
+use crate::{Link, Message, Time, ViewVersion};
 
 /// An answer lists so many stretches exactly, and at most one more for each source.
 const MAX_STRETCHES: usize = 4096;
@@ -24,12 +24,12 @@ const WAITING_TIMEOUT: Duration = ms(1000);
 pub(super) struct Respondent {
     /// When each source last said that it waits for the cluster.
     waiting: BTreeMap<SourceId, Time>,
-    sealed_until: u64,
+    sealed_until: ViewVersion,
 }
 
 impl Respondent {
     /// Whether new input must be refused under this version of the view.
-    pub fn is_sealed(&self, version: u64) -> bool {
+    pub fn is_sealed(&self, version: ViewVersion) -> bool {
         version < self.sealed_until
     }
 }

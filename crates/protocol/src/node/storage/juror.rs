@@ -12,7 +12,7 @@ use crate::limits::max_standing_requests;
 use crate::model::block::{Key, Label, Refusal, SourceId};
 use crate::node::Context;
 use crate::settings::MAX_OPEN_BALLOTS;
-use crate::{Link, Message, Secret};
+use crate::{Incarnation, Link, Message, Secret};
 
 /// What this process has voted for.
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub(super) struct Juror {
 /// Of one incarnation.
 #[derive(Default)]
 struct Record {
-    incarnation: u32,
+    incarnation: Incarnation,
     /// Earlier frames have been forgotten, and get no more votes.
     first_frame: u64,
     /// The last block of each frame, with the hash of its plain bytes if it was shown.
@@ -81,7 +81,7 @@ impl Storage {
         let Key::Input { frame, source } = label.key else { return };
         let is_ahead = self.is_ahead_of_view(cx, label);
         if is_ahead {
-            cx.agent.need_view(from, cx.agent.view().version() + 1);
+            cx.agent.need_view(from, cx.agent.view().version().next());
         }
         let is_possible = cx.is_current(label.run)
             && self.is_wanted(cx, label)
@@ -120,7 +120,7 @@ mod tests {
     use crate::model::view::RunId;
 
     fn label(frame: u64, bytes: &[u8]) -> Label {
-        Label::new(RunId(1), Key::Input { frame, source: 0 }, 1, bytes).with_digest(bytes)
+        Label::new(RunId(1), Key::Input { frame, source: 0 }, Incarnation(1), bytes).with_digest(bytes)
     }
 
     #[test]

@@ -53,7 +53,7 @@ use crate::model::block::{Item, Key, Label, Refusal, SourceId};
 use crate::model::frames::largest_block_bytes;
 use crate::model::view::{Profile, RunId, View};
 use crate::wire::report::{ClientReport, NodeReport};
-use crate::{Footprint, Link, Message, ReceiptKey};
+use crate::{Footprint, Incarnation, Link, Message, ReceiptKey};
 
 pub(super) struct Storage {
     block_index: BlockIndex,
@@ -70,7 +70,7 @@ pub(super) struct Storage {
     disk_reserve: DiskReserve,
     largest_block_bytes: usize,
     /// The highest incarnation that has scanned us, for each source.
-    fences: BTreeMap<SourceId, u32>,
+    fences: BTreeMap<SourceId, Incarnation>,
     juror: Juror,
     respondent: Respondent,
     receipt_key: ReceiptKey,

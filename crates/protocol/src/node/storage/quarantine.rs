@@ -112,11 +112,12 @@ impl Quarantine {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Incarnation;
     use crate::model::view::RunId;
 
     /// Fails every read of one block. Returns when it came to count as damaged, and how often it was read.
     fn fail_for_a_minute(error: ReadError) -> (Option<Time>, usize) {
-        let label = Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, 1, b"samples");
+        let label = Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, Incarnation(1), b"samples");
         let (mut quarantine, mut damaged_at, mut reads) = (Quarantine::default(), None, 0);
         quarantine.insert(Held::new(Item { label, replicated: 0 }, label.len));
         for now in (0..60_000).step_by(25).map(ms) {

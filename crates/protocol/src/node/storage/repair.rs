@@ -17,7 +17,7 @@ use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::model::view::State;
 use crate::node::send_budget::SendBudget;
 use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
-use crate::{Link, Message, Nodes, Time};
+use crate::{Link, Message, Nodes, Time, ViewVersion};
 
 /// How long a new block's source has to say that it is replicated.
 const SETTLE_TIMEOUT: Duration = ms(1500);
@@ -44,7 +44,7 @@ pub(super) struct Repair {
     copying: BTreeMap<Label, (NodeId, Time)>,
     backoff_until: BTreeMap<NodeId, Time>,
     next_copy: Time,
-    repaired: u64,
+    repaired: ViewVersion,
 }
 
 struct RepairTask {
@@ -379,7 +379,7 @@ impl Repair {
 
     /// Returns the newest roster under which all older blocks are safe, and how many have no partner or only one
     /// that is needlessly near.
-    pub fn report(&mut self, agent: &Agent, block_index: &BlockIndex) -> (u64, u64) {
+    pub fn report(&mut self, agent: &Agent, block_index: &BlockIndex) -> (ViewVersion, u64) {
         let roster = agent.view().roster.changed;
         let under_repair = || self.repair_tasks.keys().filter_map(|key| block_index.held.get(key));
         // A copy that waits for room on a candidate is in the wrong place, but it is a second copy.
@@ -407,8 +407,8 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::Net;
     use crate::model::view::{Member, Profile, RunId};
+    use crate::{Incarnation, Net};
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
 
@@ -422,15 +422,16 @@ mod tests {
     impl Holder0 {
         fn new(hosts: &[&str]) -> Holder0 {
             let mut agent = Agent::new(|_| Err(String::new()), 0);
-            let member =
-                |host: &&str| Member::new(Profile { host: host.to_string(), ..Profile::default() }, 0, 1);
-            agent.resolved.view.roster.edit(1).0 = hosts.iter().map(member).collect();
+            let member = |host: &&str| {
+                Member::new(Profile { host: host.to_string(), ..Profile::default() }, 0, ViewVersion(1))
+            };
+            agent.resolved.view.roster.edit(ViewVersion(1)).0 = hosts.iter().map(member).collect();
             agent.me = Some(NodeId(0));
             Holder0 { agent, block_index: BlockIndex::default(), repair: Repair::default() }
         }
 
         fn store(&mut self, bytes: &'static [u8]) -> Label {
-            let label = Label::new(RunId(1), KEY, 1, bytes);
+            let label = Label::new(RunId(1), KEY, Incarnation(1), bytes);
             self.block_index.put(Item { label, replicated: 0 }, Bytes::from_static(bytes), None).unwrap();
             self.block_index.written(label, true, self.agent.view().roster.changed);
             self.repair.expect(Time::ZERO, KEY);
@@ -443,18 +444,18 @@ mod tests {
                 &self.agent,
                 &mut self.block_index,
                 label,
-                Holder { node: NodeId(node), since: 1 },
+                Holder { node: NodeId(node), since: ViewVersion(1) },
             )
         }
 
         fn set_state(&mut self, node: u32, state: State) {
-            let version = self.agent.view().roster.changed + 1;
+            let version = self.agent.view().roster.changed.next();
             let member = &mut self.agent.resolved.view.roster.edit(version)[NodeId(node)];
             (member.state, member.changed) = (state, version);
             self.repair.review(&self.agent, &self.block_index, 0..1);
         }
 
-        fn report(&mut self) -> (u64, u64) {
+        fn report(&mut self) -> (ViewVersion, u64) {
             self.repair.report(&self.agent, &self.block_index)
         }
     }
@@ -467,21 +468,21 @@ mod tests {
             assert!(node.hear_of_copy(1, flushed));
             node.set_state(1, state);
             let longer = node.store(b"samples");
-            assert_eq!(node.report().0, 0, "{state:?}");
+            assert_eq!(node.report().0, ViewVersion(0), "{state:?}");
             node.hear_of_copy(2, longer);
-            assert_eq!(node.report(), (2, 0));
+            assert_eq!(node.report(), (ViewVersion(2), 0));
         }
     }
 
     #[test]
     fn copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others() {
         let (mut node, mut unsent) = (Holder0::new(&["a", "b", "c"]), SendBudget::new(128 << 20));
-        let (bytes, me) = (Bytes::from(vec![7; 1 << 20]), Holder { node: NodeId(0), since: 1 });
+        let (bytes, me) = (Bytes::from(vec![7; 1 << 20]), Holder { node: NodeId(0), since: ViewVersion(1) });
         let keys = Vec::from_iter((0..100).map(|frame| Key::Input { frame, source: 0 }));
         for &key in &keys {
-            let label = Label::new(RunId(1), key, 1, &bytes);
+            let label = Label::new(RunId(1), key, Incarnation(1), &bytes);
             node.block_index.put(Item { label, replicated: 0 }, bytes.clone(), None).unwrap();
-            node.block_index.written(label, true, 1);
+            node.block_index.written(label, true, ViewVersion(1));
             node.repair.expect(Time::ZERO, key);
         }
         let mut copy = |node: &mut Holder0, keys: &[Key], to| {
@@ -506,12 +507,12 @@ mod tests {
         let mut node = Holder0::new(&["a", "a", "a", "b"]);
         let label = node.store(b"samples");
         node.hear_of_copy(1, label);
-        assert_eq!(node.report(), (1, 1));
+        assert_eq!(node.report(), (ViewVersion(1), 1));
         let (held, lacking) = (&node.block_index.held[&KEY], [2, 3].map(NodeId));
         assert_eq!(node.repair.destination(&node.agent, held, 0, &lacking), Some(NodeId(3)));
 
         node.set_state(3, State::Down);
-        assert_eq!(node.report(), (2, 0));
+        assert_eq!(node.report(), (ViewVersion(2), 0));
     }
 
     #[test]
@@ -520,7 +521,7 @@ mod tests {
         node.agent.me = Some(NodeId(4));
         let label = node.store(b"samples");
         node.hear_of_copy(3, label);
-        assert_eq!(node.report(), (1, 1));
+        assert_eq!(node.report(), (ViewVersion(1), 1));
     }
 
     #[test]

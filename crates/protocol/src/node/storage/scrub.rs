@@ -41,6 +41,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+    use crate::Incarnation;
     use crate::model::block::Label;
     use crate::model::view::RunId;
     use crate::node::Effect;
@@ -48,7 +49,7 @@ mod tests {
     #[test]
     fn every_block_gets_its_turn_although_input_comes_faster_and_none_stays_in_memory() {
         let (mut scrub, mut block_index, mut read) = (Scrub::default(), BlockIndex::default(), Vec::new());
-        let label = |frame| Label::new(RunId(1), Key::Input { frame, source: 0 }, 1, b"x");
+        let label = |frame| Label::new(RunId(1), Key::Input { frame, source: 0 }, Incarnation(1), b"x");
         for step in 0..4 {
             block_index.recover((3 * step..3 * step + 3).map(|frame| (label(frame), 1)).collect());
             (0..2).for_each(|_| scrub.tick(MIN_INTERVAL * step as u32, &mut block_index));

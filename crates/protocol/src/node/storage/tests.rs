@@ -5,7 +5,7 @@ use crate::fixture::{RUN, SECRET, build, view_with_sources as view};
 use crate::limits::max_standing_requests;
 use crate::model::view::{Head, Jury, Member, View};
 use crate::node::{Event, Node};
-use crate::{Net, ResolvedView, Right, StateMachine, Time};
+use crate::{Net, ResolvedView, Right, StateMachine, Time, ViewVersion};
 
 const MEMORY_BYTES: u64 = 64 << 20;
 const BLOCK_BYTES: usize = 1 << 20;
@@ -16,9 +16,9 @@ const MEMBER: Link = Link::Caller(2);
 fn node(mut view: View) -> Node {
     let profile = Profile { memory_bytes: MEMORY_BYTES, disk_bytes: 1 << 30, ..Profile::default() };
     let mut node = Node::new(profile.clone(), None, Vec::new(), build, 1);
-    view.roster.edit(1).0 = vec![Member::new(profile, node.cx.boot, 1)];
+    view.roster.edit(ViewVersion(1)).0 = vec![Member::new(profile, node.cx.boot, ViewVersion(1))];
     let jury = Jury::appoint(&view.roster, 0);
-    view.sources.edit(1).iter_mut().for_each(|source| source.jury = Some(jury.clone()));
+    view.sources.edit(ViewVersion(1)).iter_mut().for_each(|source| source.jury = Some(jury.clone()));
     (node.cx.agent.resolved, node.cx.agent.me) = (ResolvedView::new(view, build), Some(NodeId(0)));
     node.storage.largest_block_bytes = BLOCK_BYTES;
     node.accepted(WATCHER, Right::Watch);
@@ -43,7 +43,7 @@ fn reads(effects: &[Effect]) -> Vec<Label> {
 }
 
 fn label(frame: u64, source: SourceId, len: usize) -> Label {
-    Label { len, ..Label::new(RUN, Key::Input { frame, source }, 1, b"").with_digest(b"") }
+    Label { len, ..Label::new(RUN, Key::Input { frame, source }, Incarnation(1), b"").with_digest(b"") }
 }
 
 /// They are all on its disk, and none in memory.
@@ -83,7 +83,7 @@ fn a_member_that_fetches_a_backlog_gets_all_of_it_and_no_faster_than_it_reads() 
         let blocks = sent(&unread).filter(|it| matches!(it, Message::Fetched(_))).count();
         assert!(blocks * BLOCK_BYTES <= MEMORY_BYTES as usize / 8, "it holds {blocks} blocks");
         fetched += blocks;
-        messages.push(Message::Ping { version: 0 });
+        messages.push(Message::Ping { version: ViewVersion(0) });
     }
     assert_eq!(fetched, 200);
 }
@@ -143,7 +143,7 @@ fn a_flood_of_questions_does_not_have_the_view_encoded_without_end() {
 fn a_flood_of_scans_does_not_have_a_long_backlog_searched_without_end() {
     let mut node = node(view(2, 1));
     node.storage.block_index.recover((0..20_000).map(|frame| (label(frame, 0, 1), 1)).collect());
-    let scan = Message::RecoveryScan { run: RUN, source: 1, incarnation: 1, from_frame: 0 };
+    let scan = Message::RecoveryScan { run: RUN, source: 1, incarnation: Incarnation(1), from_frame: 0 };
     // Each takes 19,999 lookups, so five leave a little of the 100,000 that are saved up.
     assert_eq!(sent(&flood(&mut node, SOURCE, vec![scan.clone(); 256])).count(), 6);
     node.receive(Time::from_secs(1), SOURCE, scan, Bytes::new());
@@ -162,7 +162,7 @@ fn a_scan_lists_all_the_blocks_of_its_source_and_no_others() {
         let effects = flood(
             &mut node,
             SOURCE,
-            [Message::RecoveryScan { run: RUN, source, incarnation: 1, from_frame: 3 }],
+            [Message::RecoveryScan { run: RUN, source, incarnation: Incarnation(1), from_frame: 3 }],
         );
         let Some(Message::Scanned { page, .. }) = sent(&effects).next() else { panic!("it did not answer") };
         let is_due = |it: &Label| matches!(it.key, Key::Input { frame: 3.., source: its } if its == source);

@@ -20,7 +20,7 @@ use crate::model::frames::{found_bytes, frame_tokens, source_token_bytes};
 use crate::model::view::SourceEntry;
 use crate::node::Context;
 use crate::settings::RETRY_INTERVAL;
-use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote, timeline};
+use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, ViewVersion, Vote, timeline};
 
 /// Offers beyond these are refused at once.
 const MAX_DEFERRED_OFFERS: usize = 1024;
@@ -32,7 +32,7 @@ pub(super) struct DeferredOffers(BTreeMap<(Link, Key), Offer>);
 struct Offer {
     label: Label,
     found_on: Nodes,
-    version: u64,
+    version: ViewVersion,
     until: Time,
     has_fetched: bool,
 }
@@ -55,7 +55,7 @@ impl Storage {
         from: Link,
         label: Label,
         found_on: Nodes,
-        version: u64,
+        version: ViewVersion,
     ) {
         timeline::block(label, "offered");
         self.deferred.0.remove(&(from, label.key));
@@ -185,7 +185,7 @@ impl Storage {
     /// Whether the incarnation may write, and we have all that its block must repeat.
     fn check_write(&mut self, cx: &mut Context, from: Link, label: Label) -> Result<(), Refusal> {
         if self.is_ahead_of_view(cx, label) {
-            cx.agent.need_view(from, cx.agent.view().version() + 1);
+            cx.agent.need_view(from, cx.agent.view().version().next());
             return Err(Refusal::NotNow);
         }
         let (Key::Input { frame, source }, Some(run), true) =

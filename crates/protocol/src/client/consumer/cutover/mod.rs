@@ -17,7 +17,7 @@ use crate::model::resolved_view::ResolvedRun;
 use crate::model::route::Origin;
 use crate::model::view::View;
 use crate::wire::report::TrialReport;
-use crate::{Time, Urgency};
+use crate::{Epoch, Time, Urgency};
 
 #[derive(Default)]
 pub(super) struct Cutover {
@@ -29,7 +29,7 @@ pub(super) struct Cutover {
 
 impl Cutover {
     /// The epoch of the newest plan that has passed its trial, or zero before the first delivery.
-    pub fn passed(&self) -> u64 {
+    pub fn passed(&self) -> Epoch {
         self.trial.passed()
     }
 
@@ -51,7 +51,7 @@ impl Cutover {
         agent: &Agent,
         run: &ResolvedRun,
         awaited: Name,
-        committed: Option<u64>,
+        committed: Option<Epoch>,
     ) -> Option<(Origin, Name)> {
         let (graph, stream, first) = (&run.graph, awaited.stream, awaited.tokens.start);
         let old = self.trial.passed();
@@ -88,7 +88,7 @@ impl Cutover {
     }
 
     /// Takes in an answer of the old plan.
-    pub fn insert(&mut self, part: Part, epoch: u64) {
+    pub fn insert(&mut self, part: Part, epoch: Epoch) {
         self.hedged.insert(part, epoch);
     }
 

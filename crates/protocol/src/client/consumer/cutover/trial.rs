@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use retune_graph::StreamId;
 
-use crate::Time;
 use crate::machine::ms;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::View;
 use crate::settings::{MAX_HELPS, TRIAL_TIMEOUT};
 use crate::wire::report::TrialReport;
+use crate::{Epoch, Time};
 
 /// A plan passes once it has made all outputs for this long, and in enough deliveries for every node to have had a turn.
 const MIN_STREAK: Duration = ms(750);
@@ -37,16 +37,16 @@ pub(in crate::client::consumer) enum Evidence {
 #[derive(Default)]
 pub(super) struct Trial {
     /// The epoch of the newest plan that has passed, or zero before the first delivery.
-    passed: u64,
+    passed: Epoch,
     /// The epoch of the plan that was late, when the old one was last asked.
-    late: u64,
+    late: Epoch,
     candidate: Option<Candidate>,
 }
 
 /// The plan that is on trial.
 #[derive(Default)]
 struct Candidate {
-    epoch: u64,
+    epoch: Epoch,
     /// How often the old plan has made what this one was late with.
     helps: u32,
     has_answered: bool,
@@ -63,7 +63,7 @@ struct Candidate {
 
 /// Whether the switch from the plan of this epoch was made by choice: not for a guest, a drain or a lost node.
 /// Otherwise the old plan must soon go, and a new one is better passed late than never.
-pub(super) fn is_by_choice(view: &View, epoch: u64) -> bool {
+pub(super) fn is_by_choice(view: &View, epoch: Epoch) -> bool {
     view.plans.log.iter().find(|entry| entry.epoch == epoch).is_some_and(|old| {
         old.revision == view.amendments.log.len()
             && view.roster.iter().all(|(node, member)| view.roster.serves(node) || member.changed < old.since)
@@ -71,7 +71,7 @@ pub(super) fn is_by_choice(view: &View, epoch: u64) -> bool {
 }
 
 impl Trial {
-    pub fn passed(&self) -> u64 {
+    pub fn passed(&self) -> Epoch {
         self.passed
     }
 
@@ -102,7 +102,7 @@ impl Trial {
     }
 
     /// The plan in charge, which has this epoch, has made the next tokens.
-    pub fn answered(&mut self, now: Time, epoch: u64, evidence: Evidence) {
+    pub fn answered(&mut self, now: Time, epoch: Epoch, evidence: Evidence) {
         let Some(candidate) = self.candidate(epoch) else { return };
         candidate.has_answered = true;
         let has_passed = match evidence {
@@ -121,7 +121,7 @@ impl Trial {
     }
 
     /// The plan of this epoch is late, and the old one has been asked.
-    pub fn is_late(&mut self, epoch: u64) {
+    pub fn is_late(&mut self, epoch: Epoch) {
         self.late = epoch;
     }
 
@@ -146,7 +146,7 @@ impl Trial {
     }
 
     /// Puts the plan of this epoch on trial, unless it or a newer one is on trial already or has passed.
-    fn candidate(&mut self, epoch: u64) -> Option<&mut Candidate> {
+    fn candidate(&mut self, epoch: Epoch) -> Option<&mut Candidate> {
         if epoch > self.candidate.as_ref().map_or(self.passed, |it| it.epoch) {
             self.candidate = Some(Candidate { epoch, ..Candidate::default() });
         }
@@ -161,16 +161,16 @@ mod tests {
     /// The plan of epoch 1 has passed, and that of epoch 2 is in charge.
     fn begun() -> Trial {
         let mut trial = Trial::default();
-        trial.answered(Time::ZERO, 1, Evidence::Final);
+        trial.answered(Time::ZERO, Epoch(1), Evidence::Final);
         trial
     }
 
     /// How many answers the second plan needs, if one comes every `spacing` milliseconds.
     fn answers_to_pass(trial: &mut Trial, spacing: u64, evidence: Evidence) -> Option<u64> {
         (1..1000).find(|count| {
-            trial.answered(ms(count * spacing), 2, evidence);
+            trial.answered(ms(count * spacing), Epoch(2), evidence);
             trial.tick(ms(count * spacing), || true);
-            trial.passed() == 2
+            trial.passed() == Epoch(2)
         })
     }
 
@@ -184,11 +184,11 @@ mod tests {
     #[test]
     fn help_after_a_first_answer_asks_for_another_turn() {
         let mut trial = begun();
-        trial.is_late(2);
+        trial.is_late(Epoch(2));
         trial.helped();
-        trial.answered(Time::ZERO, 2, Evidence::OneOf(4));
+        trial.answered(Time::ZERO, Epoch(2), Evidence::OneOf(4));
         trial.helped();
-        assert_eq!(trial.report().map(|it| (it.epoch, it.helps)), Some((2, 2)));
+        assert_eq!(trial.report().map(|it| (it.epoch, it.helps)), Some((Epoch(2), 2)));
         assert_eq!(answers_to_pass(&mut trial, 500, Evidence::OneOf(4)), Some(8));
         assert!(trial.report().is_none());
     }
@@ -196,10 +196,10 @@ mod tests {
     #[test]
     fn a_plan_that_has_failed_passes_only_if_the_old_one_cannot_stay() {
         let mut trial = begun();
-        trial.is_late(2);
+        trial.is_late(Epoch(2));
         (0..=MAX_HELPS).for_each(|_| trial.helped());
         assert_eq!(answers_to_pass(&mut trial, 500, Evidence::OneOf(4)), None);
         trial.tick(ms(500_000), || false);
-        assert_eq!(trial.passed(), 2);
+        assert_eq!(trial.passed(), Epoch(2));
     }
 }

@@ -1,4 +1,5 @@
 use super::*;
+use crate::ViewVersion;
 use crate::model::view::{Member, Profile};
 use crate::wire::report::Station;
 
@@ -24,7 +25,7 @@ impl Cluster {
     fn new(milliseconds: &[u64]) -> Cluster {
         let member = |index| {
             let profile = Profile { host: format!("host{index}"), ..Profile::default() };
-            Member::new(profile, 0, 0)
+            Member::new(profile, 0, ViewVersion(0))
         };
         Cluster {
             dealer: Dealer::new(RUN, 1, Time::ZERO),

@@ -7,10 +7,10 @@ use retune_compiler::Compiled;
 
 use super::watching::WATCHERS_FRACTION;
 use super::{Class, Lane, Phase, Track, Work};
-use crate::Job;
 use crate::agent::Agent;
 use crate::estimate::SLACK;
 use crate::settings::{REQUESTS_IN_FLIGHT, RETIRE_TIMEOUT};
+use crate::{Epoch, Job};
 
 /// As a rule a holder's input is on its own disk, so reading further ahead than this gains nothing.
 const HOLDER_READ_AHEAD: usize = 2;
@@ -21,7 +21,7 @@ const LEAST_GATHERING: usize = 2;
 
 impl Work {
     /// Nothing is admitted of the epochs in `untried`.
-    pub fn admit(&mut self, agent: &mut Agent, most_bytes: usize, untried: &[u64]) {
+    pub fn admit(&mut self, agent: &mut Agent, most_bytes: usize, untried: &[Epoch]) {
         let lanes = self.lanes.iter().filter(|(_, lane)| !lane.waiting.is_empty()).map(|(&key, _)| key);
         for key @ (epoch, _, class, _) in lanes.collect::<Vec<_>>() {
             if untried.contains(&epoch)
@@ -82,7 +82,7 @@ impl Work {
     }
 
     /// For each lane of a plan. The oldest plan also gets what the others do not use, so a switch evicts nothing of it.
-    fn share(&self, epoch: u64, class: Class, most_bytes: usize) -> usize {
+    fn share(&self, epoch: Epoch, class: Class, most_bytes: usize) -> usize {
         let watched = self.lanes.keys().filter(|&&(_, _, class, _)| class == Class::Watch).count();
         if class == Class::Watch {
             return most_bytes / WATCHERS_FRACTION / watched.max(1);
@@ -94,7 +94,7 @@ impl Work {
         }
         let newer = || {
             self.lanes
-                .range((epoch + 1, 0, Class::Overdue, Track::Main)..)
+                .range((epoch.next(), 0, Class::Overdue, Track::Main)..)
                 .filter(|&(&(_, _, class, _), _)| class != Class::Watch)
                 .map(|(_, lane)| lane)
         };
@@ -103,19 +103,19 @@ impl Work {
     }
 
     /// Whether an older plan has live work here. Its replay for a trailing reader is no reason to wait.
-    fn has_older_plan(&self, epoch: u64) -> bool {
+    fn has_older_plan(&self, epoch: Epoch) -> bool {
         self.lanes.keys().any(|&(other, _, class, _)| other < epoch && class == Class::Live)
     }
 
     /// Whether a backlog that reaches to `frame` waits for input from other nodes, such as blocks that we had no room for.
-    fn is_fetching(&self, agent: &Agent, epoch: u64, lane: &Lane, frame: u64) -> bool {
+    fn is_fetching(&self, agent: &Agent, epoch: Epoch, lane: &Lane, frame: u64) -> bool {
         let oldest = lane.admitted.first().map(|&task| &self.entries[&Job { epoch, task }]);
         oldest.is_some_and(|it| it.phase == Phase::Gathering && agent.now > it.since + SLACK)
             && !agent.is_arriving(frame)
             && !self.is_crowded(epoch, lane)
     }
 
-    fn is_crowded(&self, epoch: u64, lane: &Lane) -> bool {
+    fn is_crowded(&self, epoch: Epoch, lane: &Lane) -> bool {
         let admitted = lane.admitted.iter().map(|&task| &self.entries[&Job { epoch, task }]);
         let gathering = admitted.filter(|entry| entry.phase == Phase::Gathering);
         gathering.clone().count() >= LEAST_GATHERING
@@ -124,7 +124,7 @@ impl Work {
 }
 
 /// Whether the foremost reader has got as far as a plan's cut.
-fn is_reached(agent: &Agent, epoch: u64) -> bool {
+fn is_reached(agent: &Agent, epoch: Epoch) -> bool {
     let view = agent.view();
     view.plans.log.iter().any(|entry| entry.epoch == epoch && entry.cut <= view.marks.delivered)
 }

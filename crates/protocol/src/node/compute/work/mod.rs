@@ -35,7 +35,7 @@ use crate::model::block::Key;
 use crate::model::route::Origin;
 use crate::node::service::{Kind, Processor};
 use crate::node::{Effect, TableIndex};
-use crate::{Job, PackedValue, Time, Urgency, timeline};
+use crate::{Epoch, Job, PackedValue, Time, Urgency, timeline};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Tag {
@@ -83,7 +83,7 @@ struct Entry {
 }
 
 /// An epoch, a piece, a class and a track: work that lags must not crowd out work that is being read.
-type LaneId = (u64, usize, Class, Track);
+type LaneId = (Epoch, usize, Class, Track);
 
 /// Keeps apart the tasks of one piece that different readers wait for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -292,7 +292,7 @@ impl Work {
     }
 
     fn of_frames(&self, frames: Range<u64>) -> impl Iterator<Item = Job> + '_ {
-        let first = Job { epoch: 0, task: TaskId { piece: 0, unit: 0, shard: 0 } };
+        let first = Job { epoch: Epoch(0), task: TaskId { piece: 0, unit: 0, shard: 0 } };
         self.by_frame.range((frames.start, first)..(frames.end, first)).map(|&(_, job)| job)
     }
 

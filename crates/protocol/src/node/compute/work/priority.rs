@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use retune_graph::Position;
 
-use crate::Urgency;
 use crate::machine::ms;
 use crate::model::view::View;
+use crate::{Epoch, Urgency};
 
 /// Lanes that are being passed over get this much time for each second that the most urgent tasks get.
 const OUT_OF_TURN_SHARE: f64 = 1.0 / 3.0;
@@ -75,7 +75,7 @@ impl Priority {
     /// For a task of `epoch` that is expected to take `time`. One that a node asks for inherits `urgency`.
     pub(super) fn new(
         view: &View,
-        epoch: u64,
+        epoch: Epoch,
         positions: &Range<Position>,
         time: Option<Duration>,
         urgency: Option<Urgency>,

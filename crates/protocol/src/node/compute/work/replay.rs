@@ -12,10 +12,10 @@ use retune_compiler::TaskId;
 
 use super::admission::units_in_window;
 use super::{Class, Entry, Tag, Work};
-use crate::Job;
 use crate::agent::Agent;
 use crate::node::compute::results::Results;
 use crate::settings::REQUESTS_IN_FLIGHT;
+use crate::{Epoch, Job};
 
 /// About how many requests for carry the stretches of one program may make between them. Each takes about 1 KiB.
 const MAX_CARRY_REQUESTS: usize = 4096;
@@ -25,7 +25,7 @@ const MIN_STRETCH: usize = 2;
 /// The tasks of one shard of a sequential piece, each of which passes its carry to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::node::compute) struct Chain {
-    pub epoch: u64,
+    pub epoch: Epoch,
     piece: usize,
     shard: usize,
 }

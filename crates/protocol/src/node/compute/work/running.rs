@@ -16,7 +16,7 @@ use crate::node::compute::tables::Tables;
 use crate::node::service::Kind;
 use crate::node::{self, Effect, Outcome, TableIndex};
 use crate::wire::report::{PieceUsage, RunningTask, Station};
-use crate::{Job, Time, timeline};
+use crate::{Epoch, Job, Time, timeline};
 
 pub(super) struct Started {
     pub job: Job,
@@ -26,7 +26,7 @@ pub(super) struct Started {
 
 #[derive(Default)]
 pub(in crate::node::compute) struct Tally {
-    pub pieces: BTreeMap<(u64, usize), PieceUsage>,
+    pub pieces: BTreeMap<(Epoch, usize), PieceUsage>,
     pub busy: Duration,
     pub wasted: Duration,
     pub fault: Option<Fault>,
