@@ -10,6 +10,8 @@ PATIENCE = 60
 
 TWO_BANDS = """
 frame = 4096
+[parameters]
+sample_rate = 50_000
 [inputs]
 low = "ci8[antenna=8]"
 high = "ci8[antenna=8]"

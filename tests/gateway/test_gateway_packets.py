@@ -8,7 +8,8 @@ import time
 import numpy as np
 import pytest
 
-from edge_tools import CHANNELS, Gateway, chain, heap, mark, stored, voltages
+from edge_tools import CHANNELS, RATE, Gateway, chain, heap, mark, stop_and_audit, stored, voltages
+from salvage import Sent
 from testbed import eventually, require
 from witness import assert_in_time
 
@@ -27,21 +28,45 @@ def packets(number, payload, place=None, always_stamped=False):
         yield struct.pack(f">4B2H{len(words)}Q", 0x53, 4, 2, 6, 0, len(words), *words) + piece
 
 
+def sent_in(samples, position, first_antenna=0, **details):
+    """One `Sent` for each antenna of these samples."""
+    return [Sent(position, first_antenna + a, samples[:, a], **details) for a in range(samples.shape[1])]
+
+
+def life(data, first, heaps, always_stamped):
+    """The packets of a digitiser that starts at heap `first` and numbers its heaps from 1, each with its samples."""
+    result = []
+    for number in range(heaps):
+        start = (first + number) * HEAP
+        for index, packet in enumerate(packets(number, data[start:][:HEAP].tobytes(), first + number, always_stamped)):
+            position = start + index * CHANNELS
+            result.append((packet, sent_in(data[position:][:CHANNELS], position, packet=packet)))
+    return result
+
+
+def send(sender, gateway, some_life):
+    for packet, _ in some_life:
+        sender.sendto(packet, gateway.address)
+    return [it for _, samples in some_life for it in samples]
+
+
 STALL = (lambda number, packet: 0.5 * ((number, packet) == (10, 1)), 0)
 PACED = (lambda number, packet: 0.1 * (number < 4), 0)
+INSIDE = (lambda number, packet: 0, 2 * HEAP + CHANNELS)
 CASES = [
     pytest.param(*STALL, True, id="a stall inside a heap"),
-    pytest.param(*STALL, False, id="a stall, with one timestamp", marks=pytest.mark.open_bug("B29", timing=True)),
     pytest.param(*PACED, True, id="packets that are paced over more than the wait"),
     pytest.param(*PACED, False, id="paced, with one timestamp", marks=pytest.mark.timed(anywhere=True)),
-    pytest.param(lambda number, packet: 0, 2 * HEAP + CHANNELS, False, id="an origin inside a heap"),
+    pytest.param(*INSIDE, True, id="an origin inside a heap"),
+    pytest.param(*INSIDE, False, id="an origin inside a heap with one timestamp"),
 ]
 
 
 @pytest.mark.parametrize("pause_after, origin, always_stamped", CASES)
 def test_a_heap_that_comes_whole_and_in_time_is_kept(bed, pause_after, origin, always_stamped):
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
-    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 8, "--origin", origin), voltages(HEAPS * HEAP)
+    options = ["--origin", origin] + ([] if always_stamped else ["--join-heaps"])
+    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 8, *options), voltages(HEAPS * HEAP)
 
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         for number in range(HEAPS):
@@ -57,76 +82,117 @@ def test_a_heap_that_comes_whole_and_in_time_is_kept(bed, pause_after, origin, a
     assert np.array_equal(stored(bed, "antennas", 0, end), data[origin:])
 
 
-@pytest.mark.parametrize("lost_heaps", [0, 4])
-def test_a_gateway_that_is_paused_while_a_digitiser_restarts_makes_no_heap_of_two(bed, lost_heaps):
-    """The digitiser dies after one packet of its fifth heap. Of its new fifth, that packet is lost."""
+def test_packets_without_a_timestamp_are_salvaged_and_not_guessed_at(bed):
+    """After a stall, such a packet may be the rest of its heap, or come from a sender that has started again."""
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
-    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 8, "--wait", 2), voltages(HEAPS * HEAP)
-
-    def life(first):
-        payloads = [data[(first + number) * HEAP :][:HEAP].tobytes() for number in range(6)]
-        return [packet for number, it in enumerate(payloads) for packet in packets(number, it, first + number)]
+    gateway, whole = Gateway(bed, "gateway", "--heap-antennas", 8), life(voltages(HEAPS * HEAP), 0, HEAPS, False)
 
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        for packet in life(0)[:17]:
-            sender.sendto(packet, gateway.address)
-        time.sleep(0.3)
-        gateway.process.send_signal(signal.SIGSTOP)
-        time.sleep(3)
-        for packet in life(10)[4 * lost_heaps : 16] + life(10)[17:]:
-            sender.sendto(packet, gateway.address)
+        sent = send(sender, gateway, whole[:42])
+        time.sleep(0.5)
+        sent += send(sender, gateway, whole[42:])
+
+    flags = stop_and_audit(bed, sent, gateway)
+    assert list(np.flatnonzero(flags.any(axis=1))) == list(range(0, 4 * HEAPS, 4)), "only first packets are stamped"
+    assert gateway.counts["unstamped"] == 3 * HEAPS
+
+
+@pytest.mark.parametrize("lost_heaps", [0, 4])
+@pytest.mark.parametrize(
+    "stamps, pause",
+    [("all", 3), ("all", 0), ("first", 3), ("first", 0), ("joined", 3)],
+)
+def test_a_digitiser_that_restarts_inside_a_heap_makes_no_heap_of_two(bed, stamps, pause, lost_heaps):
+    """It dies after one packet of its fifth heap. Of its new fifth, that packet is lost.
+
+    Either the gateway is paused meanwhile, or the digitiser is back at once.
+    """
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    options = ["--wait", 2] + (["--join-heaps"] if stamps == "joined" else [])
+    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 8, *options), voltages(HEAPS * HEAP)
+    old, new = (life(data, first, 6, stamps == "all") for first in [0, 10])
+
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sent = send(sender, gateway, old[:17])
+        if pause:
+            time.sleep(0.3)
+            gateway.process.send_signal(signal.SIGSTOP)
+            time.sleep(pause)
+        sent += send(sender, gateway, new[4 * lost_heaps : 16] + new[17:])
     gateway.process.send_signal(signal.SIGCONT)
     require(eventually(lambda: gateway.counts.get("packets") == 40 - 4 * lost_heaps, 30), "all packets to come")
-    gateway.process.terminate()
-    require(eventually(lambda: mark(bed, "ingested") >= 5 * HEAP, 90), "the fifth heap to be settled")
 
-    fifth = stored(bed, "antennas", 0, 5 * HEAP)[4 * HEAP :]
-    assert not fifth.any(), "it was completed with samples from another time"
+    flags = stop_and_audit(bed, sent, gateway)
+    assert len(flags) > 20 and not flags[17:20].any(), "the fifth heap was completed with samples from another time"
+    if stamps == "all":
+        assert flags.all(axis=1).sum() == 40 - 4 * lost_heaps, "heaps were dropped because their numbers came again"
 
 
-@pytest.mark.parametrize("end", ["close", "SIGTERM"])
-def test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds(bed, end):
-    """The other of its two digitisers is dead. After SIGTERM, the doubt takes its minute."""
+@pytest.mark.parametrize("end, jump", [("close", 100), ("SIGTERM", 100), ("SIGTERM", 20_000)])
+def test_a_gateway_that_ends_while_it_doubts_a_jump_loses_nothing(bed, end, jump):
+    """The other of its two digitisers is dead. A signal decides nothing, so what is still in doubt is salvaged."""
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
-    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 4, "--close"), voltages(140 * HEAP, antennas=4)
+    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 4, "--close"), voltages(40 * HEAP, antennas=4)
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        for first in range(100 * HEAP, len(data), HEAP):
-            sender.sendto(heap(first, {0x1600: first}, data[first:][:HEAP].tobytes()), gateway.address)
+        for number, samples in enumerate(np.split(data, 40), jump):
+            sender.sendto(heap(number, {0x1600: number * HEAP, 0x3101: 0}, samples.tobytes()), gateway.address)
             time.sleep(0.005)
-        require(eventually(lambda: gateway.counts.get("heaps") == 40, 30), "all heaps to be heard")
+        require(eventually(lambda: gateway.counts.get("packets") == 40, 30), "all heaps to be heard")
         if end == "close":
             sender.sendto(heap(0, {6: 2}), gateway.address)
-        else:
-            gateway.process.terminate()
+            gateway.last_counts()
 
-    assert gateway.process.wait(180) == 0
-    assert eventually(lambda: gateway.counts["real_samples"] == 4 * 40 * HEAP, 10), gateway.counts
-    assert np.array_equal(stored(bed, "antennas", 100 * HEAP, len(data))[:, :4], data[100 * HEAP :])
+    flags = stop_and_audit(bed, sent_in(data, jump * HEAP), gateway)
+
+    # The clock passes a jump of half a second while the gateway still listens.
+    real_samples = 4 * 40 * HEAP if jump == 100 else 0
+    assert gateway.counts["real_samples"] == flags.sum() * CHANNELS == real_samples
+
+
+def test_the_last_heaps_are_stored_if_digitisers_stop_in_turn_after_a_stall(bed):
+    bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
+    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 2, "--wait", 1), voltages(300 * HEAP)
+    lengths, sent, began = [224, 232, 240, 300], [], time.monotonic()
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for number in range(300):
+            time.sleep(max(0, began + number * HEAP / RATE + 3 * (number >= 100) - time.monotonic()))
+            for antenna in [2 * index for index, length in enumerate(lengths) if number < length]:
+                samples = data[number * HEAP :][:HEAP, antenna : antenna + 2]
+                items = {0x1600: number * HEAP, 0x3101: antenna}
+                sender.sendto(heap(len(sent), items, samples.tobytes()), gateway.address)
+                sent += sent_in(samples, number * HEAP, antenna)
+
+    assert stop_and_audit(bed, sent, gateway).sum() * CHANNELS == 2 * sum(lengths) * HEAP
 
 
 def test_two_strays_before_a_restart_cost_the_others_nothing(bed):
     """In a break, one digitiser comes up with a wrong clock, and is switched off."""
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
-    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 4), voltages(HEAP, antennas=4).tobytes()
+    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 4), voltages(HEAP, antennas=4)
+    sent, began = [], time.monotonic()
 
-    def send(to, numbers, antennas):
+    def send(to, numbers, antennas, is_right=True):
         heard = to.counts.get("packets", 0) + len(numbers) * len(antennas)
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
             for number in numbers:
                 for antenna in antennas:
-                    sender.sendto(heap(2 * number + antenna // 4, {0x1600: number * HEAP, 0x3101: antenna}, data), to.address)
+                    items = {0x1600: number * HEAP, 0x3101: antenna}
+                    sender.sendto(heap(2 * number + antenna // 4, items, data.tobytes()), to.address)
+                    sent.extend(sent_in(data, number * HEAP, antenna, is_right=is_right))
         require(eventually(lambda: to.counts.get("packets") == heard, 30), "all heaps to be heard")
 
     send(gateway, range(8), [0, 4])
     time.sleep(1)
-    send(gateway, [20_000, 20_001], [4])
+    send(gateway, [20_000, 20_001], [4], is_right=False)
     gateway.process.terminate()
     assert gateway.process.wait(180) == 0
 
     successor = Gateway(bed, "successor", "--heap-antennas", 4)
-    send(successor, range(100, 108), [0, 4])
+    now = 8 + int((time.monotonic() - began) * RATE / HEAP)
+    send(successor, range(now, now + 8), [0, 4])
     assert successor.counts["late"] == 0
-    assert gateway.counts["held_samples"] == 4 * 2 * HEAP
+    assert gateway.counts["salvaged_samples"] == 4 * 2 * HEAP
+    assert stop_and_audit(bed, sent, successor).sum() * CHANNELS == 8 * 16 * HEAP
 
 
 def test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples(bed):
@@ -136,7 +202,7 @@ def test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples(bed)
     for number in range(5):
         gateway = Gateway(bed, f"gateway{number}", "--heap-antennas", 4, "--wait", 2)
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
-            sender.sendto(heap(number, {0x1600: number * HEAP}, data), gateway.address)
+            sender.sendto(heap(number, {0x1600: number * HEAP, 0x3101: 0}, data), gateway.address)
         require(eventually(lambda it=gateway: it.counts.get("heaps") == 1, 30), "the heap to be heard")
         gateway.process.terminate()
         assert gateway.process.wait(60) == 0

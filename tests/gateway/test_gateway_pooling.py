@@ -1,4 +1,4 @@
-"""Whatever either of two gateways has heard is stored."""
+"""Whatever either of two gateways has heard is stored, or salvaged if the standby cannot supply it in time."""
 
 import os
 import signal
@@ -19,9 +19,11 @@ from edge_tools import (
     heap,
     mark,
     read_by_rare_tokens,
+    stop_and_audit,
     stored,
     take_one_burst,
 )
+from salvage import Salvage, assert_conserved
 from testbed import Reader, eventually, free_port, require
 
 PATIENCE = 60
@@ -48,10 +50,28 @@ def send_heaps(array, count):
     require(eventually(lambda: array.sent >= end, PATIENCE), "the digitisers to go on")
 
 
-def let_only_the_standby_hear_some_heaps(active, standby, array):
-    array.routes = to_all(active, standby) | {3: [standby]}
+def let_only_the_standby_hear_some_heaps(active, standby, array, usual=None):
+    """Returns those heaps. All others go by the `usual` routes, which by default lead to both gateways."""
+    usual = usual or to_all(active, standby)
+    first = array.reroute(usual | {3: [standby]})
     send_heaps(array, 2)
-    array.routes = to_all(active, standby)
+    end = array.reroute(usual)
+    return [it for it in array.heaps if it.antenna == 3 and first <= it.position < end]
+
+
+def assert_only_these_are_salvaged(bed, array, heaps, active, standby):
+    """Demands flagged zeros for these heaps and for no others, and their exact bytes in the standby's salvage file."""
+    end = array.sent
+    assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
+    flags = stop_and_audit(bed, array, active, standby)[: end // CHANNELS]
+    is_lost, salvage = array.lost(flags), Salvage(standby.salvage)
+    require(heaps, "heaps that only the standby heard")
+    for it in heaps:
+        place = slice(it.position // CHANNELS, (it.position + HEAP) // CHANNELS), it.antenna
+        assert not flags[place].any(), f"the heap at {it.position} was awaited"
+        assert salvage.holds(it).all(), f"the heap at {it.position} is lost"
+        is_lost[place] = False
+    assert not is_lost.any(), "heaps that the active gateway heard are zeros"
 
 
 def assert_all_is_stored(bed, array, end):
@@ -62,9 +82,10 @@ def assert_all_is_stored(bed, array, end):
     assert np.array_equal(stored(bed, "antennas", 0, end), array.expected(flags))
 
 
-def require_losses(*gateways):
-    for gateway in gateways:
-        require(eventually(lambda it=gateway: it.counts["missing_samples"] > 0, PATIENCE), "heaps to be missed")
+def require_supplies(*gateways):
+    """Shows that the case happened. A takeover is the other way for a standby's samples to get in."""
+    has_helped = lambda: any(it.counts["supplied_samples"] > 0 or len(it.roles) > 1 for it in gateways)
+    require(eventually(has_helped, PATIENCE), "heaps to be missed")
 
 
 def test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing(bed):
@@ -82,7 +103,7 @@ def test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing(b
     send_heaps(array, 1)
     bed.signal(["active"], signal.SIGCONT)
 
-    require_losses(active)
+    require_supplies(active)
     assert_all_is_stored(bed, array, array.sent)
 
 
@@ -118,7 +139,7 @@ def test_gateways_that_each_miss_other_antennas_make_whole_samples(bed):
     send_heaps(array, 25)
     array.routes = to_all(active, standby)
 
-    require_losses(active, standby)
+    require_supplies(active, standby)
     assert_all_is_stored(bed, array, array.sent)
 
 
@@ -129,21 +150,22 @@ def test_a_standby_that_is_told_to_stop_first_hands_over_what_only_it_has_heard(
     send_heaps(array, 1)
     standby.process.terminate()
 
-    require_losses(active)
+    require_supplies(active)
     assert standby.process.wait(PATIENCE) == 0
     assert_all_is_stored(bed, array, array.sent)
 
 
-def test_a_standby_that_is_told_to_stop_counts_what_the_cluster_has_not_taken(bed):
+def test_a_standby_that_is_told_to_stop_salvages_what_the_cluster_has_not_taken(bed):
     _, standby, array = start(bed)
 
     bed.signal([name for name in bed.processes if name not in ["active", "standby"]], signal.SIGSTOP)
     send_heaps(array, 10)
-    array.routes = {}
+    array.reroute({})
     standby.process.terminate()
 
-    assert standby.process.wait(2 * PATIENCE) == 0
-    assert eventually(lambda: standby.counts["held_samples"] >= 5 * ANTENNAS * HEAP, 10), standby.counts
+    assert standby.last_counts()["salvaged_samples"] >= 5 * ANTENNAS * HEAP
+    salvage = Salvage(standby.salvage)
+    assert all(salvage.holds(it).all() for it in array.heaps[-5 * ANTENNAS :])
 
 
 def test_the_stream_ends_with_the_last_heaps_that_either_gateway_heard(bed):
@@ -164,7 +186,7 @@ def test_the_stream_ends_with_the_last_heaps_that_either_gateway_heard(bed):
 
 
 def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
-    """The nodes hang, so it holds samples from before its standby was started."""
+    """The nodes hang, so it holds samples from before its standby was started. Nobody waits for those."""
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
     first = Gateway(bed, "first")
     array = Digitisers(bed, to_all(first))
@@ -173,7 +195,7 @@ def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
     bed.signal(bed.names, signal.SIGSTOP)
     send_heaps(array, 50)
     second = Gateway(bed, "second")
-    array.routes = to_all(first, second)
+    shared_from = array.reroute(to_all(first, second))
     send_heaps(array, 10)
 
     bed.signal(["first"], signal.SIGSTOP)
@@ -183,7 +205,13 @@ def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
     send_heaps(array, 50)
     bed.signal(["first"], signal.SIGCONT)
 
-    assert_all_is_stored(bed, array, array.sent)
+    end = array.sent
+    assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
+    flags = stop_and_audit(bed, array, first, second)
+    assert not array.lost(flags)[shared_from // CHANNELS : end // CHANNELS].any()
+    # These came before the pause, so an overflow of its socket excuses none of them.
+    its_own = [it for it in array.heaps if it.position < shared_from]
+    assert_conserved(its_own, stored(bed, "antennas", 0, shared_from), flags[: shared_from // CHANNELS], first.salvage)
 
 
 def test_samples_that_are_to_be_pooled_outlast_a_restart_of_the_controller(bed):
@@ -195,37 +223,26 @@ def test_samples_that_are_to_be_pooled_outlast_a_restart_of_the_controller(bed):
     send_heaps(array, 75)
     bed.spawn("controller", bed.processes["controller"].args)
 
-    require_losses(active)
+    require_supplies(active)
     assert_all_is_stored(bed, array, array.sent)
 
 
-def test_a_standby_that_is_paused_for_long_supplies_what_only_it_has_heard(bed):
-    active, standby, array = start(bed)
+@pytest.mark.parametrize("heaps", [1, 150])
+def test_a_standby_that_is_paused_salvages_what_only_it_has_heard(bed, heaps):
+    """No receiver can tell it from a dead one, so output goes on. The buffer holds 128 heaps of each antenna."""
+    *gateways, array = start(bed, "--buffer", "4MiB")
+    active, standby = by_role(*gateways)
 
-    bed.signal(["standby"], signal.SIGSTOP)
-    array.routes = to_all(active) | {3: [standby]}
-    send_heaps(array, 2)
-    array.routes = to_all(active)
-    send_heaps(array, 1)
+    standby.process.send_signal(signal.SIGSTOP)
+    missed = let_only_the_standby_hear_some_heaps(active, standby, array, to_all(active))
+    send_heaps(array, heaps)
     end = array.sent
-    eventually(lambda: mark(bed, "ingested") >= end, 20)
-    bed.signal(["standby"], signal.SIGCONT)
+    assert eventually(lambda: mark(bed, "ingested") >= end, 20), "output waits for the standby"
+    standby.process.send_signal(signal.SIGCONT)
 
-    assert_all_is_stored(bed, array, end)
-
-
-@pytest.mark.open_bug("B24", timing=True)
-def test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard(bed):
-    """The buffer has room for 128 heaps of each antenna."""
-    active, standby, array = start(bed, "--buffer", "4MiB")
-
-    bed.signal(["standby"], signal.SIGSTOP)
-    let_only_the_standby_hear_some_heaps(active, standby, array)
-    end = array.sent
-    require(eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "output to go on")
-    bed.signal(["standby"], signal.SIGCONT)
-
-    assert_all_is_stored(bed, array, end)
+    assert_only_these_are_salvaged(bed, array, missed, active, standby)
+    merged = stored(bed, "antennas", 0, end, "--salvage", standby.salvage, "--salvage", active.salvage)
+    assert np.array_equal(merged, np.resize(array.LOOP, merged.shape)), "`dump --salvage` has left holes"
 
 
 def wait_beside_a_smaller_buffer(bed, buffer):
@@ -274,7 +291,6 @@ def test_a_gateway_does_not_wait_for_its_standby_behind_a_reader_that_waits_for_
     assert eventually(lambda: mark(bed, "ingested") > end, 50), "it is still waiting"
 
 
-@pytest.mark.open_bug("B24", timing=True)
 def test_a_standby_is_given_up_for_another_slice_before_the_next_burst_of_a_reader(bed):
     """That slice's buffer has room for 512 heaps of each antenna, and is crowded at 448."""
     bed.start(3, disk="12MiB").submit(chain(bed, live=True), fixed_tables=True)
@@ -298,7 +314,7 @@ def test_a_standby_is_given_up_for_another_slice_before_the_next_burst_of_a_read
 
 
 def test_a_gateway_that_is_told_to_stop_does_not_wait_a_minute_for_one_that_hangs(bed):
-    """It no longer listens, so all that is sent until it has been started again is lost. It should take ten seconds."""
+    """It no longer listens, so all that is sent until it has been started again is lost."""
     *gateways, array = start(bed)
     active, standby = by_role(*gateways)
 
@@ -325,36 +341,39 @@ def test_a_standby_that_is_cut_off_from_the_controller_supplies_what_only_it_has
     assert_all_is_stored(bed, array, array.sent)
 
 
-def test_gateways_with_no_link_pool_through_the_controller(bed):
+def test_gateways_with_no_link_store_or_salvage_what_either_has_heard(bed):
     active, standby, array = start(bed, *NO_LINK)
 
-    array.routes = {antenna: [standby if antenna % 2 else active] for antenna in range(ANTENNAS)}
+    first = array.reroute({antenna: [standby if antenna % 2 else active] for antenna in range(ANTENNAS)})
     send_heaps(array, 25)
-    array.routes = to_all(active, standby)
+    end = array.reroute(to_all(active, standby))
+    assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
 
-    assert_all_is_stored(bed, array, array.sent)
+    flags = stop_and_audit(bed, array, active, standby)[first // CHANNELS : end // CHANNELS]
+
+    # They may change places, but whichever is active stores its half.
+    assert (array.lost(flags, first).sum(axis=1) <= ANTENNAS // 2).all() and not flags.all(axis=1).any()
 
 
 def crowd_the_buffer(bed, *options):
     """It has room for 512 heaps of each antenna, and fills if a missed heap waits for a paused controller."""
     *gateways, array = start(bed, "--buffer", "16MiB", *options)
     pause_the_controller(bed, array)
-    let_only_the_standby_hear_some_heaps(*by_role(*gateways), array)
+    gateways = by_role(*gateways)
+    missed = let_only_the_standby_hear_some_heaps(*gateways, array)
     send_heaps(array, 550)
     bed.signal(["controller"], signal.SIGCONT)
-    return array, array.sent
+    return array, missed, *gateways
 
 
-def test_waiting_for_a_standbys_samples_does_not_overflow_the_buffer(bed):
-    array, end = crowd_the_buffer(bed, *NO_LINK)
-
-    assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
-    lost = array.lost(stored(bed, "arrived", 0, end))
-    assert not np.delete(lost, 3, axis=1).any(), "antennas that were always heard have zeros"
+def test_a_standby_that_cannot_be_reached_does_not_make_the_buffer_overflow(bed):
+    assert_only_these_are_salvaged(bed, *crowd_the_buffer(bed, *NO_LINK))
 
 
 def test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds(bed):
-    assert_all_is_stored(bed, *crowd_the_buffer(bed))
+    array, *_ = crowd_the_buffer(bed)
+
+    assert_all_is_stored(bed, array, array.sent)
 
 
 @pytest.mark.timed
@@ -461,7 +480,6 @@ def test_with_no_controller_each_of_three_standbys_supplies_what_only_it_has_hea
     assert_all_is_stored(bed, array, end)
 
 
-@pytest.mark.open_bug("C27", timing=True)
 def test_with_no_controller_output_goes_on_without_a_standby_that_is_paused(bed):
     """To the active gateway this is the same as a link that is cut, or a machine that has lost its power."""
     *gateways, array = start(bed)
@@ -469,10 +487,12 @@ def test_with_no_controller_output_goes_on_without_a_standby_that_is_paused(bed)
     active, standby = by_role(*gateways)
 
     standby.process.send_signal(signal.SIGSTOP)
-    let_only_the_standby_hear_some_heaps(active, standby, array)
+    missed = let_only_the_standby_hear_some_heaps(active, standby, array, to_all(active))
     end = array.sent + 8 * HEAP
 
     assert eventually(lambda: has_passed(end), 15), "output has stopped"
+    bed.signal(["controller", "active", "standby"], signal.SIGCONT)
+    assert_only_these_are_salvaged(bed, array, missed, active, standby)
 
 
 @pytest.mark.parametrize("heaps", [75, 325])
@@ -490,7 +510,7 @@ def test_with_no_controller_a_link_that_is_cut_for_seconds_loses_nothing(bed, he
 
     for proxy in proxies:
         proxy.hold()
-    let_only_the_standby_hear_some_heaps(active, standby, array)
+    missed = let_only_the_standby_hear_some_heaps(active, standby, array)
     send_heaps(array, heaps)
     for proxy in proxies:
         proxy.holds_new_connections = False
@@ -498,21 +518,21 @@ def test_with_no_controller_a_link_that_is_cut_for_seconds_loses_nothing(bed, he
 
     assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
     bed.signal(["controller"], signal.SIGCONT)
-    assert_all_is_stored(bed, array, end)
+    assert_only_these_are_salvaged(bed, array, missed, active, standby)
 
 
-def test_a_pause_of_the_controller_is_not_held_against_a_standby_with_no_link(bed):
+def test_a_standby_with_no_link_salvages_its_samples_after_a_pause_of_the_controller(bed):
     active, standby, array = start(bed, *NO_LINK)
 
     bed.signal(["controller"], signal.SIGSTOP)
-    let_only_the_standby_hear_some_heaps(active, standby, array)
+    missed = let_only_the_standby_hear_some_heaps(active, standby, array)
     send_heaps(array, 75)
     bed.signal(["controller"], signal.SIGCONT)
 
-    assert_all_is_stored(bed, array, array.sent)
+    assert_only_these_are_salvaged(bed, array, missed, active, standby)
 
 
-def test_an_outage_of_the_controller_is_not_held_against_a_standby_that_is_the_last_to_be_back(bed):
+def test_a_standby_with_no_link_that_is_the_last_to_be_back_from_an_outage_salvages_its_samples(bed):
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
     active, proxy, direct = Gateway(bed, "active", *NO_LINK), Proxy(bed, bed.port), bed.file
     bed.file = cluster_file(bed, "indirect", [proxy.port])
@@ -524,10 +544,10 @@ def test_an_outage_of_the_controller_is_not_held_against_a_standby_that_is_the_l
     bed.signal(["controller"], signal.SIGSTOP)
     proxy.delay = 0.3
     send_heaps(array, 10)
-    let_only_the_standby_hear_some_heaps(active, standby, array)
+    missed = let_only_the_standby_hear_some_heaps(active, standby, array)
     send_heaps(array, 300)
     bed.signal(["controller"], signal.SIGCONT)
     send_heaps(array, 10)
     proxy.delay = 0
 
-    assert_all_is_stored(bed, array, array.sent)
+    assert_only_these_are_salvaged(bed, array, missed, active, standby)

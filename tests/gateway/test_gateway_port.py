@@ -18,7 +18,7 @@ def start_gateway(bed, *options, credentials=False):
     bed.start(2, credentials=credentials).submit(retune.Program.load(bed.folder / "program.toml"))
     command = bed.command("gateway", "x", "--buffer", "16MiB", *options)
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-    gateway = bed.processes["gateway"] = subprocess.Popen(command, **pipes)
+    gateway = bed.processes["gateway"] = subprocess.Popen(command, cwd=bed.folder, **pipes)
     return gateway, gateway.stdout.readline()
 
 

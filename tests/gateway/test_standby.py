@@ -43,7 +43,7 @@ def finish(site, array, readers, gateways):
 
 
 def start(site, **settings):
-    site.submit("live", "--keep 600", **settings)
+    site.submit("live", "--keep 600", sample_rate=100_000, **settings)
     first, second = Gateway(site, OPTIONS), Gateway(site, OPTIONS)
     assert (first.start["role"], second.start["role"]) == ("active", "standby")
     splitter, readers = Splitter(first, second), read_outputs(site)

@@ -74,7 +74,7 @@ def test_a_paused_source_is_filled_after_the_time_that_the_program_states(site):
 
 
 def test_a_dead_gateway_is_filled_with_flagged_zeros_and_another_rejoins(site):
-    site.submit("live", "--keep 600 --fill-after 2")
+    site.submit("live", "--keep 600 --fill-after 2", sample_rate=100_000)
     options, group = "--interface 127.0.0.1 --close --slice antenna=", "239.255.71.49"
     left = Gateway(site, f"{options}0..4", host=group)
     right, readers = Gateway(site, f"{options}4..8", left.port, group), read_outputs(site)

@@ -38,7 +38,9 @@ class Digitiser:
         """`samples` are those of the whole array, from number `first` on."""
         self.items["timestamp"].value = self.origin + first
         self.items["samples"].value = samples[:HEAP, self.antennas.start : self.antennas.stop].copy()
-        self.stream.send_heap(self.items.get_heap(descriptors="none", data="all"))
+        heap = self.items.get_heap(descriptors="none", data="all")
+        heap.repeat_pointers = True
+        self.stream.send_heap(heap)
 
     def stop(self):
         self.stream.send_heap(self.items.get_end())
@@ -89,15 +91,15 @@ class BadNetwork:
         self.outlets = {}
 
     def take(self, loss=0.0):
-        """Takes what was just sent, and returns whether all of it will arrive."""
-        is_whole = True
+        """Takes what was just sent, and returns the packets that will arrive."""
+        kept = []
         while True:
             try:
                 packet, sender = self.socket.recvfrom(1 << 16)
             except BlockingIOError:
-                return is_whole
+                return kept
             is_lost = self.random.random() < loss
-            is_whole &= not is_lost
+            kept += [] if is_lost else [packet]
             self.held += [(packet, sender)] * (0 if is_lost else 1 + (self.random.random() < 0.1))
 
     def deliver(self, gateway, hold=0):

@@ -32,7 +32,7 @@ def earliest(complaint):
 
 
 def test_updates_through_switches_and_a_crash_are_replayed_to_the_same_bits(site):
-    site.submit("live", "--lead 2 --keep 600")
+    site.submit("live", "--lead 2 --keep 600", sample_rate=250_000)
     gateway, saver = Gateway(site, "--close"), site.start("tables --save history --follow")
     readers = [site.start(f"read {name} --to {name}.npy") for name in ["beams", "real"]]
     array, updates = Array(gateway.address), []
