@@ -27,6 +27,16 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No input is being acknowledged"}
 
+      - alert: RetuneUnusableSender
+        expr: max without (instance, gateway) (retune_gateway_unusable_sender)
+        labels: {severity: critical}
+        annotations: {summary: "The packets of {{ $labels.sender }} cannot be used: {{ $labels.cause }}; {{ $labels.cure }}"}
+
+      - alert: RetuneSamplesUnsaved
+        expr: max without (instance, count) (retune_gateway_counts_total{count="unsaved"}) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The gateway at {{ $labels.gateway }} has lost {{ $value }} packets that it could not salvage"}
+
       - alert: RetuneOutputLate
         expr: max without (instance) (retune_subscription_delay_seconds) > 2
         for: 1m

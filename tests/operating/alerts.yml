@@ -13,6 +13,8 @@ tests:
       - {series: 'retune_single_copies{job="retune", instance="a"}', values: 0x18 7 0}
       - {series: 'retune_node_state{job="retune", instance="a", node="n", state="down"}', values: _ _ _ 1 stale}
       - {series: 'retune_epoch{job="retune", instance="a"}', values: 1x18 2 3}
+      - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="late"}', values: 0+9x20}
+      - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="unsaved"}', values: 0x20}
     promql_expr_test:
       - {expr: 'max_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
 
@@ -33,6 +35,9 @@ tests:
       - {series: 'retune_node_state{job="retune", instance="b", node="n", state="silent"}', values: 1x120}
       - {series: 'retune_node_slow{job="retune", instance="a", node="m", blame="disk"}', values: 1x120}
       - {series: 'retune_epoch{job="retune", instance="a"}', values: 1+1x120}
+      - {series: 'retune_gateway_unusable_sender{job="retune", instance="a", gateway="g", sender="d"}', values: 1x120}
+      - {series: 'retune_gateway_unusable_sender{job="retune", instance="b", gateway="h", sender="d"}', values: 1x120}
+      - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="unsaved"}', values: 5x120}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -41,6 +46,8 @@ tests:
           - {labels: '{alertname="RetuneHalted"}', value: 1}
           - {labels: '{alertname="RetuneStoreFilling"}', value: 1}
           - {labels: '{alertname="RetuneInputStopped"}', value: 1}
+          - {labels: '{alertname="RetuneUnusableSender"}', value: 1}
+          - {labels: '{alertname="RetuneSamplesUnsaved"}', value: 1}
           - {labels: '{alertname="RetuneOutputLate"}', value: 1}
           - {labels: '{alertname="RetuneSingleCopies"}', value: 1}
           - {labels: '{alertname="RetuneNodeDown"}', value: 1}

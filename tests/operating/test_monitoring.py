@@ -23,9 +23,11 @@ def test_prometheus_scrapes_the_metrics_and_notices_a_dead_node(site):
     metrics = site.http("GET", "metrics", right="watch").content
     subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
     alerts = (DEPLOY / "prometheus/alerts.yml").read_text()
-    # That one is there only while a node is slow.
+    # These are there only while a node is slow or a gateway runs. tests/gateway/test_senders.py checks the latter.
     assert set(re.findall(r"retune_\w+", alerts)) <= {
         "retune_node_slow",
+        "retune_gateway_unusable_sender",
+        "retune_gateway_counts_total",
         *re.findall(r"retune_\w+", metrics.decode()),
     }
 

@@ -3,7 +3,7 @@
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
-use retune_client::status::{NodeStatus, RunStatus, Status};
+use retune_client::status::{GatewayStatus, NodeStatus, RunStatus, Status};
 
 use crate::routes::Site;
 
@@ -36,6 +36,17 @@ const OF_RUN: &[Figure<RunStatus>] = &[
     ("tuning", "Whether the tuner is on.", |it| it.tuning.into()),
     ("switching", "Whether a plan is being prepared, or two overlap.", |it| {
         (it.preparing.is_some() || it.plans.len() > 1).into()
+    }),
+];
+
+/// The one count of a gateway that can fall, and so is no counter.
+const HELD_SAMPLES: &str = "held_samples";
+
+const OF_GATEWAY: &[Figure<GatewayStatus>] = &[
+    ("gateway_active", "1 if it writes its antennas, and 0 for a standby.", |it| it.active.into()),
+    ("gateway_report_age_seconds", "How long ago it last reported.", |it| it.report_age_seconds),
+    ("gateway_held_samples", "Samples in its memory.", |it| {
+        it.counts.get(HELD_SAMPLES).map_or(0.0, |&count| count as f64)
     }),
 ];
 
@@ -88,6 +99,37 @@ impl Page {
             run.subscriptions.iter().map(|it| ([it.name.clone(), it.output.clone()], it.delay_seconds));
         let help = "The age of the input of the oldest output that it lacks.";
         self.add("subscription_delay_seconds", help, ["subscription", "output"], delays);
+        self.gateways(&run.gateways);
+    }
+
+    fn gateways(&self, gateways: &[GatewayStatus]) {
+        let names = |it: &GatewayStatus| {
+            [it.input.clone(), format!("{}..{}", it.range.0, it.range.1), it.link.clone()]
+        };
+        for (name, help, read) in OF_GATEWAY {
+            self.add(
+                name,
+                help,
+                ["input", "range", "gateway"],
+                gateways.iter().map(|it| (names(it), read(it))),
+            );
+        }
+        let counts = gateways.iter().flat_map(|it| {
+            it.counts.iter().filter(|(name, _)| *name != HELD_SAMPLES).map(move |(name, &count)| {
+                let [input, range, gateway] = names(it);
+                ([input, range, gateway, name.clone()], count as f64)
+            })
+        });
+        let labels = ["input", "range", "gateway", "count"];
+        self.add("gateway_counts_total", "The counts of packets and samples that it prints.", labels, counts);
+        let senders = gateways.iter().flat_map(|it| {
+            it.unusable_senders.iter().cloned().map(move |sender| {
+                let [input, range, gateway] = names(it);
+                ([input, range, gateway, sender.sender, sender.cause, sender.cure], 1.0)
+            })
+        });
+        let labels = ["input", "range", "gateway", "sender", "cause", "cure"];
+        self.add("gateway_unusable_sender", "1 while it cannot use that sender's packets.", labels, senders);
     }
 
     fn nodes(&self, nodes: &[NodeStatus]) {

@@ -1,12 +1,16 @@
 //! `retune status`
 
 use miette::{IntoDiagnostic, Result};
-use retune_client::status::{self, NodeStatus, RunStatus, StoreMember, StoreMemberState};
+use retune_client::status::{
+    self, GatewayStatus, NodeStatus, RunStatus, StoreMember, StoreMemberState, UnusableSender,
+};
 
 use crate::cluster::ClusterArgs;
 use crate::text::{bytes, columns, print};
 
 const MAX_LISTED_FILLS: usize = 8;
+/// A gateway whose last report is older than this is shown as silent.
+const SILENT_GATEWAY_SECONDS: f64 = 1.0;
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -98,8 +102,35 @@ fn summary(run: &RunStatus) -> Vec<String> {
         (older > 0).then(|| format!("{older} earlier stretches are filled with zeros; --json lists them")),
     );
     lines.extend(closed[older..].iter().chain(&open).map(ToString::to_string));
+    lines.extend(run.gateways.iter().flat_map(gateway_trouble));
     lines.extend(run.fault.iter().map(|fault| format!("halted: {fault}")));
     lines
+}
+
+fn gateway_trouble(gateway: &GatewayStatus) -> impl Iterator<Item = String> {
+    let name = format!("the gateway of {} at {}", slice_name(gateway), gateway.link);
+    let unsaved = gateway.counts.get("unsaved").filter(|&&count| count > 0);
+    let unsaved = unsaved.map(|count| format!("{name} has lost {count} packets that it could not salvage"));
+    let senders =
+        gateway.unusable_senders.iter().map(move |UnusableSender { sender, cause, cure, .. }| {
+            format!("{name} cannot use the sender {sender}: {cause}; {cure}")
+        });
+    senders.chain(unsaved)
+}
+
+fn slice_name(gateway: &GatewayStatus) -> String {
+    format!("{} {}..{}", gateway.input, gateway.range.0, gateway.range.1)
+}
+
+fn gateways(gateways: &[GatewayStatus]) -> String {
+    let rows = gateways.iter().map(|it| {
+        let role = if it.active { "active" } else { "standby" }.to_string()
+            + if it.report_age_seconds > SILENT_GATEWAY_SECONDS { ", silent" } else { "" };
+        let [real, missing, salvaged] = ["real_samples", "missing_samples", "salvaged_samples"]
+            .map(|name| it.counts.get(name).map_or("?".into(), u64::to_string));
+        [slice_name(it), role, real, missing, salvaged, it.listening.clone(), it.link.clone()]
+    });
+    columns(["GATEWAY", "ROLE", "REAL", "MISSING", "SALVAGED", "LISTENING", "LINK"], rows)
 }
 
 fn clients(run: &RunStatus) -> Vec<String> {
@@ -133,6 +164,7 @@ fn clients(run: &RunStatus) -> Vec<String> {
     let tables = [
         is_amended.then(|| columns(["OUTPUT", "FROM", "UNTIL", "STATE"], outputs)),
         (!run.sources.is_empty()).then(|| columns(["SOURCE", "ACKNOWLEDGED", "STATE"], sources)),
+        (!run.gateways.is_empty()).then(|| gateways(&run.gateways)),
         (!run.subscriptions.is_empty())
             .then(|| columns(["SUBSCRIPTION", "OUTPUT", "CONFIRMED", "STATE"], subscriptions)),
     ];

@@ -182,6 +182,7 @@ impl Controller {
             subscriptions,
             fault: view.marks.fault.as_ref().map(ToString::to_string),
             outputs: outputs.collect(),
+            gateways: self.ingest.gateways().status(self.now, graph),
         }
     }
 

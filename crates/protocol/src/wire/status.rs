@@ -1,7 +1,10 @@
 //! What the controller tells people. `retune status --json` prints it as it is.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+pub use crate::wire::gateway::UnusableSender;
 use crate::wire::report::Usage;
 use crate::{Epoch, Incarnation};
 
@@ -84,6 +87,24 @@ pub struct RunStatus {
     pub fault: Option<String>,
     /// All that the run has had, with those that were added and removed.
     pub outputs: Vec<OutputStatus>,
+    /// The SPEAD gateways that are connected to the controller.
+    pub gateways: Vec<GatewayStatus>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    pub input: String,
+    /// Its antennas.
+    pub range: (usize, usize),
+    /// Whether it writes those antennas. Otherwise it is a standby.
+    pub active: bool,
+    /// Where it takes packets, and where other gateways reach it. Gateways that share a multicast group differ only
+    /// in the second.
+    pub listening: String,
+    pub link: String,
+    pub report_age_seconds: f64,
+    pub counts: BTreeMap<String, u64>,
+    pub unusable_senders: Vec<UnusableSender>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -16,6 +16,10 @@ use crate::wire::report::ClientReport;
 use crate::wire::request::RequestError;
 
 impl Ingest {
+    pub fn gateways(&self) -> &Gateways {
+        &self.gateways
+    }
+
     pub fn hear_gateway(
         &mut self,
         seen: Observed,

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_array_clock::{self as clock, ArrayClock};
+use retune_graph::Graph;
 use retune_rights::limits::{MAX_GATEWAY_PEERS, MAX_GATEWAYS};
 
 use crate::wire::gateway::{Contact, GatewayReport, Health, Peer};
+use crate::wire::status::GatewayStatus;
 use crate::{Link, Time};
 
 /// A gateway whose connection has closed is forgotten this long after its last report.
@@ -89,6 +91,26 @@ impl Gateways {
         ingested: u64,
     ) -> clock::Reply {
         self.clocks.entry(input).or_insert_with(|| ArrayClock::new(antennas)).exchange(now, report, ingested)
+    }
+
+    /// Describes the gateways that are connected. They share one allowance of senders, so that a status stays small.
+    pub fn status(&self, now: Time, graph: &Graph) -> Vec<GatewayStatus> {
+        let senders_each = MAX_GATEWAYS / self.entries.len().max(1);
+        let connected = self.entries.iter().filter(|(_, entry)| entry.link.is_some());
+        let described = connected.filter_map(|((slice, _), entry)| {
+            let health = entry.health.as_ref()?;
+            Some(GatewayStatus {
+                input: graph.inputs.get(slice.inputs[0])?.name.clone(),
+                range: slice.antennas,
+                active: entry.is_active,
+                listening: health.listening.clone(),
+                link: entry.contact.address.clone(),
+                report_age_seconds: (now - entry.heard_at).as_secs_f64(),
+                counts: health.counts.clone(),
+                unusable_senders: health.unusable.iter().take(senders_each).cloned().collect(),
+            })
+        });
+        described.collect()
     }
 
     pub fn lost(&mut self, link: Link) {
