@@ -45,7 +45,9 @@ def send(address, rate, antennas, width, began):
         heaps = []
         for antenna.value in antennas[::width]:
             timestamp.value = first
-            heaps.append(spead2.send.HeapReference(items.get_heap(descriptors="none", data="all")))
+            heap = items.get_heap(descriptors="none", data="all")
+            heap.repeat_pointers = True
+            heaps.append(spead2.send.HeapReference(heap))
         stream.send_heaps(heaps, spead2.send.GroupMode.SERIAL)
     stream.send_heap(items.get_end())
     return rate * SECONDS / (time.monotonic() - began)
@@ -107,6 +109,7 @@ def main(megabytes, antennas=32, width=1):
         site, times, dump = Site(Path(folder)), [], []
         try:
             shape = dict(antennas=antennas, channels=1024, taps=8, beams=8, integrate=64)
+            shape["sample_rate"] = megabytes * 1e6 / antennas / 2
             os.sched_setaffinity(0, sorted(cores)[:-CORES])
             site.submit("live", "--keep 3", nodes=NODES, disk="2GiB", **shape)
             os.sched_setaffinity(0, cores)

@@ -24,7 +24,7 @@ def main(rounds=4):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         site, times = Site(Path(folder)), []
         try:
-            site.submit("live")
+            site.submit("live", sample_rate=500_000)
             active = Gateway(site, OPTIONS, host=GROUP)
             flags, beams = site.start("read real --to real.npy"), site.start("read beams --to -")
             reader = threading.Thread(target=note_arrivals, args=(beams.stdout, times), daemon=True)

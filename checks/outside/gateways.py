@@ -17,6 +17,9 @@ from machine import RETUNE
 from scenes import scene
 from trial import Trial, background, eventually
 
+sys.path.append(str(Path(__file__).absolute().parents[2] / "tests/kit"))
+from salvage import Salvage, Sent  # noqa: E402
+
 ANTENNAS, HEAP, STRETCH, RATE, PORT = 8, 2048, 64, 50_000, 7148
 PAIRS = [["gateway0", "gateway1"], ["gateway2", "gateway3"]]
 ARRAY_SCENES = ("array", "pooling", "skewed")
@@ -48,10 +51,12 @@ class ArrayTrial(Trial):
         assert self.order("submit", self.folder / "array.toml", *flags).ok, "the program was refused"
         right = "keys/feed.toml" if self.settings.credentials else "cluster.toml"
         feeder = [RETUNE, "-c", self.folder / right]
+        (self.folder / "salvage").mkdir()
         for half, pair in enumerate(PAIRS):
             for name in pair:
                 flags = f"--listen {self.machine.address(name)}:{PORT} --slice antenna={4 * half}..{4 * half + 4} --wait {self.settings.wait}"
                 flags += f" --link {self.machine.address(name)}:{PORT}"  # Where a cut can find it.
+                flags += f" --salvage {self.folder / 'salvage'}"
                 self.machine.start(name, [*feeder, "gateway", "antennas", *flags.split(), "--report", "1"])
                 self.await_listening(name, 0)
         addresses = [self.machine.address(name) for pair in PAIRS for name in pair]
@@ -71,6 +76,19 @@ class ArrayTrial(Trial):
         return self.expect(
             [37, 81], eventually(lambda: self.output() >= sent, 40), "output catches up within 40 s"
         )
+
+    def record_salvage(self):
+        """Stops the gateways, and records which heaps their salvage files hold with the exact bytes."""
+        self.catches_up()
+        heaps, gateways = int(self.board["sent0"]) // HEAP, [self.machine.processes[it] for it in sum(PAIRS, [])]
+        for gateway in gateways:
+            gateway.terminate()
+        self.expect([82], eventually(lambda: all(it.poll() == 0 for it in gateways), 30), "the gateways stop")
+        salvage, held = Salvage(self.folder / "salvage"), set()
+        for heap in range(heaps + getattr(self.settings, "skew", 0)):
+            samples = voltages(heap)
+            held |= {(heap, it) for it in range(ANTENNAS) if salvage.holds(Sent(heap * HEAP, it, samples[:, it])).all()}
+        self.log("salvage", heaps=heaps, held=held)
 
 
 @scene(wait=[0.2, 1], nodes=4, tune=True, seconds=70)
@@ -108,7 +126,7 @@ def array(t):
         if fault in faults[:2]:
             t.await_listening(victim, skipped)
         time.sleep(1)
-    t.catches_up()
+    t.record_salvage()
 
 
 @scene(wait=[0.2, 1], nodes=4, tune=True, seconds=70)
@@ -126,13 +144,16 @@ def pooling(t):
         ]
         link, controller = t.dice.choice(links), t.dice.choice(controllers)
         antennas = t.dice.choice([0x11, 0x33, 0x55, 0x66])
+        faults, first = t.dice.choice([[link], [controller], [controller], [controller, link]]), int(t.board["sent0"])
         with contextlib.ExitStack() as held:
-            for fault in t.dice.choice([[link], [controller], [controller], [controller, link]]):
+            for fault in faults:
                 held.enter_context(t.fault(*fault))
             with unheard(t, {one: antennas, other: ~antennas}):
                 time.sleep(t.dice.choice([0.3, 1, 1.5]))
+        if link in faults:
+            t.log("unlinked", heaps=range(first // HEAP, int(t.board["sent0"]) // HEAP + 1))
         time.sleep(3)
-    t.catches_up()
+    t.record_salvage()
 
 
 @scene(wait=[0.2, 1], nodes=4, tune=True, seconds=60, credentials=[True, False], clocks=True, skew=[100, 1024])
@@ -178,6 +199,10 @@ def digitisers(*addresses):
             ]
             if not hearers or stamp != heap:
                 log("withheld", heap=heap, antenna=antenna)
+            if hearers and stamp != heap:
+                log("misstamped", heap=heap, antenna=antenna, stamp=stamp)
+            if len(hearers) == 1:
+                log("unshared", heap=heap, antenna=antenna)
             for index in hearers:
                 sender.sendto(packet, (addresses[index], PORT))
         log("heap", heap=heap)
@@ -192,7 +217,10 @@ def reader(output):
 
 
 class ArrayJudge(Judge):
-    """The scene harms one gateway of a pair at a time, so whatever was sent to either must come out."""
+    """The scene harms one gateway of a pair at a time, so whatever was sent to either must come out.
+
+    Only what one gateway alone heard while their link failed may be zeros, and then it must have been salvaged.
+    """
 
     def checks(self):
         return [self.samples, self.processes]
@@ -203,7 +231,17 @@ class ArrayJudge(Judge):
             for name in ("samples", "flags")
         )
         withheld = {(e.heap, e.antenna) for e in self.events["withheld"]}
-        heaps = self.events["heap"][: min(len(samples), len(flags) * STRETCH) // HEAP]
+        # A run that was cut short has no record of its salvage, and is judged by its stream alone.
+        salvage = next(iter(self.events["salvage"]), None)
+        unlinked = {heap for e in self.events["unlinked"] for heap in e.heaps}
+        excused = {(e.heap, e.antenna) for e in self.events["unshared"] if e.heap in unlinked}
+        excused &= salvage.held if salvage else excused
+        for e in self.events["misstamped"]:
+            is_real = flags[e.stamp * HEAP // STRETCH :][: HEAP // STRETCH, e.antenna].any()
+            self.rule([80], not is_real, f"heap {e.stamp} came seconds early, and is flagged as real", e)
+            if salvage and e.heap < salvage.heaps:
+                self.rule([79], (e.stamp, e.antenna) in salvage.held, f"the early heap {e.stamp} is lost", e)
+        heaps = self.events["heap"][: min(len(samples), len(flags) * STRETCH) // HEAP][: salvage and salvage.heaps]
         for e in heaps:
             real = flags[e.heap * HEAP // STRETCH :][: HEAP // STRETCH].repeat(STRETCH, 0) == 1
             is_right = np.array_equal(samples[e.heap * HEAP :][:HEAP], voltages(e.heap) * real[..., None])
@@ -211,7 +249,7 @@ class ArrayJudge(Judge):
             lost = [
                 antenna
                 for antenna in range(ANTENNAS)
-                if (e.heap, antenna) not in withheld and not real[:, antenna].all()
+                if (e.heap, antenna) not in withheld and (e.heap, antenna) not in excused and not real[:, antenna].all()
             ]
             self.rule(
                 [11, 79, 81],
@@ -220,6 +258,7 @@ class ArrayJudge(Judge):
                 e,
             )
         self.counts |= {"heaps compared": len(heaps) * ANTENNAS, "heaps withheld": len(withheld)}
+        self.counts["heaps salvaged"] = len(salvage.held) if salvage else 0
 
 
 if __name__ == "__main__":

@@ -18,8 +18,8 @@ from wire import (
     CONFIRM,
     FETCH,
     FOLLOW,
+    GATEWAY,
     OFFER,
-    PROBE,
     PUT,
     RENEW,
     STAGE_TABLE,
@@ -138,10 +138,9 @@ def statuses(a):
 
 
 @anybody
-def censuses_and_probes(a):
+def censuses(a):
     many = a.request(STORED, 0, 0, ANTENNAS) * 100
-    probes = a.request(PROBE, 0, ANTENNAS, 0) * 100
-    a.crowd([a.controller], LINKS[a.right], lambda it: many if it % 4 else probes, gathers=True, pause=0.3)
+    a.crowd([a.controller], LINKS[a.right], lambda _: many, gathers=True, pause=0.3)
 
 
 @anybody
@@ -191,12 +190,13 @@ def mutations(a):
         return frame(encode(*some(*random.choice(choices))))
 
     def to_controller():
-        choices = [a.request(STORED, *some(0, 0, 5)), a.request(PROBE, *some(0, 5), 0)]
+        choices = [a.request(STORED, *some(0, 0, 5))]
         if a.right == "read":
             waiting = [b"\1", 5, "what", b"\2", 0, 1, 5, b"\0"]
             at = a.frame * FRAME
             choices += [beat(2, run, "nobody", *some(0, at, at, at, 1), 0, *some(*waiting))] * 3
         if a.right == "feed":
+            choices += [a.request(GATEWAY, *some(0, 1, 0, 1), False, False, *some(7), "", False, 0, 0)]
             choices += [beat(1, run, *some(0, 1), SECRET, *some(5), True, *some(5))]
         return random.choice(choices)
 
@@ -257,26 +257,23 @@ def offers_of_old_frames(a):
     a.crowd(a.nodes, 2, lambda _: many, pause=0.01)
 
 
-@shape("feed")
-def unread_notices(a):
-    def probe(body):
-        return a.request(PROBE, 0, 1, 1, 1, 1, False, len(body), body)
-
-    for _ in range(17):
-        a.ask([probe(bytes(240 << 10))])
-    # One author, so that the large notices stay the newest but one.
-    small = probe(b"")
-    a.crowd([a.controller], 300, lambda _: small, reads=False, pause=1)
+def gateway_report(a, id, inputs=(1, 1), is_full=False):
+    """Of a standby for antenna 0, with no votes. A full one has all that a report may have."""
+    text = "a" * 512
+    counts = [field for number in range(64) for field in [f"{number:032}", 1 << 60]]
+    health = [1, text, 64, *counts, 16, *[text, text, text, 1] * 16] if is_full else [0]
+    return a.request(GATEWAY, *inputs, 0, 1, False, False, id, a.target["nodes"][0], False, 0, *health)
 
 
 @shape("feed")
-def many_notices(a):
-    body = bytes(240 << 10)
+def unread_gateway_replies(a):
+    a.ask([gateway_report(a, id) for id in range(17)])
+    a.crowd([a.controller], 300, lambda id: gateway_report(a, id) * 100, reads=False, pause=1)
 
-    def probe(it):
-        return a.request(PROBE, 0, random.randrange(1 << 20), 1, 1, 1, False, *([len(body), body] if it % 2 else [0]))
 
-    a.crowd([a.controller], 20, probe)
+@shape("feed")
+def many_gateways(a):
+    a.crowd([a.controller], 20, lambda _: gateway_report(a, random.getrandbits(60), is_full=True))
 
 
 @shape("feed")
@@ -497,8 +494,8 @@ def forged_rubbish(a):
 
 
 def gateway_ids(a):
-    """A notice begins with its gateway's id, which is followed by the address of its link."""
-    (reply,) = a.ask([a.request(PROBE, 0, 1, 1, 0, 1, False, 0)])
+    """In a reply, each gateway's id is followed by the address of its link."""
+    (reply,) = a.ask([gateway_report(a, 1, inputs=(0, 1))])
     ids = {}
     for link in a.target["links"]:
         before = reply[: reply.index(link.encode()) - 1]
@@ -506,47 +503,42 @@ def gateway_ids(a):
     return ids
 
 
-def notice(id, address="127.0.0.1:1", runs=0, linked=0):
-    """Of a standby that has heard nothing, so no gateway need wait for it."""
-    holdings = encode(0, runs, b"\0\1\0" * runs)
-    return encode(id, address, False, 0, 0, False, 0, linked, bytes(linked), holdings, False, 1, 0, 0, False, 0)
+def link_body(holes=0, supplies=0):
+    """It asks for the first byte so many times, and supplies so many empty runs. Neither changes the stream."""
+    summary = encode(1, 0, 1, 0, holes, b"\0\0\1" * holes) if holes else encode(0)
+    return encode(summary, supplies, b"\0\0\0" * supplies, False)
 
 
 def call_gateways(a, body, count):
     ids, links = gateway_ids(a), a.target["links"]
 
     def some(number):
-        text = body(number + 1)
-        return frame(encode(number + 1, ids[links[number % len(links)]], rogue.crc32c(text)), text)
+        return frame(encode(number + 1, ids[links[number % len(links)]], 1, rogue.crc32c(body)), body)
 
     a.crowd(links, count, functools.cache(some), pause=0.01)
 
 
 @shape("gateway")
 def many_standbys(a):
-    call_gateways(a, notice, 70)
+    call_gateways(a, link_body(), 70)
 
 
 @shape("gateway")
-def huge_notices(a):
-    call_gateways(a, lambda id: notice(id, runs=1_300_000), 30)
+def huge_summaries(a):
+    call_gateways(a, link_body(holes=2_500_000), 30)
 
 
 @shape("gateway")
-def long_lists_and_addresses(a):
-    call_gateways(a, lambda id: notice(id, "a" * 1_000_000, linked=3_000_000), 30)
+def many_supplies(a):
+    call_gateways(a, link_body(supplies=2_500_000), 30)
 
 
 @shape("gateway")
-def relayed_standbys(a):
-    def some(_):
-        body = notice(random.getrandbits(60), runs=70_000)
-        return a.request(PROBE, 0, 1, 1, 0, 1, False, len(body), body)
-
-    a.crowd([a.controller], 2, some, pause=0.1)
+def reported_standbys(a):
+    a.crowd([a.controller], 2, lambda _: gateway_report(a, random.getrandbits(60), inputs=(0, 1)), pause=0.1)
 
 
 @shape("gateway")
-def unfinished_notices(a):
-    head = encode(1, 1, 0)
+def unfinished_summaries(a):
+    head = encode(1, 1, 1, 0)
     a.crowd(a.target["links"], 70, lambda _: bytes(600), first=header(head, 4 << 20) + head + bytes(3 << 20), pause=0.2)

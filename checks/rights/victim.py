@@ -40,6 +40,8 @@ nothing = "unused"
 """
 LIVE = f"""
 frame = {FRAME}
+[parameters]
+sample_rate = {FRAME * FRAMES_A_SECOND}
 [inputs]
 x = "ci8[antenna=1]"
 arrived = {{ token = "u8[antenna=1]", every = {FRAME} }}
@@ -92,7 +94,8 @@ class Victim:
             self.links.append(f"127.0.0.1:{free_port()}")
             self.ports.append(f"127.0.0.1:{free_port()}")
             options = ["--listen", self.ports[-1], "--link", self.links[-1], "--senders", "127.0.1.0/24"]
-            command = self.bed.command("gateway", "x", "--buffer", "16MiB", *options)
+            options += ["--salvage-limit", "64MiB"]
+            command = self.bed.command("gateway", "x", "--buffer", "16MiB", "--salvage", self.bed.folder, *options)
             self.bed.spawn(name, [command[0], "-c", self.bed.folder / "feed.toml", *command[3:]])
             time.sleep(3)
 

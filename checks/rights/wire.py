@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from rogue_caller import BALLOT, REQUEST, SECRET, blake3, crc32c, encode, frame
 
 TELL, CANCEL, FOLLOW, OFFER, PUT, FETCH, SURVEY, WATCH = 2, 5, 8, 11, 13, 19, 22, 26
-SUBMIT, SWITCH, TUNE, STAGE_TABLE, STATUS, WHY, PROBE, CONFIRM, STORED, RENEW = 0, 2, 3, 4, 9, 10, 11, 18, 23, 24
+SUBMIT, SWITCH, TUNE, STAGE_TABLE, STATUS, WHY, GATEWAY, CONFIRM, STORED, RENEW = 0, 2, 3, 4, 9, 10, 11, 18, 23, 24
 NICENESS = 3
 """Enough for the cluster to go first, and not so much that other work on the machine starves the attacker."""
 

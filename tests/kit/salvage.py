@@ -45,12 +45,12 @@ def salvaged_packets(folder):
     for path in sorted(Path(folder).rglob("salvage-*.pcap")):
         data, offset = path.read_bytes(), 24
         order = ">" if data[:2] == b"\xa1\xb2" else "<"
-        while offset < len(data):
+        while offset + 16 <= len(data):
             (length,) = struct.unpack_from(f"{order}I", data, offset + 8)
             start, offset = offset + 16, offset + 16 + length
-            assert offset <= len(data), f"{path} ends inside a packet"
-            # The headers of Ethernet, IPv4 and UDP take 42 bytes.
-            packets.append(data[start + 42 : offset])
+            # A kill may tear the last packet. The headers of Ethernet, IPv4 and UDP take 42 bytes.
+            if offset <= len(data):
+                packets.append(data[start + 42 : offset])
     return packets
 
 
