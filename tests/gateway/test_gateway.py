@@ -31,7 +31,8 @@ def test_loss_reordering_and_repeats(site, width, flavour):
     gateways = [Gateway(site, f"{options} --slice antenna={a}..{a + half}") for a in [0, half]]
     networks, readers = [BadNetwork(1), BadNetwork(2)], read_outputs(site)
     groups = [range(a, a + width) for a in range(0, ANTENNAS, width)]
-    digitisers = [Digitiser(networks[g.start // half].address, g, origin, flavour=flavour) for g in groups]
+    # Packets of this size end inside stretches.
+    digitisers = [Digitiser(networks[g.start // half].address, g, origin, 1400, flavour) for g in groups]
     arrived = []
     for digitiser in digitisers:
         digitiser.describe()

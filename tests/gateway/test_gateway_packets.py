@@ -144,9 +144,10 @@ def test_a_gateway_that_ends_while_it_doubts_a_jump_loses_nothing(bed, end, jump
 
     flags = stop_and_audit(bed, sent_in(data, jump * HEAP), gateway)
 
-    # The clock passes a jump of half a second while the gateway still listens.
-    real_samples = 4 * 40 * HEAP if jump == 100 else 0
-    assert gateway.counts["real_samples"] == flags.sum() * CHANNELS == real_samples
+    real, salvaged = gateway.counts["real_samples"], gateway.counts["salvaged_samples"]
+    assert real == flags.sum() * CHANNELS and real + salvaged == 4 * 40 * HEAP
+    # How much of a jump of half a second the clock has passed at the signal depends on timing.
+    assert salvaged == 0 if end == "close" else real == 0 or jump == 100
 
 
 def test_the_last_heaps_are_stored_if_digitisers_stop_in_turn_after_a_stall(bed):

@@ -76,7 +76,8 @@ class Gateway:
 
     def counts(self):
         """Waits for its end."""
-        return json.loads(self.site.finish(self.process).splitlines()[-1])
+        lines = self.site.finish(self.process).splitlines()
+        return json.loads([line for line in lines if line.startswith("{")][-1])
 
 
 class BadNetwork:
