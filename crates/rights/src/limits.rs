@@ -98,12 +98,6 @@ pub fn max_client_bytes(node_memory_bytes: u64) -> usize {
 pub const MAX_NAME_BYTES: usize = 255;
 /// Of a source's note, a table's origin, a path, or a sentence for people.
 pub const MAX_TEXT_BYTES: usize = 4 * KIB;
-/// Of what a gateway tells the others of its slice, through the controller.
-pub const MAX_NOTICE_BYTES: usize = 240 * KIB;
-/// The controller keeps so many of those, in so much memory, and passes on so many of one slice. The oldest give way.
-pub const MAX_NOTICES: usize = 4096;
-pub const MAX_ALL_NOTICES_BYTES: usize = 64 * MIB;
-pub const MAX_NOTICES_PER_REPLY: usize = 16;
 /// The gateways whose last report a controller keeps, and how many others of its slice each is told of.
 pub const MAX_GATEWAYS: usize = 2048;
 pub const MAX_GATEWAY_PEERS: usize = 16;

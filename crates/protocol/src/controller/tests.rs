@@ -5,6 +5,7 @@ use std::time::Instant;
 use super::*;
 use crate::fixture::{FRAME, RUN, SECRET, build, view_with_sources as view};
 use crate::model::view::Adopted;
+use crate::wire::gateway::{Contact, GatewayReport, Health, UnusableSender};
 use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::{Adoption, Origin, Request};
 use crate::{Incarnation, Right};
@@ -145,4 +146,43 @@ fn the_readers_of_a_thousand_subscriptions_are_found_without_a_search() {
         }
     }
     assert!(least[1] < 80 * least[0], "{least:?}");
+}
+
+fn gateway_report(votes: usize, unusable_senders: usize) -> Request {
+    let vote = retune_array_clock::Vote { antennas: 0..1, position: 0, age: Duration::ZERO };
+    Request::Gateway(Box::new(GatewayReport {
+        inputs: [0, 0],
+        antennas: 0..1,
+        holds_samples: true,
+        is_active: true,
+        contact: Contact { id: 1, address: String::new(), is_member: false },
+        clock: Some(retune_array_clock::Report { votes: vec![vote; votes], ..Default::default() }),
+        health: Some(Health {
+            unusable: vec![UnusableSender::default(); unusable_senders],
+            ..Health::default()
+        }),
+    }))
+}
+
+#[test]
+fn the_reports_of_gateways_are_answered_without_a_commit() {
+    let (mut controller, mut now, mut replies) = (controller(1), Time::ZERO, 0);
+    turn(&mut controller, &mut now);
+    flood(&mut controller, 0..40, Right::Feed, &gateway_report(1, 1));
+    while let Some(effect) = controller.poll(now) {
+        assert!(!matches!(effect, Effect::Commit { .. }));
+        if let Effect::Net(Net::Send { message: Message::Reply { reply, .. }, .. }) = effect {
+            replies += usize::from(reply.is_ok());
+        }
+    }
+    assert_eq!(replies, 4000);
+    assert!(!controller.log.is_dirty());
+}
+
+#[test]
+fn the_report_of_a_gateway_is_bounded_and_needs_the_right_to_feed() {
+    assert_eq!(gateway_report(1, 16).right(), Right::Feed);
+    assert!(gateway_report(1, 16).check_bounds().is_ok());
+    assert!(gateway_report(2, 16).check_bounds().is_err(), "its one antenna has voted twice");
+    assert!(gateway_report(1, 17).check_bounds().is_err());
 }

@@ -99,11 +99,8 @@ impl Request {
         use Request::*;
         match self {
             Stop { .. } | Tune { .. } | Status | LatestStatus | Why | Open { .. } | Renew { .. } => Ok(()),
-            DeclareAbsent { .. } | Probe { notice: None, .. } | Stored { .. } | FollowTables { .. } => Ok(()),
+            DeclareAbsent { .. } | Stored { .. } | FollowTables { .. } => Ok(()),
             Submitting { .. } => Ok(()),
-            Probe { notice: Some(notice), .. } => {
-                at_most("the size of a notice", notice.body.len(), MAX_NOTICE_BYTES)
-            }
             Gateway(report) => report.check_bounds(),
             Fill { gaps, .. } => {
                 at_most("the number of gaps to fill", gaps.len(), MAX_FILLS)?;

@@ -13,7 +13,6 @@ use retune_rights::limits::{
 use serde::{Deserialize, Serialize};
 
 use crate::wire::bounds::{Checked, at_most, encoded_bytes};
-pub use crate::wire::request::SourceProgress;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GatewayReport {
@@ -79,6 +78,17 @@ pub struct Progress {
     pub flags: SourceProgress,
     /// Whether a sound source could store more now: there is room, and no node has gone quiet or is in doubt.
     pub can_store: bool,
+}
+
+/// How one source of a slice is getting on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SourceProgress {
+    pub input: usize,
+    pub acknowledged: u64,
+    /// How long ago its present incarnation last reported. `None` if that is not connected.
+    pub silence: Option<Duration>,
+    pub is_absent: bool,
+    pub has_ended: bool,
 }
 
 /// Another gateway of the same slice.

@@ -4,9 +4,7 @@
 //! only on the run that it was meant for, and not after its client has given up.
 
 use std::ops::Range;
-use std::time::Duration;
 
-use bytes::Bytes;
 use retune_compiler::Plan;
 use retune_graph::{Position, Program, Slice};
 use serde::{Deserialize, Serialize};
@@ -71,12 +69,8 @@ pub enum Request {
     },
     Status,
     Why,
-    /// How the sources of exactly this range are getting on, in every input. It is cheap enough to ask often.
-    /// With a `notice`, which replaces the caller's last, the reply has the others of this range and its inputs.
-    Probe {
-        range: Range<usize>,
-        notice: Option<Notice>,
-    },
+    /// A gateway's report, which replaces its last. It is cheap enough to send often.
+    Gateway(Box<GatewayReport>),
 
     /// Starts a new incarnation of the source of `range`, which is along the input's first axis.
     /// A filler is let in only while the source is absent. All that the incarnation says later must carry `secret`.
@@ -178,8 +172,6 @@ pub enum Request {
     Submitting {
         run: RunId,
     },
-    /// A gateway's report, which replaces its last. It is cheap enough to send often.
-    Gateway(Box<GatewayReport>),
 }
 
 /// What a new incarnation of a source concludes from its recovery scan.
@@ -192,49 +184,6 @@ pub struct Adoption {
     pub write_offs: Option<ViewVersion>,
     /// Without one, only a member can write anything new.
     pub needs_jury: bool,
-}
-
-/// What a standby needs in order to tell whether the active source has failed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Probe {
-    pub sources: Vec<SourceProgress>,
-    /// Whether a sound source could store more now: there is room, and no node has gone quiet or is in doubt.
-    pub can_store: bool,
-    /// The slowest reader that holds input asks for nothing beyond this position. So more input there frees no room yet.
-    /// It counts as asking for the next token of a rare output, if it may be waiting for that.
-    pub wanted: u64,
-    pub notices: Vec<PostedNotice>,
-}
-
-/// What a gateway tells the others of its slice. The leader keeps it only in memory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Notice {
-    /// Those of its samples and its flags. Other inputs may have the same range, and are no business of its.
-    pub inputs: [usize; 2],
-    /// Whether it has samples that are not acknowledged. The slice does not count as absent meanwhile.
-    pub holds_samples: bool,
-    /// Only gateways read this.
-    pub body: Bytes,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PostedNotice {
-    /// The [`Origin::client`] that posted it.
-    pub author: u64,
-    pub age: Duration,
-    /// How long ago its author's connection closed, if it has.
-    pub hung_up_for: Option<Duration>,
-    pub body: Bytes,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct SourceProgress {
-    pub input: usize,
-    pub acknowledged: u64,
-    /// How long ago its present incarnation last reported. `None` if that is not connected.
-    pub silence: Option<Duration>,
-    pub is_absent: bool,
-    pub has_ended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -308,7 +257,7 @@ pub enum Reply {
     },
     Status(Box<Status>),
     Why(Vec<Decision>),
-    Probed(Probe),
+    Gateway(GatewayReply),
     /// The request is so old that the controller no longer knows whether it was carried out. It never will be again.
     OutcomeUnknown,
     /// Where a guest starts, or outputs end.
@@ -318,7 +267,6 @@ pub enum Reply {
     Stored {
         tokens: u64,
     },
-    Gateway(GatewayReply),
 }
 
 impl Request {
@@ -329,7 +277,6 @@ impl Request {
             Request::Status
                 | Request::LatestStatus
                 | Request::Why
-                | Request::Probe { .. }
                 | Request::Gateway(_)
                 | Request::Stored { .. }
                 | Request::FollowTables { .. }
@@ -347,7 +294,6 @@ impl Request {
         const FIXED_BYTES: usize = 2 << 10;
         FIXED_BYTES
             + match self {
-                Request::Probe { notice: Some(notice), .. } => notice.body.len(),
                 Request::Gateway(report) => report.memory_bytes(),
                 Request::Adopt { adoption, .. } => size_of_val(adoption.found.strays.as_slice()),
                 Request::Fill { gaps, .. } => size_of_val(gaps.as_slice()),
@@ -359,13 +305,8 @@ impl Request {
     pub fn right(&self) -> Right {
         use Request::*;
         match self {
-            Status
-            | LatestStatus
-            | Why
-            | Probe { notice: None, .. }
-            | Stored { .. }
-            | FollowTables { .. } => Right::Watch,
-            Probe { notice: Some(_), .. } | Gateway(_) => Right::Feed,
+            Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } => Right::Watch,
+            Gateway(_) => Right::Feed,
             Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
                 Right::Feed
             }

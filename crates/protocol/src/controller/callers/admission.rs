@@ -49,7 +49,7 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
             Ok(())
         }
         Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } | Gateway(_) => Ok(()),
-        Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } | Probe { .. } => Ok(()),
+        Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } => Ok(()),
     }
 }
 

@@ -3,7 +3,7 @@
 //! A leader cannot know that it still leads: another may have been elected while it was paused or cut off. But if a
 //! commit succeeds, no other leader had committed anything when that one began. So every reply, and the first view that
 //! a client gets, waits for a commit that began after it was asked for. [`Request::LatestStatus`] does not wait for a
-//! store that hangs, and its answer then says so. A gateway's probe, which is only advice, does not wait at all.
+//! store that hangs, and its answer then says so. A gateway's report, which is only advice, does not wait at all.
 
 use std::time::Duration;
 

@@ -11,7 +11,6 @@ pub mod disks;
 pub mod endings;
 mod gateways;
 mod inventory_poll;
-mod probes;
 pub mod sources;
 
 use std::time::Duration;
@@ -20,7 +19,6 @@ use self::absence::Absences;
 use self::dealer::Dealer;
 use self::gateways::Gateways;
 use self::inventory_poll::InventoryPolls;
-use self::probes::Notices;
 use crate::model::block::SourceId;
 use crate::model::deals::DealLog;
 use crate::model::view::View;
@@ -33,7 +31,6 @@ pub struct Ingest {
     dealer: Option<Dealer>,
     absences: Absences,
     inventory_polls: InventoryPolls,
-    notices: Notices,
     gateways: Gateways,
 }
 
@@ -44,14 +41,13 @@ impl Ingest {
             dealer: view.run_id().map(|run| Dealer::resume(run, deals, view.version().next().0, now)),
             absences: Absences::of_new_leader(now),
             inventory_polls: InventoryPolls::default(),
-            notices: Notices::default(),
             gateways: Gateways::default(),
         }
     }
 
     /// Forgets what belongs to the run that has been stopped. The dealer goes on until the stop is committed.
     pub fn end_run(&mut self) {
-        (self.absences, self.inventory_polls, self.notices, self.gateways) = Default::default();
+        (self.absences, self.inventory_polls, self.gateways) = Default::default();
     }
 
     /// Records a source's report. `has_advanced` says that more of its tokens are acknowledged than before.
@@ -72,8 +68,7 @@ impl Ingest {
         self.absences.discount(pause);
     }
 
-    pub fn lost(&mut self, now: Time, link: Link) {
-        self.notices.lost(now, link);
+    pub fn lost(&mut self, link: Link) {
         self.gateways.lost(link);
     }
 }

@@ -83,14 +83,6 @@ impl Controller {
                 return Ok(Some(Reply::Status(Box::new(self.status()))));
             }
             Request::Why => return Ok(Some(Reply::Why(self.why()))),
-            Request::Probe { range, notice } => {
-                return Ok(Some(Reply::Probed(self.ingest.probe(
-                    observed!(self),
-                    pending,
-                    range,
-                    notice,
-                )?)));
-            }
             Request::Gateway(report) => {
                 let reply = self.ingest.hear_gateway(observed!(self), pending.link, *report)?;
                 return Ok(Some(Reply::Gateway(reply)));
