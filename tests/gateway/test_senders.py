@@ -6,6 +6,7 @@ import struct
 import subprocess
 import time
 import urllib.request
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -96,6 +97,20 @@ def assert_all_is_salvaged(bed, gateway, packets):
     assert not stop_and_audit(bed, [], gateway).any()
     assert set(packets) <= set(salvaged_packets(gateway.salvage)), gateway.counts
     assert len({it["sender"] for it in gateway.counts["unusable_senders"]}) == 2, gateway.counts
+
+
+def test_the_sender_in_the_manual_works(bed):
+    gateway, names = start(bed), {}
+    example = (
+        (Path(__file__).parents[2] / "docs/gateway.md").read_text().split("```python")[1].split("```")[0]
+    )
+    before, after = example.split('("10.0.0.5", 7148)')
+
+    for antenna in range(2):
+        exec(before + repr(gateway.address) + after.replace("value=7", f"value={antenna}"), names)
+        names["send"](0, SAMPLES[:, antenna : antenna + 1].copy())
+
+    assert_all_is_stored(bed, gateway)
 
 
 @pytest.mark.parametrize("data", ["all", "stale"], ids=["control", "default"])
