@@ -8,18 +8,24 @@ use std::time::Duration;
 use crate::Time;
 use crate::machine::ms;
 use crate::model::view::Watermarks;
+use crate::token_bucket::TokenBucket;
 
-/// Broadcasts may send 2,000 updates a second, after a burst of two seconds' worth.
-const TIME_PER_UPDATE: Duration = Duration::from_micros(500);
+/// Broadcasts may send so many updates a second, after a burst of two seconds' worth.
+const UPDATES_PER_SECOND: f64 = 2000.0;
 const BURST: Duration = ms(2000);
 
-/// A token bucket, kept as the time at which it would be full again.
-#[derive(Default)]
+/// Whether a broadcast is waiting, and how many more updates may be sent.
 pub(in crate::controller) struct Broadcasts {
     is_wanted: bool,
-    full_at: Time,
+    budget: TokenBucket,
     /// The least that the horizon has been ahead of the input, since it was last worth a broadcast.
     horizon_lead: u64,
+}
+
+impl Default for Broadcasts {
+    fn default() -> Broadcasts {
+        Broadcasts { is_wanted: false, budget: TokenBucket::new(UPDATES_PER_SECOND, BURST), horizon_lead: 0 }
+    }
 }
 
 impl Broadcasts {
@@ -43,10 +49,10 @@ impl Broadcasts {
 
     /// Whether to send one to so many callers now.
     pub fn take(&mut self, now: Time, callers: usize) -> bool {
-        let is_due = self.is_wanted && self.full_at <= now + BURST;
+        let is_due = self.is_wanted && self.budget.has_credit(now);
         if is_due {
-            (self.is_wanted, self.full_at) =
-                (false, self.full_at.max(now) + TIME_PER_UPDATE * callers as u32);
+            self.is_wanted = false;
+            self.budget.spend(now, callers);
         }
         is_due
     }

@@ -5,38 +5,31 @@
 //! a client gets, waits for a commit that began after it was asked for. [`Request::LatestStatus`] does not wait for a
 //! store that hangs, and its answer then says so. A gateway's report, which is only advice, does not wait at all.
 
-use std::time::Duration;
-
 use super::Callers;
 use crate::controller::TICK;
 use crate::controller::observed::Observed;
 use crate::controller::requests::Pending;
 use crate::controller::waiting::is_store_hung;
+use crate::token_bucket::TokenBucket;
 use crate::wire::request::Request;
 use crate::{Right, Time, ViewVersion};
 
 /// So many commits are made at once for callers who change nothing. After that they share one for each tick.
 const BURST: u32 = 40;
 
-/// The commits that are made only as proof.
-#[derive(Default)]
-pub struct Confirmations {
-    /// A token bucket, kept as the time at which it would be full again.
-    full_at: Time,
-}
+/// Limits the commits that are made only as proof.
+pub struct Confirmations(TokenBucket);
 
-impl Confirmations {
-    fn may_commit_at_once(&mut self, now: Time) -> bool {
-        let has_token = self.full_at <= now + TICK * BURST;
-        self.full_at = self.full_at.max(now) + if has_token { TICK } else { Duration::ZERO };
-        has_token
+impl Default for Confirmations {
+    fn default() -> Confirmations {
+        Confirmations(TokenBucket::new(1.0 / TICK.as_secs_f64(), TICK * BURST))
     }
 }
 
 impl Callers {
     /// Whether a commit that is needed only as proof may be made before the next tick.
     pub fn may_confirm_at_once(&mut self, now: Time) -> bool {
-        self.confirmations.may_commit_at_once(now)
+        self.confirmations.0.take(now)
     }
 
     /// Holds a query until `version` is committed or, if it `is_due`, only until its turn comes.

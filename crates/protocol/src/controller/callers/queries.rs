@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use crate::controller::Pending;
 use crate::machine::ms;
+use crate::token_bucket::TokenBucket;
 use crate::wire::request::Request;
 use crate::{Link, Right, Time, ViewVersion};
 
-/// Each right but a member's gets one of so many parts of the time.
-const TIME_PARTS: u32 = 5;
+/// Each right but a member's gets this share of the time.
+const SHARE_OF_TIME: f64 = 0.2;
 /// It saves up for this long.
 const BURST: Duration = ms(100);
 /// An answer that seems to have taken longer was interrupted by a pause of the process.
@@ -31,13 +32,23 @@ pub(in crate::controller) struct Queries {
 }
 
 /// Each query comes with the version that must be committed first.
-#[derive(Default)]
 struct Queue {
     held: Vec<(ViewVersion, Pending)>,
     due: VecDeque<(ViewVersion, Pending)>,
     bytes: usize,
-    /// A token bucket, kept as the time at which it would be full again.
-    full_at: Time,
+    /// The leader's time that these queries may take, in microseconds.
+    budget: TokenBucket,
+}
+
+impl Default for Queue {
+    fn default() -> Queue {
+        Queue {
+            held: Vec::new(),
+            due: VecDeque::new(),
+            bytes: 0,
+            budget: TokenBucket::new(1e6 * SHARE_OF_TIME, BURST),
+        }
+    }
 }
 
 impl Queries {
@@ -67,10 +78,10 @@ impl Queries {
     pub fn next(&mut self, now: Time) -> Option<(Right, ViewVersion, Pending)> {
         if let Some((right, began)) = self.unpaid.take() {
             let queue = self.queues.entry(right).or_default();
-            queue.full_at = queue.full_at.max(began) + now.saturating_sub(began).min(MAX_CHARGE) * TIME_PARTS;
+            queue.budget.spend(began, now.saturating_sub(began).min(MAX_CHARGE).as_micros() as usize);
         }
         self.drop_orphans();
-        let has_turn = |queue: &Queue| !queue.due.is_empty() && queue.full_at <= now + BURST;
+        let has_turn = |queue: &Queue| !queue.due.is_empty() && queue.budget.has_credit(now);
         let (&right, _) = self.queues.iter().rfind(|(_, queue)| has_turn(queue))?;
         self.unpaid = Some((right, now));
         self.next_of(right).map(|(version, query)| (right, version, query))

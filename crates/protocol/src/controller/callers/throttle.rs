@@ -8,30 +8,32 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Callers;
+use crate::Right;
 use crate::controller::observed::Observed;
 use crate::machine::ms;
+use crate::token_bucket::TokenBucket;
 use crate::wire::bounds::encoded_bytes;
-use crate::{Right, Time};
 
 const BYTES_PER_SECOND: f64 = 500e3;
 /// A right may use the allowance of this long at once.
 const BURST: Duration = ms(4000);
 
-/// A token bucket for each right, kept as the time at which it would be full again.
+/// A token bucket for each right.
 #[derive(Default)]
-pub struct Throttle(BTreeMap<Right, Time>);
+pub struct Throttle(BTreeMap<Right, TokenBucket>);
 
 impl Callers {
     /// Whether a request that needs `right` may have a commit of its own. If so, it is charged for that.
     pub fn may_act_at_once(&mut self, seen: Observed, right: Right) -> bool {
-        let (view, full_at) = (&seen.log.draft.view, self.throttle.0.entry(right).or_default());
+        let view = seen.view();
+        let bucket = self.throttle.0.entry(right).or_insert(TokenBucket::new(BYTES_PER_SECOND, BURST));
         let bytes = match right {
-            _ if *full_at > seen.now + BURST => return false,
+            _ if !bucket.has_credit(seen.now) => return false,
             Right::Feed => encoded_bytes(&(&*view.sources, &*view.feed_ledger)),
             Right::Read => encoded_bytes(&(&*view.subscriptions, &*view.read_ledger)),
             _ => 0,
         };
-        *full_at = seen.now.max(*full_at) + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+        bucket.spend(seen.now, bytes);
         true
     }
 }
@@ -46,7 +48,7 @@ mod tests {
     use crate::model::view::{Head, RunId, View};
     use crate::wire::report::ClientReport;
     use crate::wire::request::{Origin, Request};
-    use crate::{Link, Message, Net, StateMachine};
+    use crate::{Link, Message, Net, StateMachine, Time};
 
     /// Makes the request once a millisecond for five seconds. Returns the bytes committed, and the number of replies.
     fn flood(request: Request) -> (usize, u64) {
