@@ -152,6 +152,7 @@ fn view() -> View {
             "horizon": 321, "live_frame": 322, "window": 323, "snapshot": [324], "saving": [325, [326]],
             "fault": fault(), "last_expulsion": 327, "last_forgotten": 328,
         })),
+        is_stopping: section(json!(true)),
         control_ledger: section(requests(321)),
         feed_ledger: section(requests(322)),
         read_ledger: section(requests(323)),

@@ -16,7 +16,8 @@ pub struct Question {
     /// When the inventory poll began, by the leader's clock. The answer repeats it.
     pub began: Time,
     pub run: RunId,
-    /// A node answers only under a view that is at least this new.
+    /// A node answers only under a view that is at least this new. If that says that the run is stopping, the node
+    /// takes no new input, so its answer stays true.
     pub version: ViewVersion,
     /// For each source, the tokens that the leader already knows to be acknowledged.
     pub known: Vec<u64>,
@@ -24,9 +25,6 @@ pub struct Question {
     pub probed: Vec<(SourceId, u64)>,
     /// What sources say that their recovery scans found.
     pub claims: Vec<(SourceId, Adopted)>,
-    /// A node that has answered takes no new input until it has this version of the view. So the answer stays true
-    /// for a decision that is committed in this version or an earlier one.
-    pub sealed_until: ViewVersion,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

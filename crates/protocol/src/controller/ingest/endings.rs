@@ -33,7 +33,8 @@ impl Ingest {
         };
         check_all_is_read(seen, &stored)?;
         // Or a source could be acknowledged between the nodes' answers and their news of the stop.
-        if self.seal_input(seen, since) {
+        pending.holds_input = true;
+        if self.is_input_final(seen, since) {
             Ok(true)
         } else {
             self.await_inventory_poll(seen, since).and(Ok(false))

@@ -29,10 +29,6 @@ use crate::{Link, Time, ViewVersion};
 
 /// An operator's request waits this long for the nodes, which outlasts a change of leader, and is then refused.
 const INVENTORY_POLL_TIMEOUT: Duration = ms(10_000);
-/// A seal outlasts so many commits of other things, which may come while the nodes answer. Each time that this proves
-/// too few, it is doubled.
-const MIN_SEALED_VERSIONS: u64 = 2;
-const MAX_SEALED_VERSIONS: u64 = 64;
 /// An inventory poll checks no further claim once it has so many stretches to send. The others wait for the next.
 const MAX_CLAIMED_STRETCHES: usize = 4096;
 
@@ -41,15 +37,10 @@ const MAX_CLAIMED_STRETCHES: usize = 4096;
 pub struct InventoryPolls {
     newest: Option<InventoryPoll>,
     is_wanted: bool,
-    is_seal_wanted: bool,
     /// The tokens that the next is to probe.
     to_probe: BTreeSet<(SourceId, u64)>,
     /// The recovery scans that it is to check.
     claims: BTreeMap<SourceId, Adopted>,
-    /// The last version for which any inventory poll has sealed the nodes.
-    sealed_until: ViewVersion,
-    /// How many versions the last seal was for, while a stop still waits.
-    sealed_versions: u64,
 }
 
 pub struct InventoryPoll {
@@ -251,12 +242,17 @@ impl Ingest {
         Ok(Some(Reply::Stored { tokens }))
     }
 
-    /// Whether [`Self::stored_since`] is still true when the draft is committed. If not, has the nodes sealed.
-    pub(super) fn seal_input(&mut self, seen: Observed, since: Time) -> bool {
-        let is_sealed = knows_all_input(seen, seen.running())
-            || self.inventory_poll(seen, since).is_some_and(|it| it.question.sealed_until >= seen.log.next());
-        self.inventory_polls.is_seal_wanted |= !is_sealed;
-        is_sealed
+    /// Whether [`Self::stored_since`] will stay true, because the nodes have answered under a view that says that the
+    /// run is stopping, and every view since has said so. If they have yet to, this has them asked again.
+    pub(super) fn is_input_final(&mut self, seen: Observed, since: Time) -> bool {
+        if knows_all_input(seen, seen.running()) {
+            return true;
+        }
+        let is_stopping = &seen.view().is_stopping;
+        let has_asked =
+            self.inventory_poll(seen, since).is_some_and(|it| it.question.version >= is_stopping.changed);
+        self.inventory_polls.is_wanted |= !has_asked || !**is_stopping;
+        **is_stopping && has_asked
     }
 
     /// What becomes of an operator's request that has waited for an inventory poll from `since` until now.
@@ -276,18 +272,10 @@ impl Ingest {
     fn begin_inventory_poll(
         &mut self,
         seen: Observed,
-        seals: bool,
+
         to_probe: BTreeSet<(SourceId, u64)>,
         claims: BTreeMap<SourceId, Adopted>,
     ) {
-        let inventory_polls = &mut self.inventory_polls;
-        if seals {
-            inventory_polls.sealed_versions =
-                (2 * inventory_polls.sealed_versions).clamp(MIN_SEALED_VERSIONS, MAX_SEALED_VERSIONS);
-            inventory_polls.sealed_until = inventory_polls
-                .sealed_until
-                .max(ViewVersion(seen.log.next().0 + inventory_polls.sealed_versions));
-        }
         let (view, run) = (seen.view(), seen.running());
         let mut stretches = 0;
         let claims = claims.into_iter().take_while(|(_, claim)| {
@@ -302,7 +290,6 @@ impl Ingest {
             known: (0..view.sources.len()).map(|source| seen.acknowledged(run, source)).collect(),
             probed: to_probe.into_iter().collect(),
             claims: claims.collect(),
-            sealed_until: self.inventory_polls.sealed_until,
         };
         self.inventory_polls.newest = Some(InventoryPoll::new(question, &view.roster, view.roster.changed));
     }
@@ -313,21 +300,12 @@ impl Ingest {
         inventory_polls.newest.take_if(|inventory_poll| inventory_poll.roster != view.roster.changed);
         // Or a stream of requests would keep a slow inventory poll from ever ending.
         let is_free = inventory_polls.newest.as_ref().is_none_or(|it| it.has_heard_the_living(&view.roster));
-        let (is_wanted, seals) = (
-            std::mem::take(&mut inventory_polls.is_wanted),
-            std::mem::take(&mut inventory_polls.is_seal_wanted),
-        );
+        let is_wanted = std::mem::take(&mut inventory_polls.is_wanted);
         let to_probe = std::mem::take(&mut inventory_polls.to_probe);
         let claims = std::mem::take(&mut inventory_polls.claims);
-        if is_free && (is_wanted || seals) && seen.log.draft.run.is_some() {
-            self.begin_inventory_poll(seen, seals, to_probe, claims);
+        if is_free && is_wanted && seen.log.draft.run.is_some() {
+            self.begin_inventory_poll(seen, to_probe, claims);
         }
-    }
-
-    /// Call while no stop waits. Returns whether the nodes are still sealed in this `version` of the view.
-    pub fn lift_seal(&mut self, version: ViewVersion) -> bool {
-        self.inventory_polls.sealed_versions = 0;
-        version <= self.inventory_polls.sealed_until
     }
 
     /// Returns the question of the inventory poll under way, and the links of the nodes to send it to now.
@@ -382,7 +360,6 @@ mod tests {
             known: vec![0],
             probed: vec![(0, 22), (0, 25), (0, 30)],
             claims: Vec::new(),
-            sealed_until: ViewVersion(0),
         };
         let mut inventory_poll = InventoryPoll::new(question, roster, ViewVersion(1));
         for &node in nodes {

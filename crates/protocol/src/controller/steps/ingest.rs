@@ -19,7 +19,7 @@ use crate::model::frames::frame_tokens;
 use crate::model::view::{Jury, Roster, RunId, SourceEntry};
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::Load;
-use crate::wire::request::{Adoption, Reply, Request, RequestError};
+use crate::wire::request::{Adoption, Reply, RequestError};
 use crate::{Incarnation, Link, Secret, Time};
 
 impl Controller {
@@ -245,16 +245,18 @@ impl Controller {
 
     /// Begins an inventory poll if one is wanted, and asks the nodes that have yet to answer.
     pub(in crate::controller) fn take_inventory_poll(&mut self) {
+        self.update_is_stopping();
         self.ingest.begin_wanted_poll(observed!(self));
-        // Only commits lift a seal, and a stream that is held up by one moves no mark.
-        if !self.is_stopping() && self.ingest.lift_seal(self.log.next()) {
-            edit!(self, marks);
-        }
         self.ask_nodes();
     }
 
-    fn is_stopping(&self) -> bool {
-        self.callers.pending().iter().any(|pending| matches!(pending.request, Request::Stop { .. }))
+    /// Makes the view say that the run is stopping for exactly as long as a `stop` needs that. A new leader has no such
+    /// request, so it clears what the last one left.
+    fn update_is_stopping(&mut self) {
+        let is_stopping = self.callers.pending().iter().any(|pending| pending.holds_input);
+        if *self.view().is_stopping != is_stopping {
+            *edit!(self, is_stopping) = is_stopping;
+        }
     }
 
     fn ask_nodes(&mut self) {

@@ -192,6 +192,7 @@ impl Controller {
         *edit!(self, plans) = Default::default();
         *edit!(self, placements) = Default::default();
         *edit!(self, marks) = Default::default();
+        *edit!(self, is_stopping) = false;
         edit!(self, sources).clear();
         edit!(self, tables).clear();
         edit!(self, subscriptions).clear();

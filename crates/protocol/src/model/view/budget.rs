@@ -75,6 +75,7 @@ impl View {
             tables,
             subscriptions,
             marks,
+            is_stopping,
             control_ledger,
             feed_ledger,
             read_ledger,
@@ -93,7 +94,7 @@ impl View {
         }
         at_most(
             "the size of the rest of the view",
-            encoded_bytes(&(lineage, marks, following)),
+            encoded_bytes(&(lineage, marks, is_stopping, following)),
             MAX_OTHER_BYTES,
         )
     }

@@ -137,6 +137,8 @@ sections! {
     tables: Vec<TableEntry>,
     subscriptions: Vec<Subscription>,
     marks: Watermarks,
+    // Set while a plain `stop` makes sure that nothing is unread. Nodes take no new input meanwhile.
+    is_stopping: bool,
     // One for each right, so that a flood of one kind of request cannot evict the others.
     control_ledger: RequestLog,
     feed_ledger: RequestLog,
@@ -189,6 +191,7 @@ impl View {
             &self.amendments.changed,
             &self.plans.changed,
             &self.placements.changed,
+            &self.is_stopping.changed,
         ];
         changes
             .into_iter()

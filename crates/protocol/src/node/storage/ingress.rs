@@ -100,7 +100,7 @@ impl Storage {
         let (Key::Input { frame, source }, Some(run)) = (label.key, &cx.agent.resolved.run) else {
             return Ok(());
         };
-        if replicated < label.len && self.respondent.is_sealed(cx.agent.view().version()) {
+        if replicated < label.len && *cx.agent.view().is_stopping {
             return Err(Refusal::NotNow);
         }
         let entry = cx.agent.view().sources.get(source).ok_or(Refusal::NotNow)?;

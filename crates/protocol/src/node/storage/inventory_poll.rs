@@ -12,26 +12,18 @@ use crate::model::frames::{block_name, frame_of};
 use crate::node::Context;
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::report::SourceReport;
-use crate::{Link, Message, Time, ViewVersion};
+use crate::{Link, Message, Time};
 
 /// An answer lists so many stretches exactly, and at most one more for each source.
 const MAX_STRETCHES: usize = 4096;
 /// A source that waits says so several times in this time.
 const WAITING_TIMEOUT: Duration = ms(1000);
 
-/// What a node remembers for inventory polls, and from them.
+/// What a node remembers for inventory polls.
 #[derive(Default)]
 pub(super) struct Respondent {
     /// When each source last said that it waits for the cluster.
     waiting: BTreeMap<SourceId, Time>,
-    sealed_until: ViewVersion,
-}
-
-impl Respondent {
-    /// Whether new input must be refused under this version of the view.
-    pub fn is_sealed(&self, version: ViewVersion) -> bool {
-        version < self.sealed_until
-    }
 }
 
 impl Storage {
@@ -92,7 +84,6 @@ impl Storage {
         let omitted = omitted.into_iter().collect();
 
         let (now, respondent) = (cx.agent.now, &mut self.respondent);
-        respondent.sealed_until = respondent.sealed_until.max(question.sealed_until);
         respondent.waiting.retain(|_, heard| now < *heard + WAITING_TIMEOUT);
         let waiting = respondent.waiting.keys().copied().collect();
         cx.agent.send(
