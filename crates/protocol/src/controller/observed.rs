@@ -89,3 +89,42 @@ impl<'a> Observed<'a> {
         if rest == 0 { listed } else { format!("{listed} and {rest} more") }
     }
 }
+
+/// What [`Observed`] borrows, so that a part can be tested without a controller.
+#[cfg(test)]
+pub struct Scene {
+    pub now: Time,
+    pub log: Log,
+    pub membership: Membership,
+    pub progress: StreamProgress,
+}
+
+#[cfg(test)]
+impl Scene {
+    /// A leader has taken over `view` and made its first commit, but has heard from nobody.
+    pub fn new(view: View) -> Scene {
+        let now = Time::ZERO;
+        let (membership, progress) =
+            (Membership::new(now, &view.roster), StreamProgress::new(now, &view.following));
+        let mut scene = Scene { now, log: Log::new(view, crate::fixture::build), membership, progress };
+        scene.commit();
+        scene
+    }
+
+    pub fn commit(&mut self) {
+        super::log::edit!(self, marks);
+        self.log.commit(self.now).expect("the draft has changed");
+        self.log.confirm();
+    }
+
+    /// A node reports, on the link that has its own number.
+    pub fn hear(&mut self, node: u32, mut report: crate::wire::report::NodeReport) {
+        report.run = self.log.draft.view.run_id();
+        self.membership.connected(self.now, NodeId(node), crate::Link::Caller(node.into()));
+        self.membership.hear(self.now, NodeId(node), None, report);
+    }
+
+    pub fn seen(&self) -> Observed<'_> {
+        observed!(self)
+    }
+}

@@ -168,3 +168,60 @@ impl Callers {
         self.links.entry(link).or_insert(Caller { have, ..Caller::default() })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Message;
+    use crate::controller::observed::Scene;
+    use crate::fixture;
+    use crate::wire::request::{Origin, Request};
+
+    const CLIENT: Link = Link::Caller(1);
+    const NODE: Link = Link::Caller(2);
+
+    fn sent(callers: &mut Callers) -> Vec<(Link, Message)> {
+        let messages = std::iter::from_fn(|| match callers.poll()? {
+            Net::Send { link, message, .. } => Some((link, message)),
+            Net::Close(link) => panic!("{link:?} was closed"),
+        });
+        messages.collect()
+    }
+
+    fn request(link: Link) -> Pending {
+        let origin = Origin { client: 1, version: Default::default(), run: None };
+        Pending::new(Time::ZERO, link, 7, origin, Request::Tune { on: true })
+    }
+
+    #[test]
+    fn a_reply_waits_for_its_commit_and_follows_the_view() {
+        let (mut scene, mut callers) = (Scene::new(fixture::view()), Callers::default());
+        callers.hear_client(scene.now, CLIENT, Head::default(), None);
+        callers.owe(scene.log.next(), &request(CLIENT), Ok(Reply::Done));
+        callers.broadcast(scene.seen());
+        assert!(sent(&mut callers).is_empty());
+        scene.commit();
+        callers.broadcast(scene.seen());
+        let sent = sent(&mut callers);
+        assert!(matches!(sent[..], [(CLIENT, Message::Update(_)), (CLIENT, Message::Reply { id: 7, .. })]));
+    }
+
+    #[test]
+    fn nodes_get_a_new_view_before_clients() {
+        let (scene, mut callers) = (Scene::new(fixture::view()), Callers::default());
+        callers.hear_client(scene.now, CLIENT, Head::default(), None);
+        callers.set_node(NODE, Head::default(), Some(NodeId(0)));
+        callers.committed(&fixture::view(), &scene.log);
+        callers.broadcast(scene.seen());
+        assert!(sent(&mut callers).iter().map(|(link, _)| *link).eq([NODE, CLIENT]));
+    }
+
+    #[test]
+    fn a_lost_link_takes_only_its_own_requests_with_it() {
+        let mut callers = Callers::default();
+        callers.set_node(NODE, Head::default(), Some(NodeId(0)));
+        [CLIENT, NODE].into_iter().for_each(|link| callers.keep_waiting(request(link)));
+        assert_eq!(callers.lost(NODE), Some(NodeId(0)));
+        assert!(callers.pending().iter().map(|pending| pending.link).eq([CLIENT]));
+    }
+}

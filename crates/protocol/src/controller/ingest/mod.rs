@@ -72,3 +72,79 @@ impl Ingest {
         self.gateways.lost(link);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use retune_compiler::NodeId;
+
+    use super::*;
+    use crate::controller::log::edit;
+    use crate::controller::observed::Scene;
+    use crate::controller::requests::Pending;
+    use crate::fixture;
+    use crate::machine::ms;
+    use crate::wire::inventory_poll::Answer;
+    use crate::wire::request::{Origin, Request, RequestError};
+
+    /// A plain `stop` of a run that has three nodes and one open source.
+    struct Stop {
+        scene: Scene,
+        ingest: Ingest,
+        pending: Pending,
+    }
+
+    impl Stop {
+        /// The nodes have said once that they hold nothing.
+        fn after_first_poll() -> Stop {
+            let view = View { roster: fixture::view().roster, ..fixture::view_with_sources(1, 100) };
+            let origin = Origin { client: 1, version: view.version(), run: view.run_id() };
+            let pending =
+                Pending::new(Time::ZERO, Link::Caller(9), 1, origin, Request::Stop { discard_unread: false });
+            let mut stop = Stop {
+                ingest: Ingest::new(Time::ZERO, &view, DealLog::default()),
+                scene: Scene::new(view),
+                pending,
+            };
+            assert_eq!((stop.may_act(), stop.pending.holds_input), (Ok(false), false));
+            assert_eq!((stop.poll(0), stop.pending.holds_input), (Ok(false), true));
+            stop
+        }
+
+        fn may_act(&mut self) -> Result<bool, RequestError> {
+            self.ingest.may_stop(self.scene.seen(), &mut self.pending)
+        }
+
+        fn commit_is_stopping(&mut self, is_stopping: bool) {
+            *edit!(self.scene, is_stopping) = is_stopping;
+            self.scene.commit();
+        }
+
+        /// Takes the poll that is wanted, in which every node shows so many tokens, and tries the request again.
+        fn poll(&mut self, tokens: u64) -> Result<bool, RequestError> {
+            self.scene.now += ms(50);
+            self.ingest.begin_wanted_poll(self.scene.seen());
+            let answer = Answer { began: self.scene.now, held: vec![(0, 0..tokens)], ..Answer::default() };
+            (0..3).for_each(|node| _ = self.ingest.hear_answer(NodeId(node), answer.clone()));
+            self.may_act()
+        }
+    }
+
+    #[test]
+    fn a_stop_acts_only_on_answers_since_which_the_nodes_have_taken_no_input() {
+        let mut stop = Stop::after_first_poll();
+        stop.commit_is_stopping(true);
+        assert_eq!([stop.may_act(), stop.poll(0)], [Ok(false), Ok(true)]);
+        for is_stopping in [false, true] {
+            stop.commit_is_stopping(is_stopping);
+            assert_eq!(stop.may_act(), Ok(false));
+        }
+        assert_eq!(stop.poll(0), Ok(true));
+    }
+
+    #[test]
+    fn input_that_is_stored_after_the_first_poll_refuses_the_stop() {
+        let mut stop = Stop::after_first_poll();
+        stop.commit_is_stopping(true);
+        assert!(stop.poll(8).unwrap_err().to_string().starts_with("8 tokens of `y` have not been read"));
+    }
+}

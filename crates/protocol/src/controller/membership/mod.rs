@@ -104,3 +104,45 @@ impl Membership {
         self.detector.check(now, &Vec::from_iter(roster.alive()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::observed::Scene;
+    use crate::fixture;
+    use crate::machine::ms;
+    use crate::wire::report::DiskCondition;
+
+    #[test]
+    fn only_the_silent_node_is_found_to_have_failed() {
+        let mut scene = Scene::new(fixture::view());
+        scene.hear(2, NodeReport::default());
+        let failed = (1..1200).find_map(|tick| {
+            scene.now = ms(50 * tick);
+            (0..2).for_each(|node| scene.hear(node, NodeReport::default()));
+            let failed =
+                scene.membership.detect_failures(scene.now, Duration::ZERO, &scene.log.committed.roster);
+            (!failed.is_empty()).then_some(failed)
+        });
+        assert_eq!(failed, Some(vec![NodeId(2)]));
+    }
+
+    #[test]
+    fn a_report_does_not_outlive_the_process_that_made_it() {
+        let mut scene = Scene::new(fixture::view());
+        scene.hear(0, NodeReport::default());
+        assert!(scene.seen().report(NodeId(0)).is_some());
+        scene.membership.restarted(scene.now, NodeId(0));
+        assert!(scene.seen().report(NodeId(0)).is_none());
+    }
+
+    #[test]
+    fn a_node_is_readmitted_only_once_its_disk_is_sound() {
+        let mut scene = Scene::new(fixture::view());
+        let readmitted = [DiskCondition::OnProbation, DiskCondition::Sound].map(|disk| {
+            scene.hear(0, NodeReport { disk, ..NodeReport::default() });
+            scene.membership.readmit(scene.now, NodeId(0))
+        });
+        assert_eq!(readmitted, [false, true]);
+    }
+}

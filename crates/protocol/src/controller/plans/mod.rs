@@ -71,3 +71,62 @@ impl Switcher {
         self.order.is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use retune_compiler::NodeId;
+
+    use super::switch::Advance;
+    use super::*;
+    use crate::controller::background_jobs::{BackgroundJobs, Purpose};
+    use crate::controller::log::edit;
+    use crate::controller::observed::Scene;
+    use crate::fixture;
+    use crate::machine::ms;
+    use crate::wire::report::NodeReport;
+
+    /// Proposes the fixture's plan again, for its three nodes. Returns the report of a node that has prepared it too.
+    fn proposed() -> (Scene, Switcher, NodeReport) {
+        let (mut scene, mut switcher) = (Scene::new(fixture::view()), Switcher::new(Time::ZERO));
+        let plans = edit!(scene, plans);
+        let entry = plans.proposed.insert(plans.log[0].clone());
+        entry.epoch = entry.epoch.next();
+        let epoch = entry.epoch;
+        switcher.begin_preparation(scene.seen(), epoch, (0..3).map(NodeId).collect(), String::new());
+        (scene, switcher, NodeReport { prepared: epoch, ..NodeReport::default() })
+    }
+
+    #[test]
+    fn a_plan_is_committed_once_its_last_node_has_prepared() {
+        let ((mut scene, mut switcher, ready), mut jobs) = (proposed(), BackgroundJobs::default());
+        (0..3).for_each(|node| scene.hear(node, NodeReport::default()));
+        let commits = [0, 1, 2].map(|node| {
+            scene.hear(node, ready.clone());
+            matches!(switcher.advance(scene.seen(), &mut jobs), Advance::Commit)
+        });
+        assert_eq!(commits, [false, false, true]);
+    }
+
+    #[test]
+    fn a_plan_is_placed_again_without_a_node_that_has_had_its_time() {
+        let ((mut scene, mut switcher, ready), mut jobs) = (proposed(), BackgroundJobs::default());
+        let is_placing = [0, 2000, 4000].map(|now| {
+            scene.now = ms(now);
+            (0..2).for_each(|node| scene.hear(node, ready.clone()));
+            scene.hear(2, NodeReport::default());
+            assert!(matches!(switcher.advance(scene.seen(), &mut jobs), Advance::Wait));
+            jobs.is_running(Purpose::Membership)
+        });
+        assert_eq!(is_placing, [false, false, true]);
+    }
+
+    #[test]
+    fn no_other_plan_is_made_until_the_proposal_has_gone() {
+        for end in [Switcher::withdraw, Switcher::end_run] {
+            let ((scene, mut switcher, _), jobs) = (proposed(), BackgroundJobs::default());
+            assert!(!switcher.may_replan(scene.now, &jobs));
+            end(&mut switcher);
+            assert!(switcher.may_replan(scene.now, &jobs));
+        }
+    }
+}

@@ -115,3 +115,49 @@ impl StreamProgress {
         self.flow.delivery.record(now, delivered.unwrap_or(marks.floor).min(marks.ingested));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::observed::Scene;
+    use crate::fixture;
+    use crate::settings::CONTACT_TIMEOUT;
+
+    #[test]
+    fn an_acknowledgement_is_never_taken_back_within_its_run() {
+        let mut scene = Scene::new(fixture::view_with_sources(1, 100));
+        let acknowledged = |scene: &Scene| scene.seen().acknowledged(scene.seen().running(), 0);
+        assert_eq!([40, 24, 40].map(|tokens| scene.progress.acknowledge(0, tokens)), [true, false, false]);
+        assert_eq!(acknowledged(&scene), 40);
+        scene.progress.end_run();
+        assert_eq!(acknowledged(&scene), 0);
+    }
+
+    #[test]
+    fn no_reported_position_is_believed_beyond_the_input() {
+        let Scene { now, log, mut progress, .. } = Scene::new(fixture::view());
+        let marks = Watermarks { ingested: Position(80), ..Watermarks::default() };
+        progress.move_frontier(&log.draft.run.unwrap().graph, marks.ingested);
+        progress.note_next_frame(u64::MAX, fixture::FRAME);
+        progress.measure(now, &marks, Some(Position(u64::MAX)), Position(u64::MAX));
+        let Flow { frontier, next_frame, state, delivery, .. } = progress.flow();
+        assert_eq!([Position(next_frame * fixture::FRAME), state.position()], [frontier.position(); 2]);
+        assert_eq!(delivery.position(), marks.ingested);
+    }
+
+    #[test]
+    fn a_client_outlasts_a_run_but_not_its_own_silence() {
+        let mut scene = Scene::new(fixture::view());
+        scene.progress.keep_report(
+            scene.now,
+            Link::Caller(9),
+            Default::default(),
+            false,
+            ClientReport::Nothing,
+        );
+        scene.progress.end_run();
+        assert_eq!(scene.seen().clients().count(), 1);
+        scene.now += CONTACT_TIMEOUT;
+        assert_eq!(scene.seen().clients().count(), 0);
+    }
+}
