@@ -15,6 +15,7 @@ the stored tokens of each input. If two nodes give no word for 10 s, they refuse
 A source could still be acknowledged between a node's answer and its news of the stop. So a `stop` that finds nothing unread takes a second census, which *seals*
 the nodes: they refuse new input until their view has a stated version, and the stop may be committed only up to that version. If it is refused instead, the next few
 commits lift the seal. A removal needs no seal, since later input is rightly beyond its end.
+A committed flag has since [replaced the stated version](../reshaping.md#the-seal).
 
 **Tests.** In `tests/regressions`: `control/test_new_leader.py`, `control/test_stop_of_unread_input.py`, `control/test_stop_in_a_stall.py` and
 `control/test_lagging_input.py`. The simulator checks every plain stop and removal against what the sources had acknowledged (`observer/endings.rs`), and `endings` has

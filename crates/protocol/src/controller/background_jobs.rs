@@ -1,7 +1,7 @@
 //! Work that takes too long for the controller's own thread: checking a program, planning, and tuning.
 //!
-//! The controller hands its shell an [`BackgroundJob`] as an effect, and goes on answering and dealing. A background job owns copies of
-//! all that it needs. Its [`JobOutcome`] comes back as an event, and is dropped if the cluster has moved on meanwhile.
+//! The controller hands its shell a [`BackgroundJob`] as an effect, and goes on answering and dealing. A job owns copies
+//! of all that it needs. Its [`JobOutcome`] comes back as an event, and is dropped if the cluster has moved on meanwhile.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -96,7 +96,7 @@ impl BackgroundJob {
 
 impl fmt::Debug for BackgroundJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Errand")
+        f.write_str("BackgroundJob")
     }
 }
 
@@ -144,7 +144,7 @@ impl BackgroundJobs {
     }
 
     fn send(&mut self, job: BackgroundJob) {
-        assert!(!self.is_running(job.purpose), "two errands have one purpose");
+        assert!(!self.is_running(job.purpose), "two jobs have one purpose");
         self.running.push(job.purpose);
         self.unsent.push_back(job);
     }
