@@ -76,17 +76,17 @@ impl Clock {
         (self.min_offset + self.samples_in(now)).round() as u64
     }
 
-    /// The array's front, unless the controller has been silent for too long.
-    pub fn front(&self, now: Duration) -> Option<u64> {
+    /// The array's front and when it was learned, unless the controller has been silent for too long.
+    pub fn front(&self, now: Duration) -> Option<(u64, Duration)> {
         let is_fresh = |it: &Exchange| now.saturating_sub(it.answered_at) < self.settings.tolerance();
-        self.last.filter(is_fresh).map(|it| it.front)
+        self.last.filter(is_fresh).map(|it| (it.front, it.answered_at))
     }
 
     /// Where the digitisers are thought to be, and whether they may well be much further on.
     pub fn expectation(&self, now: Duration, placed: u64) -> (u64, bool) {
         match self.settings.sample_rate {
             Some(_) => (self.position(now), !self.is_set()),
-            None => (self.last.map_or(0, |it| it.front).max(self.front(now).unwrap_or(placed)), true),
+            None => (self.last.map_or(0, |it| it.front).max(self.front(now).map_or(placed, |it| it.0)), true),
         }
     }
 

@@ -139,7 +139,9 @@ impl Gateway {
             return;
         }
         window.review_early(|stamp| Some(clock.judge(now, stamp)).filter(|it| *it == Verdict::Place));
-        self.mark.raise(now, clock.front(now).unwrap_or(window.placed()).min(clock.position(now)));
+        let (front, learned_at) = clock.front(now).unwrap_or((window.placed(), now));
+        // A reply may be newer than the packets that are still in the socket, and those must get their wait.
+        self.mark.raise(now.max(learned_at), front.min(clock.position(now)));
         let furthest = window.placed().min(clock.position(now + self.settings.tolerance()));
         if let Some(mut cut) = self.ending.advance(now, furthest) {
             if self.ending.closes_stream() && !clock.is_set() {

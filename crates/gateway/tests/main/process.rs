@@ -343,8 +343,12 @@ impl Process {
     fn take_salvage(&mut self, origin: u64) -> Vec<(Cause, Samples)> {
         let mut packets = vec![];
         while let Some(salvaged) = self.gateway.poll_salvage() {
-            let first = ticks(salvaged.timestamp) - ticks(origin) + (salvaged.offset / PACKET_BYTES) as Tick;
-            for (label, bytes) in (first..).zip(salvaged.bytes.chunks(PACKET_BYTES)) {
+            let first =
+                ticks(salvaged.timestamp) - ticks(origin) + salvaged.offset.div_ceil(PACKET_BYTES) as Tick;
+            // A standby may have supplied only a part of a packet, and a part does not count as saving it.
+            let skipped = salvaged.offset.next_multiple_of(PACKET_BYTES) - salvaged.offset;
+            let whole = salvaged.bytes.get(skipped..).unwrap_or_default().chunks_exact(PACKET_BYTES);
+            for (label, bytes) in (first..).zip(whole) {
                 let samples = Samples::decode(bytes);
                 assert_eq!((samples.antenna as u64, samples.label), (salvaged.antenna, label));
                 packets.push((salvaged.cause, samples));

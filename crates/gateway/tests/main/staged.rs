@@ -282,3 +282,14 @@ fn whole_frames_close_at_once_and_zeros_soon_after_the_wait() {
         assert!(worst <= if is_sound { 1 } else { WAIT + 2 * REPORT });
     }
 }
+
+#[test]
+fn a_reply_does_not_close_what_a_paused_gateway_has_yet_to_read() {
+    for pause in 4 * SECOND - 2 * REPORT..4 * SECOND - REPORT {
+        let mut world = World::new(Setup { rate_factor: f64::INFINITY, ..Setup::of(&[1, 1, 3]) });
+        world.silence(2..5, FOR_EVER);
+        world.run(SECOND).processes[0].paused_until = SECOND + pause;
+        world.run(5 * SECOND);
+        assert_eq!(finish(world, &["Stream"]).stream.len(), 2 * 600);
+    }
+}
