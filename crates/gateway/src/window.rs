@@ -328,7 +328,7 @@ impl Window {
         for span in supply.spans().filter(|it| it.lane < lanes && it.start < open.end) {
             self.placed = self.placed.max(span.range().end / self.settings.cell_bytes());
             for part in span.split_at(open.start).1.split_by_frame(self.settings.lane_bytes()) {
-                if let Ok(new_bytes) = self.write(part) {
+                if let Ok(new_bytes @ 1..) = self.write(part) {
                     self.supplied_bytes += new_bytes;
                     self.supplied[part.lane].insert(part.range());
                 }
