@@ -2,6 +2,38 @@
 
 ## Status
 
+Fixed: the samples are no longer lost. The stream has flagged zeros for them, and the standby's salvage file has their bytes.
+
+## How it showed
+
+Found by the author of the fix of [B22](B22-gateways-pool-samples.md), who wrote it down as a limit of that fix.
+
+The standby was paused, with three heaps in its socket that the active gateway had missed. They were stored as zeros, and flagged as such.
+
+## Cause
+
+The active gateway waited 10 s for samples that a silent gateway had announced, and 2 s for those that it might have heard since (`gateway/pool/`). Notices travelled only through the controller.
+
+## Fix
+
+The gateway was [rebuilt](../gateway-that-does-not-guess.md).
+A silent standby may be dead, or may wake just after any deadline, so nobody waits for it. When it wakes, it salvages all that it holds of acknowledged positions, unless the active gateway has said that they were stored as real.
+
+## Tests
+
+The tests whose names begin with `b24_` in `crates/gateway/tests/main/staged.rs` stage it against the state machine.
+`test_a_standby_that_is_paused_salvages_what_only_it_has_heard` in `tests/gateway/test_gateway_pooling.py` runs real processes.
+
+## Cost
+
+A standby that is silent for longer than `--wait` salvages what it used to supply, so those samples miss the live beams.
+
+## Earlier attempts
+
+The rest of this file describes the first gateway, as it was in bccd3e95. That code has gone, and so have many of its tests.
+
+### What was left open
+
 Open for a standby that is paused, or cut off from both the controller and the active gateway, for over a minute, or until the active gateway's buffer is three quarters full, or that of another slice while the cluster is full, or for 10 s if that gateway is told to stop. No fix is possible for that.
 Fixed for a shorter silence, and for one that is cut off only from the controller. At a high rate the buffer is the limit: the default lasts about a second at 500 MB/s.
 
@@ -21,17 +53,7 @@ Only T can be chosen. A second review found that the 2 s which it was put time b
 - Later frames could be stored beyond the gap, and the buffer freed. But the disks are finite too, so that would only raise T, and those frames would not be acknowledged.
 - To wait until the buffer fills would stop output for hours at a low rate, and for good if the digitisers stop. All that time the other antennas would be only in one gateway's memory.
 
-## How it showed
-
-Found by the author of the fix of [B22](B22-gateways-pool-samples.md), who wrote it down as a limit of that fix.
-
-The standby was paused, with three heaps in its socket that the active gateway had missed. They were stored as zeros, and flagged as such.
-
-## Cause
-
-The active gateway waited 10 s for samples that a silent gateway had announced, and 2 s for those that it might have heard since (`gateway/pool/`). Notices travelled only through the controller.
-
-## Fix
+### The partial fix
 
 They also take a [link between the gateways](C27-pooling-needs-a-controller.md). A gateway is silent only if it is so both ways.
 
@@ -41,7 +63,7 @@ of that silence, so that the buffer drains and has slack again. A gateway that s
 The cluster frees no room while output waits. So after half a second the gateway asks the controller after the other slices, those of other inputs too. One that is crowded for want of room ends the wait as its own buffer would, if the readers have caught up.
 A connected reader also counts as having caught up while the next token of a rarer output is awaited beyond the gap. Only a node's refusal for want of room counts as such. [B25](B25-a-neighbours-wrong-clock.md) shares both rules.
 
-## Tests
+### Its tests
 
 In `tests/gateway/test_gateway_pooling.py`: `test_a_standby_that_is_cut_off_from_the_controller_...`, and `test_a_standby_that_is_paused_for_long_...`, which failed before.
 So did `a_gateway_that_was_silent_for_most_of_a_minute_...` and `a_silent_gateway_is_given_up_in_the_end_...` in `gateway/pool/`. Three older tests there, and one in `controller/probes.rs`, had the old limits in them, and have the new ones.
@@ -53,7 +75,7 @@ In one run of its case with a buffer of 4 MiB, the other slice lost no heap, whe
 `..._behind_a_reader_that_waits_for_a_rare_output` failed before, and requires the same. In one run the other slice, with a buffer of 1 MiB, lost 16 heaps.
 `test_a_standby_is_given_up_for_another_slice_before_the_next_burst_...` is marked as open. That slice lost 116 and 140 heaps in two runs, and none in a run with the standby awake.
 
-## Cost
+### Its cost
 
 That of C27. Also, in the minute after a gateway of a pair hangs or its machine dies, output waits at the first heap that the other misses, until that minute ends or the buffer is crowded.
 So does the end of the stream, and so does the successor of a gateway that had no standby and whose machine died. A gateway that is killed on a live machine is seen to have exited, and is not awaited.
@@ -62,11 +84,11 @@ A notice has more fields. The protocol's version is raised for that, so the cont
 
 A reader that is connected but has stopped, less than one rare token before the gap, looks like one that waits for that token. The standby can then be given up for another slice although that frees no room.
 
-## What was tried and failed
+### What was tried and failed
 
 To give the standby up for a crowded slice wherever the readers are. The test with bursts then passed. But that brings back the loss behind a reader that has stopped, which is told under Attacks, so it was not kept.
 
-## Attacks
+### Attacks
 
 Broken and mended. A controller that came back from a pause passed on a standby's notice as old as the pause, if the active gateway happened to ask first. A standby with no link
 was then taken for silent, and what only it had heard became zeros. For 5 s after an outage, old notices and hang-ups now count against nobody. So a standby that has really died is awaited that much longer.

@@ -2,6 +2,38 @@
 
 ## Status
 
+Fixed, for a program that states its true `sample_rate`. A minority's clock makes nobody late.
+
+## How it showed
+
+Found by an attack on the fix of [B15](B15-wrong-clock.md).
+
+One slice had one digitiser, 42 s ahead. The seven of the other were silent for three seconds, and their gateway wrote zeros up to the wrong clock. All that they sent next was late.
+
+## Cause
+
+With fewer than three other slices, a gateway that hears nothing follows the furthest. And late heaps did not count as hearing, so once misled it followed for the rest of the run.
+
+## Fix
+
+The gateway was [rebuilt](../gateway-that-does-not-guess.md).
+The array has one clock, which runs at `sample_rate`, and only a majority of all antennas moves it. If only a minority has ever been heard, it may be right or wrong. Its packets then wait until the clock reaches them, and what overflows the buffer meanwhile is salvaged.
+
+## Tests
+
+The tests whose names begin with `b25_` in `crates/gateway/tests/main/staged.rs` stage it against the state machine.
+`test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room` in `tests/gateway/test_gateways.py` runs real processes.
+
+## Cost
+
+Until a majority has been heard, output trails by as much as the first timestamps lay beyond the origin.
+
+## Earlier attempts
+
+The rest of this file describes the first gateway, as it was in bccd3e95. That code has gone, and so have many of its tests.
+
+### What was left open
+
 Open if the cluster cannot hold the jump, and no fix is possible for that. All of these must be so, in an array of two or three slices:
 
 - The slice has not heard its digitisers since that clock went wrong.
@@ -25,17 +57,7 @@ Nor does it hold while nodes hang, a reader is away, or the silent slice's gatew
 For a reader that is away, the wait has a price too, and both sides are open. If the clock is right, and the reader comes for one short burst, the zeros must be there before it, or the buffer overflows.
 If the clock is wrong, and the digitisers start just before that burst, those zeros cost samples. The two runs look the same until then. The five seconds only choose between them.
 
-## How it showed
-
-Found by an attack on the fix of [B15](B15-wrong-clock.md).
-
-One slice had one digitiser, 42 s ahead. The seven of the other were silent for three seconds, and their gateway wrote zeros up to the wrong clock. All that they sent next was late.
-
-## Cause
-
-With fewer than three other slices, a gateway that hears nothing follows the furthest. And late heaps did not count as hearing, so once misled it followed for the rest of the run.
-
-## Fix
+### The partial fix
 
 `gateway/following.rs` and `gateway/vouching.rs`. While it hears its own digitisers, it measures how far each such neighbour is ahead. In a silence it follows that neighbour, less this error. Several digitisers count for that even if their heaps are late.
 
@@ -50,7 +72,7 @@ The longest skip of up to 16 heaps is doubted too. To add them up would make out
 A minute after its digitiser has stopped, it goes on at a pace that cannot be too high: the samples that a gateway has heard, over the time since its opening. Notices carry the highest such pace, so a successor that never hears the digitiser knows it too.
 The minute begins anew when a gateway becomes active, and while any other hears the digitiser.
 
-## Tests
+### Its tests
 
 In `tests/gateway/test_gateways.py`, these failed before: `test_a_slice_that_falls_silent_...`, `test_a_slice_that_starts_late_...`, `test_a_slice_that_has_followed_...`,
 `test_a_slice_that_starts_over_a_minute_late_...` and `..._whose_gateway_was_restarted`. So did the case of the last in which the controller is restarted too, and `..._that_a_standby_no_longer_hears`.
@@ -64,7 +86,7 @@ These failed before too: `..._whose_buffer_fills_while_disks_fail`, `..._a_clock
 In the third, the lone gateway had lost 621 heaps after a minute. It lost none and 32 in two runs with the mend, since its buffer is small.
 `..._while_a_reader_has_just_stopped` and `test_a_right_jump_is_followed_before_the_next_burst_...` are marked as open.
 
-## Cost
+### Its cost
 
 In an array of two or three slices, a gateway probes the controller four times a second for each neighbour that has one digitiser.
 If that digitiser rightly jumps while all the others are dead, as after an outage of its own or of its gateway, output trails by the jump until they are back. Such jumps add up.
@@ -76,7 +98,7 @@ While the others are dead, output also trails by up to 16 heaps once that digiti
 
 A probe's reply and a notice each have one more field, and the protocol's version is raised.
 
-## What was tried and failed
+### What was tried and failed
 
 To pass the doubt on in notices, which the controller keeps only for 90 s, and a new leader not at all.
 
@@ -84,7 +106,7 @@ To follow a jump wherever the readers are, for the sake of those that come in bu
 
 The program's `sample_rate` was weighed as the pace, where none is known. It is optional, and nothing holds a sender to it. If it is too high, a wait that loses nothing becomes a loss.
 
-## Attacks
+### Attacks
 
 By reading only. The probes of a neighbour leave empty notices, four at most in an array of three pairs. A reply has room for 16, so they crowd out none that matters.
 The tests' helper got a parameter, whose default is the old three seconds.
