@@ -15,14 +15,20 @@ set -euo pipefail
 
 retune=${RETUNE:-retune}
 keys=$PWD/retune-$SLURM_JOB_ID
-data=${RETUNE_DATA:-${TMPDIR:-/tmp}}/retune-data-$SLURM_JOB_ID
+restarts=${SLURM_RESTART_COUNT:-0}
+data=${RETUNE_DATA:-${TMPDIR:-/tmp}}/retune-data-$SLURM_JOB_ID-$restarts
 # So that two jobs can share a host.
 port=$((20000 + SLURM_JOB_ID % 5000 * 2))
 
+# A job that is requeued keeps its number, but has lost its nodes' data and may be on other hosts. So it is a new cluster.
+if ((restarts > 0)) && [[ -e $keys ]]; then
+    mv -T --backup=numbered "$keys" "$keys.before-restart-$restarts"
+fi
 "$retune" init --dir "$keys" --controllers "$(hostname):$port"
 export RETUNE_CLUSTER=$keys/cluster.toml
 "$retune" controller --dir "$keys/controller" --listen "0.0.0.0:$port" --http "0.0.0.0:$((port + 1))" &
 controller=$!
+trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
 
 # Each task is this function. It starts its node again after a crash, and clears up when the job ends.
 node() {
@@ -40,11 +46,26 @@ srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wai
     bash -c "$(declare -f node); node \"\$@\"" node "$retune" "$data" &
 nodes=$!
 
-until (($("$retune" status --json | grep -c '"state": "up"') >= SLURM_NTASKS)); do
-    kill -0 "$controller" "$nodes"
-    ((SECONDS < 120)) || break
+# One `kill -0` for both would succeed if either lived.
+check_alive() {
+    kill -0 "$controller" 2>/dev/null || fail "the controller has ended"
+    kill -0 "$nodes" 2>/dev/null || fail "srun has ended, so there are no nodes"
+}
+fail() {
+    echo "error: $1" >&2
+    exit 1
+}
+
+up=0
+while ((up < SLURM_NTASKS && SECONDS < 120)); do
     sleep 1
+    check_alive
+    up=$("$retune" status --json | grep -c '"state": "up"') || true
 done
+((up > 0)) || fail "no node has come up in two minutes"
+((up >= SLURM_NTASKS)) || echo "going on with $up of $SLURM_NTASKS nodes" >&2
 (($# == 0)) || "$retune" submit "$@"
 echo "ready: https://$(hostname):$((port + 1))/"
-wait "$controller"
+while sleep 1; do
+    check_alive
+done

@@ -20,7 +20,7 @@ from numpy.typing import ArrayLike
 from retune import _native
 from retune._command import COMMAND
 from retune.errors import ClusterError
-from retune.labels import Labels, from_native
+from retune.labels import Labels, from_native, time_text
 from retune.program import Program
 from retune.streams import Consumer, Source
 from retune.tokens import as_bytes, conform, find, tokens_by_name
@@ -167,13 +167,14 @@ class Cluster:
         ranges = {axis: _ends(part) for axis, part in axes.items()}
         return Consumer(self._client.consumer(output, subscription, start, ranges, best_effort))
 
-    def labels(self, output: str, *, start: str | None = None) -> Labels:
+    def labels(self, output: str, *, start: object = None) -> Labels:
         """The UTC of each token of an output, and the frequency of each channel.
 
         Args:
             start: When sample 0 was taken, such as "2027-01-04T10:00:00Z", if the program does not say.
+                It may also be an astropy `Time`, a `datetime` or a `datetime64`.
         """
-        return from_native(*self._client.labels(output, start))
+        return from_native(*self._client.labels(output, None if start is None else time_text(start)))
 
     def set_table(self, name: str, values: ArrayLike, *, at: int | None = None) -> int:
         """Replaces a table from position `at`, or as soon as possible, and returns that position."""

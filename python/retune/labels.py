@@ -23,6 +23,12 @@ class Labels:
         return np.asarray(self.start + nanoseconds)
 
 
+def time_text(time: object) -> str:
+    """Spells a time for the parser. An astropy `Time` prints in its own scale and only to the millisecond."""
+    utc = getattr(time, "utc", None)
+    return str(time if utc is None else type(utc)(utc, precision=9).isot)
+
+
 def from_native(start: int | None, interval: float, frequencies: list[float] | None) -> Labels:
     first = np.datetime64("NaT", "ns") if start is None else np.datetime64(start, "ns")
     return Labels(first, interval, None if frequencies is None else np.array(frequencies))

@@ -19,7 +19,7 @@ from numpy.typing import ArrayLike
 
 from retune import _native
 from retune.errors import ProgramError
-from retune.labels import Labels, from_native
+from retune.labels import Labels, from_native, time_text
 from retune.tokens import Array, Token, as_bytes, as_stream, conform, find, tokens_by_name
 from retune.written import Stage
 
@@ -84,7 +84,7 @@ class Program:
             defines: Parameters, as with `-D`. A table takes an array or the path of a `.npy` file.
         """
         program = cls()
-        program._file, program._text = os.path.abspath(path), Path(path).read_text()
+        program._file, program._text = os.path.abspath(path), Path(path).read_text("utf-8-sig")
         for name, value in defines.items():
             if isinstance(value, np.ndarray):
                 program._tables[name] = value.copy()
@@ -175,13 +175,14 @@ class Program:
         """Gives a table other contents to start with."""
         self._tables[name] = conform(values, find(self.tables, name, "table"), name, stream=False).copy()
 
-    def labels(self, output: str, *, start: str | None = None) -> Labels:
+    def labels(self, output: str, *, start: object = None) -> Labels:
         """The UTC of each token of an output, and the frequency of each channel.
 
         Args:
             start: When sample 0 was taken, such as "2027-01-04T10:00:00Z", if the program does not say.
+                It may also be an astropy `Time`, a `datetime` or a `datetime64`.
         """
-        return from_native(*self._check().labels(output, start))
+        return from_native(*self._check().labels(output, None if start is None else time_text(start)))
 
     def describe(self) -> str:
         """Every stage with its types and rates, as `retune check` prints them."""
@@ -289,6 +290,8 @@ def _stem(kind: str) -> str:
 
 def _plain(value: Any) -> Any:
     """A value as TOML can hold it."""
+    if isinstance(value, np.datetime64) or hasattr(value, "utc"):
+        return time_text(value)
     if isinstance(value, np.ndarray | np.generic):
         return _plain(value.tolist())
     if isinstance(value, complex):

@@ -7,12 +7,13 @@ astropy-iers-data, so keep that up to date.
 from __future__ import annotations
 
 import math
+import re
 from typing import Any
 
 import numpy as np
 from astropy import units
-from astropy.coordinates import AltAz, EarthLocation, SkyCoord
-from astropy.time import Time
+from astropy.coordinates import AltAz, Angle, EarthLocation, SkyCoord
+from astropy.time import Time, TimeDelta
 from astropy.utils import iers
 from numpy.typing import ArrayLike, NDArray
 
@@ -30,11 +31,13 @@ class Tracker:
 
     Delays are geometric, against the middle of the array. They leave out the atmosphere.
 
+    A plain number is in the unit that is given below. An astropy quantity is converted, or refused if it cannot be.
+
     Args:
         antennas: Their places, as an `EarthLocation` or as ITRF coordinates in metres, [antennas, 3].
         ra: Of the phase centre, in ICRS degrees.
         dec: Likewise.
-        start: When sample 0 was taken, in UTC, such as "2027-01-04T10:00:00Z".
+        start: When sample 0 was taken, in UTC, such as "2027-01-04T10:00:00Z", or an astropy `Time`.
         sample_rate: Tokens of the input in a second.
         frequency: In the middle of the band, in hertz. The band is an upper sideband.
         samples: "complex"; "real"; or "i4", which has two real samples in each token.
@@ -47,15 +50,13 @@ class Tracker:
         ra: float,
         dec: float,
         *,
-        start: str,
+        start: str | Time,
         sample_rate: float,
         frequency: float,
         samples: str = "complex",
         cables: ArrayLike = 0.0,
     ) -> None:
-        if isinstance(antennas, EarthLocation):
-            antennas = np.stack([part.to_value(units.m) for part in antennas.geocentric], axis=-1)
-        places = np.asarray(antennas, np.float64)
+        places = _in_unit(antennas, units.m)
         if places.ndim != 2 or places.shape[1] != 3 or np.linalg.norm(places, axis=1).min() < 6e6:
             raise ValueError("antennas must be [antennas, 3], in metres from the centre of the Earth")
         if samples not in ("complex", "real", "i4"):
@@ -63,7 +64,9 @@ class Tracker:
         middle = places.mean(axis=0)
         self._site = EarthLocation.from_geocentric(*middle, unit=units.m)
         self._baselines = (places - middle) @ _north_east_up(self._site).T
-        self._centre, self._start, self._cables = (ra, dec), start, np.asarray(cables, np.float64)
+        self._centre, self._start = _in_degrees(ra, dec), Time(start, scale="utc")
+        self._cables = _in_unit(cables, units.s)
+        sample_rate, frequency = float(_in_unit(sample_rate, units.Hz)), float(_in_unit(frequency, units.Hz))
         self._sample_rate, self._frequency = sample_rate, frequency
         self._bandwidth = sample_rate / 2 if samples == "real" else sample_rate
         # The frequency of the sky that became zero before sampling.
@@ -77,15 +80,16 @@ class Tracker:
 
     def delays(self, at: int = 0, seconds: float = 3600.0) -> NDArray[np.float64]:
         """The table `delays`, float64 [antennas, 13], good for so many seconds from position `at`."""
+        position, seconds = float(_in_unit(at, units.one)), float(_in_unit(seconds, units.s))
         half = seconds * self._sample_rate / 2
         nodes = np.polynomial.chebyshev.chebpts2(4 * DEGREE + 1)
-        lags = self._lags(*self._centre, at + half * (1 + nodes)) + self._cables
+        lags = self._lags(*self._centre, position + half * (1 + nodes)) + self._cables
         fit = np.polynomial.polynomial.polyfit(nodes, lags, DEGREE)
         error = np.abs(np.polynomial.polynomial.polyval(nodes, fit) - lags.T).max()
         if error * (self._frequency + self._bandwidth / 2) > MAX_PHASE_ERROR:
             raise ValueError(f"no polynomial follows the sky for {seconds:g} s; make several shorter tables")
         terms = fit.T / half ** np.arange(DEGREE + 1)
-        epoch = np.full((len(terms), 1), at + half)
+        epoch = np.full((len(terms), 1), position + half)
         return np.hstack([epoch, terms * self._sample_rate, terms * self._oscillator])
 
     def weights(self, ra: ArrayLike, dec: ArrayLike, channels: int, at: int = 0) -> NDArray[np.int8]:
@@ -93,8 +97,8 @@ class Tracker:
 
         A beam at the phase centre stays there. Any other is exact at position `at`, and drifts from then on.
         """
-        position = np.array([float(at)])
-        ras, decs = np.broadcast_arrays(np.atleast_1d(ra), np.atleast_1d(dec))
+        position = np.array([float(_in_unit(at, units.one))])
+        ras, decs = np.broadcast_arrays(*np.atleast_1d(*_in_degrees(ra, dec)))
         lags = self._lags(ras, decs, position) - self._lags(*self._centre, position)
         weights = np.empty((channels, *lags.shape, 2), np.int8)
         for channel, offset in enumerate(np.fft.fftfreq(channels) * self._bandwidth):
@@ -108,6 +112,26 @@ class Tracker:
             times = Time(self._start, scale="utc") + positions / self._sample_rate * units.s
             seen = SkyCoord(ra, dec, unit="deg").transform_to(AltAz(obstime=times, location=self._site))
         return np.asarray(-(self._baselines @ seen.cartesian.xyz.value).T / SPEED_OF_LIGHT)
+
+
+def _in_unit(values: Any, unit: Any) -> NDArray[np.float64]:
+    """Converts whatever has a unit, also inside lists, where NumPy would drop it. Plain numbers stay as they are."""
+    if isinstance(values, list | tuple):
+        return np.array([_in_unit(value, unit) for value in values])
+    if isinstance(values, EarthLocation):
+        values = np.stack(values.geocentric, axis=-1)
+    elif isinstance(values, TimeDelta):
+        values = values.to(units.s)
+    elif unit == units.deg:
+        values = Angle(values, unit)
+    return np.asarray(units.Quantity(values, unit, dtype=np.float64).value)
+
+
+def _in_degrees(ra: Any, dec: Any) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    for text in ra if isinstance(ra, list | tuple) else np.ravel(ra):
+        if isinstance(text, str) and re.fullmatch(r"[\d.]+([: ]+[\d.]+)+", text.strip()):
+            raise ValueError(f"the RA {text} may be in hours or degrees; write it like 19h39m24s or 294d51m")
+    return _in_unit(ra, units.deg), _in_unit(dec, units.deg)
 
 
 def _north_east_up(site: Any) -> NDArray[np.float64]:

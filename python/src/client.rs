@@ -68,7 +68,7 @@ impl Client {
         force: bool,
     ) -> PyResult<(u64, BTreeMap<String, u64>, Vec<String>)> {
         let options = AddOptions { name, inputs, at: at.map(Position), subscriptions, best_effort, force };
-        let Added { from, inputs, outputs } = wait(py, self.0.add(&program.0, options))?;
+        let Added { from, inputs, outputs, .. } = wait(py, self.0.add(&program.0, options))?;
         Ok((from.0, inputs.into_iter().map(|(input, (_, first))| (input, first)).collect(), outputs))
     }
 
@@ -105,7 +105,7 @@ impl Client {
     fn labels(&self, py: Python<'_>, output: &str, start: Option<&str>) -> PyResult<Labels> {
         let (graph, stated) = wait(py, async {
             let (run, graph) = self.0.run().await?;
-            Ok((graph, self.0.for_run(run).stated()?))
+            Ok((graph, self.0.for_run(run).statements()?.of_output(output)?))
         })?;
         labels(&graph, stated, output, start)
     }

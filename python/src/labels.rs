@@ -2,7 +2,7 @@
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use retune_formats::{Stated, Timestamp};
+use retune_formats::{Stated, parse_time};
 use retune_graph::Graph;
 
 use crate::errors;
@@ -12,7 +12,7 @@ pub type Labels = (Option<i64>, f64, Option<Vec<f64>>);
 
 pub fn labels(graph: &Graph, stated: Stated, output: &str, start: Option<&str>) -> PyResult<Labels> {
     let (index, _) = retune_client::find_output(graph, output).map_err(errors::cluster)?;
-    let start = start.map(str::parse::<Timestamp>).transpose();
+    let start = start.map(parse_time).transpose();
     let start = start.map_err(|error| PyValueError::new_err(error.to_string()))?.or(stated.start);
     let observation = stated.observation(start.unwrap_or_default()).map_err(errors::program)?;
     let labels = retune_formats::Labels::new(graph, graph.outputs[index].stream, observation);

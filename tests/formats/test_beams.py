@@ -76,7 +76,7 @@ def read_dada(path):
     """The header and the data, as [time, channel, the rest]."""
     with open(path, "rb") as file:
         header = dada.DADAHeader.fromfile(file)
-        data = np.frombuffer(file.read(), {8: np.int8, -32: np.float32}[header["NBIT"]])
+        data = np.frombuffer(file.read(), {8: np.int8, 32: np.float32}[header["NBIT"]])
     assert data.nbytes == header["FILE_SIZE"] and header["ORDER"] == "TFP"
     return header, data.reshape(-1, header["NCHAN"], header["NPOL"] * header["NDIM"])
 

@@ -14,8 +14,6 @@ use crate::log::note;
 use crate::overwrite::{claim, expect_extension, is_recomputable, is_same_file, mark_recomputable};
 use crate::program::assignment;
 
-pub const PARTIAL_SAMPLE_NOTE: &str = "note: a file begins inside a sample, and that sample is left out";
-
 #[derive(clap::Args)]
 pub struct FileArgs {
     /// The .npy or .dada file of an input; each input needs one
@@ -66,8 +64,8 @@ impl FileArgs {
                 }
             });
         }
-        if files.inputs.iter().any(Reader::begins_inside_sample) {
-            note!("{PARTIAL_SAMPLE_NOTE}");
+        for omission in files.inputs.iter().flat_map(Reader::omissions) {
+            note!("note: {omission}");
         }
         if self.count.is_some() && !files.inputs.iter().any(|input| matches!(input, Reader::Count(_))) {
             bail!(help = "leave out --count", "the program runs for as long as its input files last");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use retune_formats::Stated;
 use retune_graph::{Graph, Guest, Position};
 use retune_protocol::request::{Addition, Reply, Request};
 use retune_stages::Loaded;
@@ -36,6 +37,8 @@ pub struct Added {
     pub inputs: BTreeMap<String, (String, u64)>,
     /// By the names under which they are read.
     pub outputs: Vec<String>,
+    /// Its own `frequency`, which labels its outputs, and that of what it reads, if the two differ.
+    pub frequencies: Option<(f64, f64)>,
 }
 
 impl AddOptions {
@@ -66,6 +69,10 @@ impl Client {
         };
         // The controller would find the same mistakes, but only after the upload, and could not show their lines.
         join(at.unwrap_or(host.last_arrival()))?;
+        let (read, tap_rate) = self.for_run(run).statements()?.of_first_tap(&taps);
+        let own = Stated::of(&guest.program).map_err(Box::new)?;
+        own.check_guest_of(&read, tap_rate).map_err(Box::new)?;
+        let frequencies = own.frequency.zip(read.frequency).filter(|(own, read)| own != read);
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;
 
         let (client, mut tables) = (self.for_run(run), Vec::new());
@@ -88,7 +95,7 @@ impl Client {
             force,
         };
         match client.request(Request::Add(addition)).await? {
-            Reply::Amended { at } => Ok(Added::of(&join(at)?, id, &name, at)),
+            Reply::Amended { at } => Ok(Added { frequencies, ..Added::of(&join(at)?, id, &name, at) }),
             other => Err(unexpected(other)),
         }
     }
@@ -111,6 +118,6 @@ impl Added {
             (tap.name[name.len() + 1..].to_owned(), (graph[stream].name.clone(), first))
         });
         let outputs = graph.outputs_called(name).into_iter().map(|output| graph.outputs[output].name.clone());
-        Added { from, inputs: inputs.collect(), outputs: outputs.collect() }
+        Added { from, inputs: inputs.collect(), outputs: outputs.collect(), frequencies: None }
     }
 }

@@ -35,7 +35,7 @@ pub struct Client {
     pub(crate) access: Access,
     pub(crate) operator: Arc<Driver<Operator>>,
     /// The run that every request is meant for, if one has been chosen.
-    run: Option<RunId>,
+    pub(crate) run: Option<RunId>,
     /// How long a request, or the opening of a source or consumer, goes on with no controller in reach.
     pub patience: Duration,
 }

@@ -35,6 +35,7 @@ mod recording;
 mod retriever;
 mod samples;
 mod source;
+mod stated;
 mod submit;
 mod viewer;
 
@@ -52,6 +53,7 @@ pub use retune_protocol::request::{Switch, Target};
 pub use retune_protocol::{Delivery, Failure, Packing, status, view};
 pub use samples::Samples;
 pub use source::{Receipts, Source, SourceOptions};
+pub use stated::Statements;
 pub use submit::SubmitOptions;
 pub use viewer::Viewer;
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::Bytes;
 use rayon::prelude::*;
 use retune_buffer::Buffer;
-use retune_formats::{Noise, Observation, Reader, Sky};
+use retune_formats::{Noise, Reader, Sky, Stated};
 use retune_graph::{Elem, Region, Shape, Slice};
 
 use crate::Result;
@@ -63,19 +63,26 @@ impl Samples {
         Ok(Samples { origin, whole: whole.clone(), region: whole.region(slice) })
     }
 
-    /// What the files' headers say, with the time of their first token as the start.
-    pub fn observation(&self) -> Option<Observation> {
-        let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return None };
-        reader.observation()
+    /// The `-D` settings that a program lacks to agree with the files' headers, if their first token is put at `first`.
+    pub fn corrections(&self, program: &Stated, first: u64) -> Vec<String> {
+        let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return Vec::new() };
+        program.corrections(reader.stated(), i128::from(first) - i128::from(reader.first_sample()))
+    }
+
+    /// Says which parts of the files are left out, for the user to read.
+    pub fn omissions(&self) -> Vec<String> {
+        let Origin::File { reader, .. } = &self.origin else { return Vec::new() };
+        reader.omissions()
     }
 
     /// For DADA files: a digest of their observation, and which of its samples is their first.
     /// Files whose headers name no observation count as one, as they do when they are joined.
     pub(crate) fn place_in_observation(&self) -> Option<(String, u64)> {
         let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return None };
-        let name =
-            reader.whole_observation().map(|it| format!("{} {} {}", it.start, it.sample_rate, it.frequency));
-        let digest = blake3::hash(name.unwrap_or_default().as_bytes()).to_hex();
+        let Stated { start, sample_rate, frequency } = reader.stated();
+        let numbers = [sample_rate, frequency].into_iter().flatten().map(|number| number.to_string());
+        let name = Vec::from_iter(start.iter().map(ToString::to_string).chain(numbers)).join(" ");
+        let digest = blake3::hash(name.as_bytes()).to_hex();
         (reader.tokens() > 0).then(|| (digest[..12].into(), reader.first_sample()))
     }
 
@@ -84,9 +91,10 @@ impl Samples {
         matches!(&self.origin, Origin::File { reader, .. } if reader.begins_inside_sample())
     }
 
-    /// Whether the files' headers say that the spectrum is mirrored.
-    pub fn is_lower_sideband(&self) -> bool {
-        matches!(&self.origin, Origin::File { reader: Reader::Dada(reader), .. } if reader.is_lower_sideband())
+    /// What the files' headers have that says that the band is not an upper sideband around their frequency.
+    pub fn unusual_band(&self) -> Option<&'static str> {
+        let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return None };
+        reader.unusual_band()
     }
 
     /// How many there are, if they end.

@@ -121,7 +121,7 @@ impl FileSet {
             elem: if shape.elem == Elem::Ci32 { Elem::Cf32 } else { shape.elem },
             beams: if matches!(axes[0], "pol" | "stokes" | CHANNEL) { 1 } else { shape.axes[0].len },
             products,
-            is_stokes: axes.contains(&"stokes") && products == 4,
+            is_stokes: axes.contains(&"stokes"),
             channels: channels.len(),
             frequency: band.frequency(channels[0]),
             frequency_step: if kind == Kind::Filterbank { -band.width } else { band.width },
@@ -148,6 +148,17 @@ impl FileSet {
         match self.kind {
             Kind::Filterbank => filterbank::header(&self.spectra, beam, first),
             Kind::Dada => dada::beam_header(&self.spectra, beam, first, count),
+        }
+    }
+
+    /// Whether a file with the header `found` may go on under the header `wanted`, which has the same length.
+    ///
+    /// Frequencies are not compared. No option of a recording changes them, and earlier releases gave a guest's files
+    /// those of its host. The next commit brings the header up to date.
+    fn is_same_recording(&self, found: &[u8], wanted: &[u8]) -> bool {
+        match self.kind {
+            Kind::Filterbank => filterbank::is_same_recording(found, wanted),
+            Kind::Dada => dada::is_same_recording(found, wanted),
         }
     }
 
@@ -211,8 +222,7 @@ impl Writer {
                     )));
                 }
                 file.read_exact_at(&mut found, 0)?;
-                let count = dada::stated_bytes(&found).unwrap_or(0) / file_set.spectrum_bytes() as u64;
-                if found != file_set.header(*beam, first, count) {
+                if !file_set.is_same_recording(&found, &file_set.header(*beam, first, 0)) {
                     let problem =
                         "it was begun with another header; repeat those options, or name another file";
                     return Err(Problem::Unfit(problem.into()));
@@ -263,12 +273,10 @@ impl Writer {
     /// Makes all that was appended survive a power cut.
     pub fn commit(&mut self) -> Result<(), Error> {
         self.each(|index, file, _| {
-            if self.file_set.kind == Kind::Dada {
-                file.write_all_at(
-                    &self.file_set.header(self.file_set.files[index].0, self.first, self.tokens),
-                    0,
-                )?;
-            }
+            file.write_all_at(
+                &self.file_set.header(self.file_set.files[index].0, self.first, self.tokens),
+                0,
+            )?;
             file.sync_data()
         })
     }

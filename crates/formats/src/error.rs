@@ -15,8 +15,6 @@ pub enum Problem {
     Io(#[from] std::io::Error),
     #[error("this is not a .npy file of plain numbers ({0}); write it with numpy.save")]
     Malformed(&'static str),
-    #[error("the array is in Fortran order; save numpy.ascontiguousarray(array) instead")]
-    FortranOrder,
     #[error("the array is {found}, but must be {expected}; {advice}")]
     Mismatch { found: String, expected: String, advice: &'static str },
     #[error("the file is cut short: its header promises {promised} bytes of data, and there are {found}")]

@@ -1,13 +1,13 @@
 //! The header of SIGPROC's filterbank files.
 
 use crate::beam_files::Spectra;
-use crate::observation::mjd;
+use crate::time::{Mjd, SECONDS_A_DAY};
 
 /// For a file that begins with token number `first`.
 pub(crate) fn header(spectra: &Spectra, beam: usize, first: u64) -> Vec<u8> {
     let text = |text: &str| [&(text.len() as u32).to_le_bytes(), text.as_bytes()].concat();
     let (whole, real) = (|n: usize| (n as i32).to_le_bytes().into(), |x: f64| x.to_le_bytes().into());
-    let (day, fraction) = mjd(spectra.labels.time(first));
+    let Mjd { day, seconds } = Mjd::of(spectra.labels.time(first));
     let fields: [(_, Vec<u8>); _] = [
         ("source_name", text(&format!("beam{beam}"))),
         ("telescope_id", whole(0)),
@@ -23,11 +23,18 @@ pub(crate) fn header(spectra: &Spectra, beam: usize, first: u64) -> Vec<u8> {
         ("ibeam", whole(beam)),
         ("nbits", whole(32)),
         ("nifs", whole(spectra.products)),
-        ("tstart", real(day as f64 + fraction)),
+        ("tstart", real(day as f64 + seconds / SECONDS_A_DAY)),
         ("tsamp", real(spectra.labels.interval())),
     ];
     let fields = fields.map(|(key, value)| [text(key), value].concat()).concat();
     [text("HEADER_START"), fields, text("HEADER_END")].concat()
+}
+
+/// Whether two of our headers are the same but for the value of `fch1`.
+pub(crate) fn is_same_recording(found: &[u8], wanted: &[u8]) -> bool {
+    let value = wanted.windows(4).position(|key| key == b"fch1").expect("every header has it") + 4;
+    found[..value] == wanted[..value]
+        && found[value + size_of::<f64>()..] == wanted[value + size_of::<f64>()..]
 }
 
 /// Whether these bytes are a filterbank with no spectrum in it.

@@ -16,6 +16,8 @@ pub mod overwrite;
 mod reader;
 mod sky;
 pub mod spead;
+mod strided;
+mod time;
 
 pub use error::{Error, Problem};
 pub use gaussian::Gaussian;
@@ -25,3 +27,4 @@ pub use noise::Noise;
 pub use observation::{Observation, Stated};
 pub use reader::{Reader, has_extension};
 pub use sky::Sky;
+pub use time::{TimeError, parse_time};

@@ -3,9 +3,10 @@
 use jiff::{SignedDuration, Timestamp};
 use retune_graph::{Diagnostic, Program};
 
-const NANOSECONDS_A_DAY: i128 = 86_400_000_000_000;
-/// The modified Julian date of 1970-01-01.
-const UNIX_MJD: i128 = 40_587;
+use crate::parse_time;
+
+/// The value of `start` in a program that does not know it.
+const UNKNOWN: &str = "unknown";
 
 /// Samples of an upper sideband. The band is as wide as the sample rate if they are complex, and half that if real.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,8 +32,8 @@ impl Observation {
     }
 }
 
-/// As much of an observation as a program's parameters give.
-#[derive(Clone, Copy, Debug)]
+/// As much of an observation as a program's parameters or a file's header give.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Stated {
     pub sample_rate: Option<f64>,
     pub frequency: Option<f64>,
@@ -40,15 +41,69 @@ pub struct Stated {
 }
 
 impl Stated {
+    /// A value that cannot be used counts as not given. [`Stated::check`] keeps those out of new runs, but a run
+    /// that an earlier release stored may have one, or a start in a leap second, which keeps the meaning that it had.
     pub fn of(program: &Program) -> Result<Stated, Diagnostic> {
         let parameters = program.parameters()?;
-        let start = parameters.text("start").filter(|&start| start != "unknown").map(|start| {
-            let problem =
-                format!("the program's `start` is `{start}`, and no time like 2027-01-04T10:00:00Z");
-            start.parse().map_err(|_| Diagnostic::new(problem))
-        });
+        let start = parameters.text("start").and_then(|it| it.parse().ok().or_else(|| parse_time(it).ok()));
         let sample_rate = parameters.real("sample_rate").filter(|&rate| rate > 0.0);
-        Ok(Stated { sample_rate, frequency: parameters.real("frequency"), start: start.transpose()? })
+        Ok(Stated { sample_rate, frequency: parameters.real("frequency"), start })
+    }
+
+    /// Refuses a `start`, `sample_rate` or `frequency` that could not label the program's outputs.
+    pub fn check(program: &Program) -> Result<(), Diagnostic> {
+        let parameters = program.parameters()?;
+        let refuse = |name: &str, help: String| {
+            let error = Diagnostic::new(format!("cannot use the parameter `{name}`")).help(help);
+            Err(program.locate(parameters.point_at(error, name)))
+        };
+        let begins_with_digit =
+            |name| parameters.text(name).is_some_and(|it| it.starts_with(char::is_numeric));
+        for name in ["sample_rate", "frequency"] {
+            if parameters.real(name).is_none() && begins_with_digit(name) {
+                return refuse(name, "write it in hertz and without a unit, as in 300e6".into());
+            }
+        }
+        if parameters.real("sample_rate").is_some_and(|rate| rate <= 0.0) {
+            return refuse("sample_rate", "it must be more than zero".into());
+        }
+        let start = parameters.text("start").filter(|start| !start.eq_ignore_ascii_case(UNKNOWN));
+        let Some(Err(error)) = start.map(parse_time) else { return Ok(()) };
+        // A program may use this name for something else, such as the first channel of a `select`.
+        let defaults =
+            Program { defines: Default::default(), ..program.clone() }.parameters().unwrap_or_default();
+        let is_time = defaults.text("start").is_some_and(|it| it == UNKNOWN || parse_time(it).is_ok())
+            || (parameters.real("start").is_none() && parameters.real("sample_rate").is_some());
+        if is_time { refuse("start", error.to_string()) } else { Ok(()) }
+    }
+
+    /// What labels the outputs of a guest that states this, if its first input reads a stream of which `host` holds,
+    /// and which has `tap_rate` tokens for each position.
+    ///
+    /// The frequency is the guest's own. A run has one clock, so the guest only fills in what the host leaves open.
+    pub fn as_guest_of(&self, host: &Stated, tap_rate: f64) -> Stated {
+        // Only an earlier release can have let such a guest join, and it used the host's values.
+        if self.check_guest_of(host, tap_rate).is_err() {
+            return *host;
+        }
+        Stated {
+            sample_rate: host.sample_rate.or(self.sample_rate.map(|rate| rate / tap_rate)),
+            frequency: self.frequency.or(host.frequency),
+            start: host.start.or(self.start),
+        }
+    }
+
+    /// Refuses a guest that contradicts its host's clock. Its `sample_rate` may be that of the run or of its own input.
+    pub fn check_guest_of(&self, host: &Stated, tap_rate: f64) -> Result<(), Diagnostic> {
+        let (name, own, hosts) = match (self.sample_rate.zip(host.sample_rate), self.start.zip(host.start)) {
+            (Some((own, hosts)), _) if differs(own, hosts) && differs(own, hosts * tap_rate) => {
+                ("sample_rate", own.to_string(), (hosts * tap_rate).to_string())
+            }
+            (_, Some((own, hosts))) if own != hosts => ("start", own.to_string(), hosts.to_string()),
+            _ => return Ok(()),
+        };
+        Err(Diagnostic::new(format!("the guest's `{name}` is {own}, but that of what it reads is {hosts}"))
+            .help(format!("a run has one clock, so add the guest with -D {name}={hosts}")))
     }
 
     pub fn observation(&self, start: Timestamp) -> Result<Observation, Diagnostic> {
@@ -60,26 +115,24 @@ impl Stated {
         Ok(Observation { sample_rate, frequency: needed("frequency", self.frequency)?, start })
     }
 
-    /// The `-D` settings that the program lacks to agree with files whose first sample is at `position`.
-    pub fn corrections(&self, files: Observation, position: u64) -> Vec<String> {
-        // Headers are written with few digits.
-        let differs =
-            |stated: Option<f64>, found: f64| stated.is_some_and(|it| (it - found).abs() > 1e-6 * it.abs());
-        let start = files.time(-(position as f64));
-        let apart = self.start.map_or(f64::INFINITY, |it| it.duration_since(start).as_secs_f64().abs());
-        let corrections = [
-            differs(self.sample_rate, files.sample_rate)
-                .then(|| format!("sample_rate={}", files.sample_rate)),
-            differs(self.frequency, files.frequency).then(|| format!("frequency={}", files.frequency)),
-            (self.sample_rate.is_some() && apart * files.sample_rate > 0.5).then(|| format!("start={start}")),
-        ];
-        corrections.into_iter().flatten().collect()
+    /// The `-D` settings that the program lacks to agree with files whose observation begins at `position`.
+    pub fn corrections(&self, files: Stated, position: i128) -> Vec<String> {
+        let number = |name, stated: Option<f64>, found: Option<f64>| {
+            differs(stated?, found?).then_some(format!("{name}={}", found?))
+        };
+        let start = || {
+            let sample_rate = files.sample_rate.unwrap_or(self.sample_rate?);
+            let start =
+                Observation { sample_rate, frequency: 0.0, start: files.start? }.time(-position as f64);
+            let apart = self.start.map_or(f64::INFINITY, |it| it.duration_since(start).as_secs_f64().abs());
+            (apart * sample_rate > 0.5).then(|| format!("start={start}"))
+        };
+        let rate = number("sample_rate", self.sample_rate, files.sample_rate);
+        [rate, number("frequency", self.frequency, files.frequency), start()].into_iter().flatten().collect()
     }
 }
 
-/// The modified Julian date, as whole days and a fraction: one `f64` would be good to only a microsecond.
-pub(crate) fn mjd(time: Timestamp) -> (i64, f64) {
-    let nanoseconds = time.as_nanosecond();
-    let fraction = nanoseconds.rem_euclid(NANOSECONDS_A_DAY) as f64 / NANOSECONDS_A_DAY as f64;
-    ((nanoseconds.div_euclid(NANOSECONDS_A_DAY) + UNIX_MJD) as i64, fraction)
+/// Whether two rates or frequencies differ by more than writing them with few digits explains.
+fn differs(stated: f64, found: f64) -> bool {
+    (stated - found).abs() > 1e-6 * stated.abs()
 }

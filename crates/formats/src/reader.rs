@@ -47,6 +47,21 @@ impl Reader {
         matches!(self, Reader::Dada(reader) if reader.begins_inside_sample())
     }
 
+    /// Says which parts of the files are left out, for the user to read.
+    pub fn omissions(&self) -> Vec<String> {
+        let Reader::Dada(reader) = self else { return Vec::new() };
+        let mut notes = Vec::new();
+        if reader.begins_inside_sample() {
+            notes.push("a file begins inside a sample, and that sample is left out".into());
+        }
+        if let bytes @ 1.. = reader.uncommitted_bytes() {
+            notes.push(format!(
+                "the last {bytes} bytes are left out, since `retune read` has not committed them"
+            ));
+        }
+        notes
+    }
+
     pub fn read(&self, tokens: Range<u64>) -> Result<Bytes, Error> {
         let token_bytes = match self {
             Reader::Npy(reader) => return reader.read(tokens),

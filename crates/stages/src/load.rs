@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use retune_formats::npy;
+use retune_formats::{Stated, npy};
 use retune_graph::{
     Checked, Contents, Diagnostic, Elem, Graph, MOST_TEXT_BYTES, Position, Program, Shape, TableId,
     TableVersion,
@@ -52,6 +52,7 @@ pub fn load_program(mut program: Program) -> Result<Loaded, Diagnostic> {
 /// Checks a program that must include all its stages. It opens no file, so the program may be a stranger's.
 pub fn load_complete(program: Program) -> Result<Loaded, Diagnostic> {
     let Checked { graph, contents } = program.check(&define)?;
+    Stated::check(&program)?;
     Ok(Loaded { program, graph, contents, replaced: BTreeSet::new() })
 }
 

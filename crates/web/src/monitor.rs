@@ -7,7 +7,6 @@ use std::time::{Duration, SystemTime};
 use retune_client::status::{Decision, Status};
 use retune_client::{Client, ClusterFile};
 use retune_compiler::Compiled;
-use retune_formats::Stated;
 use retune_formats::history::History;
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
@@ -27,7 +26,7 @@ pub struct Sight {
     /// `None` while the control store hangs.
     pub why: Option<Vec<Decision>>,
     pub plan: Option<Arc<Compiled>>,
-    pub stated: Option<Stated>,
+    pub statements: Option<retune_client::Statements>,
     pub tables: Option<History>,
 }
 
@@ -90,8 +89,9 @@ impl Monitor {
                 }
             };
             self.remember(&status);
-            let (plan, stated, tables) = (client.plan(), client.stated().ok(), client.known_history());
-            let sight = Sight { status, why, plan, stated, tables };
+            let (plan, statements, tables) =
+                (client.plan(), client.statements().ok(), client.known_history());
+            let sight = Sight { status, why, plan, statements, tables };
             self.tell(asked, Ok(Arc::new(sight)));
             sleep_until(asked + SHORTEST_GAP).await;
             let _ = timeout_at(asked + LONGEST_GAP, self.wanted.notified()).await;

@@ -38,7 +38,8 @@ pub async fn describe(site: Site) -> Answer {
     });
     let inputs = graph.inputs.iter().map(|input| json!({ "name": input.name, "stream": input.stream }));
     let outputs = graph.planned_outputs().map(|output| {
-        let labels = sight.stated.and_then(|stated| {
+        let labels = sight.statements.as_ref().and_then(|statements| {
+            let stated = statements.of_output(&output.name).ok()?;
             let labels =
                 Labels::new(graph, output.stream, stated.observation(stated.start.unwrap_or_default()).ok()?);
             let band =

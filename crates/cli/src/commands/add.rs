@@ -5,7 +5,7 @@ use retune_client::{AddOptions, DEFAULT_SUBSCRIPTION};
 use retune_graph::Position;
 
 use crate::cluster::ClusterArgs;
-use crate::log::say;
+use crate::log::{note, say};
 use crate::program::{ProgramArgs, assignment};
 use crate::progress::waiting;
 
@@ -64,6 +64,11 @@ impl Add {
             say!("input {input} reads {stream} from token {first}");
         }
         added.outputs.iter().for_each(|output| say!("output {output}"));
+        if let Some((own, read)) = added.frequencies {
+            note!(
+                "note: its outputs are labelled with its own frequency, {own} Hz, though what it reads has {read} Hz"
+            );
+        }
         Ok(())
     }
 }

@@ -6,7 +6,6 @@ use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{Error, Feed as Feeding, FeedPosition, Samples, SourceOptions};
 
 use crate::cluster::ClusterArgs;
-use crate::files::PARTIAL_SAMPLE_NOTE;
 use crate::log::note;
 use crate::progress::{byte_counter, explaining_stalls, waiting};
 use crate::slice::SliceArgs;
@@ -96,13 +95,13 @@ impl Feed {
                 (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
             };
             let samples = samples.into_diagnostic()?;
-            if samples.is_lower_sideband() && client.stated().into_diagnostic()?.frequency.is_some() {
+            let stated = client.stated().into_diagnostic()?;
+            if let Some(keys) = samples.unusual_band().filter(|_| stated.frequency.is_some()) {
                 bail!(
-                    help = "mirror the spectrum, and make BW positive",
-                    "these files have a negative BW, but the program's `frequency` is of an upper sideband"
+                    help = "mirror or shift the spectrum and correct the header, or take `frequency` out of the program",
+                    "these files have {keys}, but the program's `frequency` is the middle of an upper sideband"
                 );
             }
-            let (headers, is_cut) = (samples.observation(), samples.begins_inside_sample());
             let source = waiting(&client, client.source(&self.input, options)).await;
             let source = source.into_diagnostic()?;
             if let Some(filled) = source.filled().last().filter(|filled| filled.end == source.position()) {
@@ -122,8 +121,8 @@ impl Feed {
                 Err(error @ Error::OutOfPlace { at, end }) => bail!(help = out_of_place_help(at, end), "{error}"),
                 feeding => feeding.into_diagnostic()?,
             };
-            if is_cut {
-                note!("{PARTIAL_SAMPLE_NOTE}");
+            for omission in feeding.samples().omissions() {
+                note!("note: {omission}");
             }
             if let filled @ 1.. = feeding.tokens_filled() {
                 let start = feeding.start();
@@ -132,12 +131,10 @@ impl Feed {
             if feeding.bytes_left() == Some(0) && feeding.tokens_filled() == 0 {
                 note!("note: the stream has all these samples already, so nothing is added");
             }
-            if let Some(headers) = headers {
-                let corrections = client.stated().into_diagnostic()?.corrections(headers, feeding.start());
-                if !corrections.is_empty() {
-                    let corrections = corrections.join(" -D ");
-                    note!("note: for headers that agree with these files, submit with -D {corrections}");
-                }
+            let corrections = feeding.samples().corrections(&stated, feeding.start());
+            if !corrections.is_empty() {
+                let corrections = corrections.join(" -D ");
+                note!("note: for headers that agree with these files, submit with -D {corrections}");
             }
             let bar = byte_counter(feeding.bytes_left());
             let feed = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));

@@ -100,15 +100,15 @@ impl Read {
             ..ConsumerOptions::default()
         };
         cluster.with_run(async |client| {
-            let observation = || self.observation.observation(&client);
+            let stated = || client.statements().and_then(|it| it.of_output(&self.output)).into_diagnostic();
             let (output, force) = (&self.output, self.force);
             let recording = match (spead, kind) {
                 (Some(spead), _) => {
-                    let observation = self.observation.observation_if_stated(&client)?;
+                    let observation = self.observation.observation_if_stated(stated()?)?;
                     Recording::to_spead(&client, output, options, spead, observation, force).await
                 }
                 (None, Some(kind)) => {
-                    let format = Format::Beams(kind, observation()?);
+                    let format = Format::Beams(kind, self.observation.observation(stated()?)?);
                     Recording::to_file(&client, output, options, &self.to, format, force).await
                 }
                 _ if self.to.as_os_str() == "-" => {

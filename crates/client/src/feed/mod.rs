@@ -87,6 +87,10 @@ impl Feed {
         Ok(Feed { source, samples: samples.into(), start, log, log_due, sent_before })
     }
 
+    pub fn samples(&self) -> &Samples {
+        &self.samples
+    }
+
     /// The token of the stream that is the first of the samples.
     pub fn start(&self) -> u64 {
         self.start

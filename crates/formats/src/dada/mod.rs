@@ -3,9 +3,12 @@
 //! An observation is a row of *segments*, each with a header. Usually a file has one, but it may have several.
 
 mod header;
+mod layout;
+mod observed;
 mod reader;
 mod writer;
+mod written;
 
-pub(crate) use header::{beam_header, is_only_header, stated_bytes};
 pub use reader::Reader;
 pub use writer::Writer;
+pub(crate) use written::{beam_header, is_only_header, is_same_recording};

@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use jiff::civil::DateTime;
-use jiff::tz::TimeZone;
+use retune_buffer::Buffer;
 use retune_graph::{Shape, overlap};
 
 use super::header::Header;
+use super::layout::Layout;
+use super::observed::Observed;
 use crate::error::on_file;
-use crate::{Error, Observation, Problem};
+use crate::{Error, Problem, Stated};
 
 /// Any number of threads may read it at once.
 #[derive(Debug)]
@@ -29,8 +30,16 @@ struct Segment {
     offset: u64,
     /// Counted from the start of the observation.
     bytes: Range<u64>,
-    observation: Option<Observation>,
-    is_lower_sideband: bool,
+    /// How many bytes follow that an interrupted recording had not committed.
+    uncommitted_bytes: u64,
+    observed: Observed,
+    layout: Layout,
+}
+
+impl Segment {
+    fn is_like(&self, other: &Segment) -> bool {
+        self.observed == other.observed && self.layout == other.layout
+    }
 }
 
 impl Reader {
@@ -44,12 +53,12 @@ impl Reader {
         // Each is about to be cut off where the next begins, which would lose all that lies beyond a shorter one.
         segments.dedup_by(|after, before| {
             let is_within = before.bytes.start < after.bytes.start && after.bytes.end < before.bytes.end;
-            is_within && after.observation == before.observation
+            is_within && after.is_like(before)
         });
         for next in 1..segments.len() {
             let [before, after] = &mut segments[next - 1..=next] else { unreachable!("these are two") };
             let other = before.path.display();
-            let problem = if after.observation != before.observation {
+            let problem = if !after.is_like(before) {
                 format!("it is of another observation than {other}")
             } else if after.bytes.start == before.bytes.start {
                 format!("it begins at the same OBS_OFFSET as {other}")
@@ -64,38 +73,38 @@ impl Reader {
         Ok(Reader { segments, token_bytes: shape.bytes() as u64 })
     }
 
-    /// From the first whole sample on. A recorder may cut its files anywhere, and `OBS_OFFSET` counts from a sample's start.
+    /// From the first whole block on. A recorder may cut its files anywhere, and `OBS_OFFSET` counts from a sample's start.
     fn bytes(&self) -> Range<u64> {
         let ends = self.segments.first().zip(self.segments.last());
         ends.map_or(0..0, |(first, last)| {
-            let start = first.bytes.start.next_multiple_of(self.token_bytes);
-            start..last.bytes.end.max(start)
+            let block_bytes = first.layout.block_bytes as u64;
+            let start = first.bytes.start.next_multiple_of(block_bytes);
+            start..(last.bytes.end - last.bytes.end % block_bytes).max(start)
         })
     }
 
     /// Whether the first file begins with the rest of a sample that began in an earlier one.
     pub fn begins_inside_sample(&self) -> bool {
-        self.segments.first().is_some_and(|first| !first.bytes.start.is_multiple_of(self.token_bytes))
+        self.segments.first().is_some_and(|first| first.bytes.start < self.bytes().start)
     }
 
-    /// Whether a header has a negative `BW`, which says that the spectrum is mirrored.
-    pub fn is_lower_sideband(&self) -> bool {
-        self.segments.iter().any(|segment| segment.is_lower_sideband)
+    /// What the headers have that says that the band is not an upper sideband around `FREQ`, such as "a negative BW".
+    pub fn unusual_band(&self) -> Option<&'static str> {
+        self.segments.first()?.observed.unusual_band
+    }
+
+    /// How many bytes are left out because the recording that wrote them was interrupted before it committed them.
+    pub fn uncommitted_bytes(&self) -> u64 {
+        self.segments.last().map_or(0, |last| last.uncommitted_bytes)
     }
 
     pub fn tokens(&self) -> u64 {
         (self.bytes().end - self.bytes().start) / self.token_bytes
     }
 
-    /// What the headers say, if they say it all. It starts with our first token, which need not be the recorder's.
-    pub fn observation(&self) -> Option<Observation> {
-        let whole = self.whole_observation()?;
-        Some(Observation { start: whole.time(self.first_sample() as f64), ..whole })
-    }
-
-    /// The same from the recorder's first sample, so that all files of one observation agree on it.
-    pub fn whole_observation(&self) -> Option<Observation> {
-        self.segments.first()?.observation
+    /// What the headers say. The start is that of the recorder's first sample, so all files of one observation agree.
+    pub fn stated(&self) -> Stated {
+        self.segments.first().map(|first| first.observed.stated).unwrap_or_default()
     }
 
     /// Which sample of the whole observation our first token is.
@@ -106,6 +115,20 @@ impl Reader {
     /// Fills `into` with whole tokens, from number `first` on.
     pub fn read_into(&self, first: u64, into: &mut [u8]) -> Result<(), Error> {
         let start = self.bytes().start + first * self.token_bytes;
+        let Some(layout) = self.segments.first().map(|it| &it.layout).filter(|it| !it.is_plain()) else {
+            return self.read_bytes(start, into);
+        };
+        let skipped = start as usize % layout.block_bytes;
+        let mut blocks = Buffer::new((skipped + into.len()).next_multiple_of(layout.block_bytes));
+        self.read_bytes(start - skipped as u64, &mut blocks)?;
+        let mut tokens = Buffer::new(blocks.len());
+        layout.decode(&blocks, &mut tokens);
+        into.copy_from_slice(&tokens[skipped..][..into.len()]);
+        Ok(())
+    }
+
+    /// `start` is counted from the start of the observation.
+    fn read_bytes(&self, start: u64, into: &mut [u8]) -> Result<(), Error> {
         let wanted = start..start + into.len() as u64;
         assert!(wanted.end <= self.bytes().end, "read past the end");
         for segment in &self.segments[self.segments.partition_point(|segment| segment.bytes.end <= start)..] {
@@ -123,31 +146,46 @@ fn find_segments(path: &Path, shape: &Shape, segments: &mut Vec<Segment>) -> Res
     let (file_bytes, mut offset) = (file.metadata()?.len(), 0);
     loop {
         let (header, header_bytes) = Header::read(&file, offset)?;
-        header.check(shape)?;
+        let (layout, observed) = (Layout::of(&header, shape)?, Observed::of(&header)?);
+        let is_first = offset == 0;
         offset += header_bytes;
-        // FILE_SIZE is only what the recorder meant to write: the last file is shorter, and some never set it.
-        let len = header.get::<u64>("FILE_SIZE")?.filter(|&len| len > 0).unwrap_or(u64::MAX);
-        let len = len.min(file_bytes - offset);
-        let start = header.get::<i64>("OBS_OFFSET")?.unwrap_or(0).max(0) as u64;
-        if len > 0 {
-            let observation = observation(&header);
-            let is_lower_sideband = header.text("BW").is_some_and(|width| width.starts_with('-'));
-            let bytes = start..start + len;
-            segments.push(Segment { path: path.into(), offset, bytes, observation, is_lower_sideband });
+        let rest = file_bytes - offset;
+        // FILE_SIZE is only what the recorder meant to write: a file may be shorter or longer, and some never set it.
+        let mut len = header.get::<u64>("FILE_SIZE")?.filter(|&len| len > 0).unwrap_or(rest).min(rest);
+        let mut uncommitted_bytes = 0;
+        if is_first && !Header::is_at(&file, offset + len)? {
+            if header.is_ours() {
+                // After a power cut, these may be rubbish.
+                uncommitted_bytes = rest - len;
+            } else if !has_lost_second_header(&file, offset + len)? {
+                len = rest;
+            }
         }
-        offset += len;
+        if header.get::<u64>("NDAT")?.is_some_and(|count| (1..len / shape.bytes() as u64).contains(&count)) {
+            return Err(
+                header.refuse("NDAT", "it holds more samples than that, so correct the key or cut the file")
+            );
+        }
+        if len > 0 {
+            let start = offset_in_observation(&header)?;
+            let bytes = start..start + len;
+            segments.push(Segment { path: path.into(), offset, bytes, uncommitted_bytes, observed, layout });
+        }
+        offset += len + uncommitted_bytes;
         if offset == file_bytes {
             return Ok(());
         }
     }
 }
 
-fn observation(header: &Header) -> Option<Observation> {
-    let number = |key| header.get::<f64>(key).ok().flatten().filter(|number| number.is_finite());
-    let start = DateTime::strptime("%Y-%m-%d-%H:%M:%S%.f", header.text("UTC_START")?).ok()?;
-    Some(Observation {
-        sample_rate: 1e6 / number("TSAMP").filter(|&interval| interval > 0.0)?,
-        frequency: 1e6 * number("FREQ")?,
-        start: TimeZone::UTC.to_timestamp(start).ok()?,
-    })
+/// Whether a second segment seems to end where it would, although no header begins it. Its wiped header is no samples.
+fn has_lost_second_header(file: &File, segment_bytes: u64) -> Result<bool, Problem> {
+    Ok(file.metadata()?.len() == 2 * segment_bytes || Header::is_at(file, 2 * segment_bytes)?)
+}
+
+fn offset_in_observation(header: &Header) -> Result<u64, Problem> {
+    // dspsr also knows the key by its older name.
+    let key = if header.text("OBS_OFFSET").is_some() { "OBS_OFFSET" } else { "OFFSET" };
+    let offset = header.get::<i64>(key)?.unwrap_or(0);
+    offset.try_into().map_err(|_| header.refuse(key, "no sample can lie before UTC_START"))
 }

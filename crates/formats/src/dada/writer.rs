@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use retune_graph::Shape;
 
-use super::header::encode;
+use super::written::encode;
 use crate::durable::sync_folder;
 use crate::error::on_file;
 use crate::{Error, Observation};

@@ -19,6 +19,13 @@ pub struct Header {
     dims: Vec<u64>,
 }
 
+/// How a file's bytes differ from tokens, which are little-endian and in C order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Storage {
+    pub is_big_endian: bool,
+    pub is_fortran_order: bool,
+}
+
 /// How to mend an array whose header is not the one wanted. `reshape` keeps the order of the elements, so it would
 /// scramble an array whose axes are in another order, and is never advised.
 fn advice(found: &[u64], wanted: &[u64], timed: bool) -> &'static str {
@@ -28,7 +35,7 @@ fn advice(found: &[u64], wanted: &[u64], timed: bool) -> &'static str {
     if found == wanted {
         "convert it with astype"
     } else if found.len() == wanted.len() && fixed.iter().all(|len| count(found, len) >= count(fixed, len)) {
-        "its axes seem to be in another order; put them in this one with np.transpose, and save it in C order"
+        "its axes seem to be in another order; put them in this one with np.transpose"
     } else {
         "give it these axes in this order, or set the program's sizes with -D"
     }
@@ -52,8 +59,13 @@ impl Header {
         }
     }
 
-    /// Also returns where the data starts.
-    pub fn read(mut file: &File) -> Result<(Header, u64), Problem> {
+    /// The axes of one token in a file.
+    pub fn token_dims(shape: &Shape) -> Vec<usize> {
+        Header::describing(shape, None).dims.iter().map(|&dim| dim as usize).collect()
+    }
+
+    /// Also returns where the data starts, and how it is stored.
+    pub fn read(mut file: &File) -> Result<(Header, u64, Storage), Problem> {
         let mut next = |count: usize| {
             let mut bytes = vec![0; count];
             match file.read_exact(&mut bytes) {
@@ -74,11 +86,12 @@ impl Header {
         }
         let text: String = String::from_utf8_lossy(&next(length)?).split_whitespace().collect();
         let text = text.replace('"', "'");
-        if text.contains("'fortran_order':True") {
-            return Err(Problem::FortranOrder);
-        }
+        let storage = Storage {
+            is_big_endian: text.contains("'descr':'>"),
+            is_fortran_order: text.contains("'fortran_order':True"),
+        };
         let header = Header::parse(&text).ok_or(Problem::Malformed("its header makes no sense"))?;
-        Ok((header, (MAGIC.len() + 2 + width + length) as u64))
+        Ok((header, (MAGIC.len() + 2 + width + length) as u64, storage))
     }
 
     fn parse(text: &str) -> Option<Header> {
@@ -86,6 +99,7 @@ impl Header {
         let code = match between("'descr':'", '\'')?.as_bytes() {
             // Byte order means nothing for single bytes, and writers differ in what they put.
             [_, kind @ (b'i' | b'u'), b'1'] => format!("|{}1", *kind as char),
+            [b'>' | b'=', rest @ ..] => format!("<{}", String::from_utf8_lossy(rest)),
             other => String::from_utf8_lossy(other).into(),
         };
         let dims = between("'shape':(", ')')?.split_terminator(',').map(|dim| dim.parse().ok());
@@ -171,7 +185,6 @@ fn code_of(elem: Elem) -> (&'static str, bool) {
 /// What a NumPy user calls the type.
 fn type_name(code: &str) -> String {
     let named = || {
-        let order = if code.starts_with('>') { "big-endian " } else { "" };
         let kind = match code.get(1..2)? {
             "i" => "int",
             "u" => "uint",
@@ -179,7 +192,7 @@ fn type_name(code: &str) -> String {
             "c" => "complex",
             _ => return None,
         };
-        Some(format!("{order}{kind}{}", u32::from(code.get(2..)?.parse::<u8>().ok()?) * 8))
+        Some(format!("{kind}{}", u32::from(code.get(2..)?.parse::<u8>().ok()?) * 8))
     };
     named().unwrap_or_else(|| format!("'{code}'"))
 }

@@ -2,6 +2,7 @@
 //!
 //! NumPy has no complex integers, so `ci8`, `ci16` and `ci32` are integers with a last axis of 2.
 
+mod fortran;
 mod header;
 mod reader;
 mod writer;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use retune_graph::Shape;
 
+use super::fortran::Columns;
 use super::header::{Header, data_end};
 use super::{Error, on_file};
 
@@ -19,6 +20,10 @@ pub struct Reader {
     start: u64,
     token_bytes: usize,
     tokens: u64,
+    /// Present if the array is in Fortran order.
+    columns: Option<Columns>,
+    /// The width of a number, if the array is big-endian.
+    swapped_bytes: Option<usize>,
 }
 
 impl Reader {
@@ -34,10 +39,15 @@ impl Reader {
     ) -> Result<Reader, Error> {
         on_file(path, || {
             let file = File::open(path)?;
-            let (header, start) = Header::read(&file)?;
+            let (header, start, storage) = Header::read(&file)?;
             let tokens = count(&header)?;
             data_end(&file, start, shape, tokens)?;
-            Ok(Reader { path: path.into(), file, start, token_bytes: shape.bytes(), tokens })
+            let token_bytes = shape.bytes();
+            let columns = storage
+                .is_fortran_order
+                .then(|| Columns::new(start, tokens as usize, Header::token_dims(shape), token_bytes));
+            let swapped_bytes = storage.is_big_endian.then(|| shape.elem.real().bytes());
+            Ok(Reader { path: path.into(), file, start, token_bytes, tokens, columns, swapped_bytes })
         })
     }
 
@@ -65,8 +75,22 @@ impl Reader {
     pub fn read_into(&self, first: u64, into: &mut [u8]) -> Result<(), Error> {
         let offset = first * self.token_bytes as u64;
         assert!(offset + into.len() as u64 <= self.tokens * self.token_bytes as u64, "read past the end");
-        on_file(&self.path, || Ok(self.file.read_exact_at(into, self.start + offset)?))
+        on_file(&self.path, || match &self.columns {
+            Some(columns) => Ok(columns.read_into(&self.file, first as usize, into)?),
+            None => Ok(self.file.read_exact_at(into, self.start + offset)?),
+        })?;
+        match self.swapped_bytes {
+            Some(2) => map_numbers(into, |number| u16::from_be_bytes(number).to_le_bytes()),
+            Some(4) => map_numbers(into, |number| u32::from_be_bytes(number).to_le_bytes()),
+            Some(8) => map_numbers(into, |number| u64::from_be_bytes(number).to_le_bytes()),
+            _ => {}
+        }
+        Ok(())
     }
+}
+
+fn map_numbers<const N: usize>(bytes: &mut [u8], map: impl Fn([u8; N]) -> [u8; N]) {
+    bytes.as_chunks_mut().0.iter_mut().for_each(|number| *number = map(*number));
 }
 
 /// The contents of a file that holds exactly one array of `shape`.
@@ -77,5 +101,5 @@ pub fn read_table(path: impl AsRef<Path>, shape: &Shape) -> Result<Bytes, Error>
 }
 
 pub(crate) fn is_empty_array(path: &Path) -> bool {
-    File::open(path).is_ok_and(|file| Header::read(&file).is_ok_and(|(header, _)| header.is_empty()))
+    File::open(path).is_ok_and(|file| Header::read(&file).is_ok_and(|(header, ..)| header.is_empty()))
 }

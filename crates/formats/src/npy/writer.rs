@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use retune_graph::Shape;
 
-use super::header::{Header, data_end};
+use super::header::{Header, Storage, data_end};
 use super::{Error, Problem, on_file};
 use crate::durable::sync_folder;
 
@@ -47,7 +47,7 @@ impl Writer {
         }
         on_file(path, || {
             let file = File::options().read(true).write(true).open(path)?;
-            let (header, start) = Header::read(&file)?;
+            let (header, start) = read_own_header(&file)?;
             let tokens = header.stream_of(shape)?;
             file.set_len(data_end(&file, start, shape, tokens)?)?;
             Ok(Writer { path: path.into(), file, shape: shape.clone(), start, tokens })
@@ -58,7 +58,7 @@ impl Writer {
     pub fn peek(path: impl AsRef<Path>, shape: &Shape, max_bytes: usize) -> Result<Vec<u8>, Error> {
         on_file(path.as_ref(), || {
             let file = File::open(&path)?;
-            let (header, start) = Header::read(&file)?;
+            let (header, start) = read_own_header(&file)?;
             let committed = header.stream_of(shape)?.saturating_mul(shape.bytes() as u64);
             let mut bytes = vec![0; committed.min(max_bytes as u64) as usize];
             file.read_exact_at(&mut bytes, start)?;
@@ -101,6 +101,15 @@ impl Writer {
         let header = Header::describing(&self.shape, Some(self.tokens)).encode_in(self.start as usize);
         Ok(self.file.write_all_at(&header.ok_or(Problem::NoRoom)?, 0)?)
     }
+}
+
+/// Refuses a file to which tokens cannot be appended as they are.
+fn read_own_header(file: &File) -> Result<(Header, u64), Problem> {
+    let (header, start, storage) = Header::read(file)?;
+    if storage != Storage::default() {
+        return Err(Problem::Unfit("it is big-endian or in Fortran order, so it cannot be continued".into()));
+    }
+    Ok((header, start))
 }
 
 pub fn write_table(path: impl AsRef<Path>, shape: &Shape, bytes: &[u8]) -> Result<(), Error> {

@@ -61,11 +61,29 @@ fn errors_say_how_to_mend_the_file() {
         "the array is float64 [1, 3, 2], but must be int8 [time, antenna=3, 2]; convert it with astype"
     );
     assert!(complaint("|i1", "False", "(1, 4, 2)").contains("-D"));
-    assert!(complaint("|i1", "True", "(1, 3, 2)").contains("ascontiguousarray"));
     assert!(complaint("|i1", "False", "(18446744073709551615, 3, 2)").contains("cut short"));
 }
 
+#[test]
+fn a_writer_does_not_append_to_a_transposed_array() {
+    let file = file_with("{'descr': '|i1', 'fortran_order': True, 'shape': (2, 3, 2)}", &[0; 12]);
+    assert!(Writer::resume(&file, &samples()).unwrap_err().to_string().contains("Fortran order"));
+}
+
 proptest! {
+    #[test]
+    fn any_stretch_of_a_transposed_big_endian_array_is_read(tokens in 1..9000u64, ends: [[u16; 2]; 4]) {
+        let value = |token: u64, antenna: u64, part: u64| (6 * token + 2 * antenna + part) as u16;
+        let stored = (0..6 * tokens).map(|at| value(at % tokens, at / tokens % 3, at / tokens / 3));
+        let header = format!("{{'descr': '>i2', 'fortran_order': True, 'shape': ({tokens}, 3, 2)}}");
+        let file = file_with(&header, &Vec::from_iter(stored.flat_map(u16::to_be_bytes)));
+        let reader = Reader::open(&file, &Shape::new(Elem::Ci16, &[("antenna", 3)])).unwrap();
+        for [a, b] in ends.map(|pair| pair.map(|end| u64::from(end) % (tokens + 1))) {
+            let wanted = (6 * a.min(b)..6 * a.max(b)).flat_map(|at| (at as u16).to_le_bytes());
+            prop_assert!(reader.read(a.min(b)..a.max(b)).unwrap().into_iter().eq(wanted));
+        }
+    }
+
     #[test]
     fn no_header_causes_a_panic(code in ".{0,4}", dims in "[0-9, ()é]{0,30}") {
         let file = file_with(&format!("{{'descr': '{code}', 'shape': ({dims})}}"), &[]);

@@ -58,6 +58,12 @@ impl Parameters {
         self.0.get(name)?.value.text()
     }
 
+    /// Makes an error point at a parameter's value.
+    pub fn point_at(&self, error: Diagnostic, name: &str) -> Diagnostic {
+        let Some(parameter) = self.0.get(name) else { return error };
+        error.at(parameter.value.span.clone(), if parameter.defined { "-D replaces this" } else { "" })
+    }
+
     /// A `-D` setting, which must be the same sort of value as the one that it replaces.
     fn setting(&self, entry: &Entry, setting: &str) -> Result<Value, Diagnostic> {
         let text = Value { span: entry.value.span.clone(), data: Data::Text(setting.into()) };

@@ -1,0 +1,58 @@
+//! What the running program and its guests say of their samples, which labels the files that are made from them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use retune_formats::Stated;
+use retune_graph::{Graph, StreamId};
+use retune_protocol::Failure;
+use retune_protocol::view::Amendment;
+
+use crate::endpoint::find_output;
+use crate::{Client, Result};
+
+/// What is stated of each stream of a run.
+pub struct Statements {
+    graph: Arc<Graph>,
+    host: Stated,
+    guests: BTreeMap<u64, Stated>,
+}
+
+impl Statements {
+    pub fn of_output(&self, name: &str) -> Result<Stated> {
+        Ok(self.of_stream(self.graph.outputs[find_output(&self.graph, name)?.0].stream))
+    }
+
+    fn of_stream(&self, stream: StreamId) -> Stated {
+        *self.graph.life(stream).guest.and_then(|id| self.guests.get(&id)).unwrap_or(&self.host)
+    }
+
+    /// What is stated of the first of the streams that a guest reads, and how many tokens that has for each position.
+    pub(crate) fn of_first_tap(&self, taps: &[String]) -> (Stated, f64) {
+        let tapped = self.graph.tappable().find(|(name, _)| taps.first().is_some_and(|tap| tap == name));
+        tapped.map_or((self.host, 1.0), |(_, stream)| {
+            let rate = self.graph[stream].rate;
+            (self.of_stream(stream), rate.count as f64 / rate.per as f64)
+        })
+    }
+}
+
+impl Client {
+    /// Like [`Client::stated`], but for the outputs of guests too.
+    pub fn statements(&self) -> Result<Statements> {
+        let (view, graph) = self.operator.look(|operator| {
+            let resolved = operator.resolved();
+            (resolved.view.clone(), resolved.run.as_ref().map(|run| run.graph.clone()))
+        });
+        let (run, graph) = view.run_id().zip(graph).ok_or(Failure::NoRun)?;
+        let host = self.for_run(self.run.unwrap_or(run)).stated()?;
+        let mut statements = Statements { graph, host, guests: BTreeMap::new() };
+        for entry in &view.amendments.log {
+            let Amendment::Add(guest) = &entry.amendment else { continue };
+            let own = Stated::of(&guest.program.unpack().ok_or(Failure::NoRun)?).map_err(Box::new)?;
+            let (read, tap_rate) = statements.of_first_tap(&guest.taps);
+            statements.guests.insert(guest.id, own.as_guest_of(&read, tap_rate));
+        }
+        Ok(statements)
+    }
+}

@@ -1,0 +1,124 @@
+//! What a header says of when its samples were taken, and of which band.
+
+use jiff::{SignedDuration, Timestamp};
+
+use super::header::Header;
+use crate::time::{Mjd, SECONDS_A_DAY, seconds_in_day};
+use crate::{Problem, Stated, parse_time};
+
+/// Two keys agree on a time if they are this close, in seconds. Recorders work out an MJD in one `f64`.
+const TOLERANCE: f64 = 2e-6;
+
+/// All segments of one observation agree on this.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Observed {
+    pub stated: Stated,
+    /// What the header has that says that the band is not an upper sideband around `FREQ`.
+    pub unusual_band: Option<&'static str>,
+    bandwidth: Option<f64>,
+    source: Option<String>,
+}
+
+impl Observed {
+    pub fn of(header: &Header) -> Result<Observed, Problem> {
+        let number = |key| match header.get::<f64>(key)? {
+            Some(number) if !number.is_finite() => Err(header.refuse(key, "it must be finite")),
+            number => Ok(number),
+        };
+        let (interval, bandwidth) = (number("TSAMP")?, number("BW")?);
+        if interval.is_some_and(|interval| interval < 0.0) {
+            return Err(header.refuse("TSAMP", "it must be positive"));
+        }
+        let stated = Stated {
+            sample_rate: interval.map(|interval| 1e6 / interval).filter(|rate| rate.is_finite()),
+            frequency: number("FREQ")?.map(|megahertz| 1e6 * megahertz),
+            start: start(header)?,
+        };
+        let unusual_band = if bandwidth.is_some_and(|width| width < 0.0) {
+            Some("a negative BW")
+        } else if (header.get("DSB")?, header.get("NDIM")?) == (Some(0), Some(2)) {
+            Some("complex samples with DSB 0")
+        } else {
+            None
+        };
+        Ok(Observed { stated, unusual_band, bandwidth, source: header.text("SOURCE").map(String::from) })
+    }
+}
+
+/// dspsr goes by `UTC_START` and `PICOSECONDS`, and baseband by `MJD_START`, so they must not contradict each other.
+fn start(header: &Header) -> Result<Option<Timestamp>, Problem> {
+    let mjd = MjdStart::of(header)?;
+    let Some(written) = utc_start(header)?.or(mjd.map(|mjd| mjd.readings[0])) else { return Ok(None) };
+    let start = with_picoseconds(header, written)?;
+    let Some(mjd) = mjd.filter(|mjd| !mjd.agrees_with(written) && !mjd.agrees_with(start)) else {
+        return Ok(Some(start));
+    };
+    // Some recorders keep the fraction of the second only in the MJD.
+    if start.subsec_nanosecond() == 0 && mjd.readings[0].as_second() == start.as_second() {
+        return Ok(Some(mjd.readings[0]));
+    }
+    let why = format!("that is {}, but UTC_START says {start}, so remove the wrong one", mjd.readings[0]);
+    Err(header.refuse("MJD_START", &why))
+}
+
+/// A date and time, or seconds of Unix time.
+fn utc_start(header: &Header) -> Result<Option<Timestamp>, Problem> {
+    let Some(text) = header.text("UTC_START") else { return Ok(None) };
+    // The range leaves out Julian dates, and dates that are written without hyphens.
+    let unix = split_decimal(text).filter(|(seconds, _)| (100_000_000..10_000_000_000).contains(seconds));
+    let unix = unix.map(|(seconds, fraction)| {
+        Timestamp::UNIX_EPOCH + SignedDuration::from_secs(seconds) + SignedDuration::from_secs_f64(fraction)
+    });
+    let time = unix.map_or_else(|| parse_time(text), Ok);
+    time.map(Some).map_err(|error| Problem::Unfit(format!("its UTC_START cannot be used: {error}")))
+}
+
+/// `PICOSECONDS` counts from the whole second. So if `written` has a fraction too, that must be the same one.
+fn with_picoseconds(header: &Header, written: Timestamp) -> Result<Timestamp, Problem> {
+    let Some(picoseconds) = header.get::<i64>("PICOSECONDS")?.filter(|&it| it != 0) else {
+        return Ok(written);
+    };
+    let fraction = i64::from(written.subsec_nanosecond());
+    let rest = SignedDuration::from_nanos(picoseconds.saturating_add(500).div_euclid(1000) - fraction);
+    let start =
+        written.checked_add(rest).ok().filter(|_| fraction == 0 || rest.as_secs_f64().abs() < TOLERANCE);
+    start.ok_or_else(|| {
+        header.refuse("PICOSECONDS", "the start has another fraction of a second, so remove one")
+    })
+}
+
+#[derive(Clone, Copy)]
+struct MjdStart {
+    /// As astropy reads it, and as pulsar software does. They differ only on a day with a leap second.
+    readings: [Timestamp; 2],
+    /// The seconds that its last digit stands for.
+    resolution: f64,
+}
+
+impl MjdStart {
+    fn of(header: &Header) -> Result<Option<MjdStart>, Problem> {
+        // Templates have a zero here.
+        let Some(text) = header.text("MJD_START").filter(|text| text.parse() != Ok(0.0)) else {
+            return Ok(None);
+        };
+        let readings = split_decimal(text).and_then(|(day, fraction)| {
+            let time = |length: f64| Mjd { day, seconds: fraction * length }.time();
+            Some([time(seconds_in_day(day))?, time(SECONDS_A_DAY)?])
+        });
+        let readings = readings.ok_or_else(|| header.refuse("MJD_START", "that is no date like 61409.25"))?;
+        let digits = text.split_once('.').map_or(0, |(_, digits)| digits.len());
+        Ok(Some(MjdStart { readings, resolution: SECONDS_A_DAY / 10f64.powi(digits as i32) }))
+    }
+
+    fn agrees_with(&self, time: Timestamp) -> bool {
+        let mut errors = self.readings.iter().map(|it| it.duration_since(time).as_secs_f64().abs());
+        errors.any(|error| error < self.resolution + TOLERANCE)
+    }
+}
+
+/// The whole part and the fraction of a decimal number that has more digits than one `f64` holds.
+fn split_decimal(text: &str) -> Option<(i64, f64)> {
+    let (whole, digits) = text.split_once('.').unwrap_or((text, ""));
+    let is_plain = whole.chars().chain(digits.chars()).all(|it| it.is_ascii_digit());
+    is_plain.then_some((whole.parse().ok()?, format!("0.{digits}").parse().ok()?))
+}

@@ -1,0 +1,72 @@
+//! Copies an array into one whose axes are in another order.
+
+use std::cmp::Reverse;
+
+/// The most cells that are copied as one tile. Both sides of a tile stay in the processor's cache.
+const TILE_CELLS: usize = 8192;
+
+/// One axis of a copy: its length, and its stride on each side, in cells.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Axis {
+    pub len: usize,
+    pub from: usize,
+    pub to: usize,
+}
+
+/// The strides of an array in C order, where the last axis is the fastest.
+pub(crate) fn strides(lens: &[usize]) -> Vec<usize> {
+    (1..=lens.len()).map(|next| lens[next..].iter().product()).collect()
+}
+
+pub(crate) fn copy(from: &[u8], to: &mut [u8], cell_bytes: usize, axes: &[Axis]) {
+    let axes = &mut Vec::from_iter(axes.iter().copied().filter(|axis| axis.len != 1));
+    match cell_bytes {
+        1 => copy_in_tiles::<1>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+        2 => copy_in_tiles::<2>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+        4 => copy_in_tiles::<4>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+        8 => copy_in_tiles::<8>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+        16 => copy_in_tiles::<16>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+        _ => unreachable!("no element has {cell_bytes} bytes"),
+    }
+}
+
+/// A cache-oblivious transpose: it halves the longest axis until a tile is left.
+fn copy_in_tiles<const N: usize>(from: &[[u8; N]], to: &mut [[u8; N]], axes: &mut [Axis]) {
+    axes.sort_by_key(|axis| axis.len);
+    if axes.iter().map(|axis| axis.len).product::<usize>() <= TILE_CELLS {
+        return copy_tile(from, to, axes);
+    }
+    let (&longest, others) = axes.split_last().expect("more than one cell needs an axis");
+    for half in [0..longest.len / 2, longest.len / 2..longest.len] {
+        let axes = &mut [others, &[Axis { len: half.len(), ..longest }]].concat();
+        copy_in_tiles(&from[half.start * longest.from..], &mut to[half.start * longest.to..], axes);
+    }
+}
+
+/// Goes through a compact buffer, so that each side is walked along its own cache lines. Sizes are mostly powers of
+/// two, and so the rows of a tile would evict each other if one side were walked across them.
+fn copy_tile<const N: usize>(from: &[[u8; N]], to: &mut [[u8; N]], axes: &mut [Axis]) {
+    // A very short axis would make a poor inner loop.
+    let depth = |len: usize, stride: usize| (len >= 8, Reverse(stride));
+    axes.sort_by_key(|axis| depth(axis.len, axis.from));
+    let compact = strides(&Vec::from_iter(axes.iter().map(|axis| axis.len)));
+    let inward = Vec::from_iter(axes.iter().zip(&compact).map(|(&axis, &to)| Axis { to, ..axis }));
+    let mut outward = Vec::from_iter(axes.iter().zip(&compact).map(|(&axis, &from)| Axis { from, ..axis }));
+    outward.sort_by_key(|axis| depth(axis.len, axis.to));
+    let mut tile = [[0; N]; TILE_CELLS];
+    copy_in_order(from, &mut tile, &inward);
+    copy_in_order(&tile, to, &outward);
+}
+
+/// Nested loops, with the last axis innermost.
+fn copy_in_order<const N: usize>(from: &[[u8; N]], to: &mut [[u8; N]], axes: &[Axis]) {
+    match *axes {
+        [] => to[0] = from[0],
+        [Axis { len, from: 1, to: 1 }] => to[..len].copy_from_slice(&from[..len]),
+        [axis] => (0..axis.len).for_each(|at| to[at * axis.to] = from[at * axis.from]),
+        [axis, ref inner @ ..] => {
+            (0..axis.len)
+                .for_each(|at| copy_in_order(&from[at * axis.from..], &mut to[at * axis.to..], inner));
+        }
+    }
+}
