@@ -48,7 +48,7 @@ def test_a_recording_with_a_header_of_the_first_release_is_resumed(site):
     wait_for("some to be confirmed", lambda: any(it["confirmed"] for it in site.mark("subscriptions")))
     reader.kill()
     reader.wait()
-    header = dada_header(path) | dict(UTC_START="2016-12-31-18:00:00.750096", NBIT=-32, INSTRUMENT="retune")
+    header = dada_header(path) | dict(UTC_START="2016-12-31-18:00:00.750096", NBIT="-32", INSTRUMENT="retune")
     header["MJD_START"] = "57753.7500086816666667"
     del header["PICOSECONDS"], header["WRITER"]
     with path.open("r+b") as file:
@@ -61,7 +61,9 @@ def test_a_recording_with_a_header_of_the_first_release_is_resumed(site):
     site.retune(f"{read} old.dada")
 
     site.retune(f"{read} new.dada --subscription whole")
-    assert path.read_bytes() == (site.folder / "new.dada").read_bytes()
+    spectra = (site.folder / "new.dada").read_bytes()[4096:]
+    assert path.read_bytes()[4096:] == spectra
+    assert dada_header(path) == header | dict(FILE_SIZE=str(len(spectra)))
 
 
 def test_a_guest_has_its_own_frequency_and_its_hosts_clock(site):

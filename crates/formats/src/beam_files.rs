@@ -151,10 +151,10 @@ impl FileSet {
         }
     }
 
-    /// Whether a file with the header `found` may go on under the header `wanted`, which has the same length.
+    /// Whether a file with the header `found` is the one that we would begin with `wanted`, of the same length.
     ///
     /// Frequencies are not compared. No option of a recording changes them, and earlier releases gave a guest's files
-    /// those of its host. The next commit brings the header up to date.
+    /// those of its host.
     fn is_same_recording(&self, found: &[u8], wanted: &[u8]) -> bool {
         match self.kind {
             Kind::Filterbank => filterbank::is_same_recording(found, wanted),
@@ -185,8 +185,8 @@ impl FileSet {
 #[derive(Debug)]
 pub struct Writer {
     file_set: FileSet,
-    /// Each with the length of its header.
-    files: Vec<(Arc<File>, u64)>,
+    /// Each with the header that it was begun with. It keeps that one, so its labels never change under a reader.
+    files: Vec<(Arc<File>, Vec<u8>)>,
     first: u64,
     tokens: u64,
 }
@@ -227,7 +227,7 @@ impl Writer {
                         "it was begun with another header; repeat those options, or name another file";
                     return Err(Problem::Unfit(problem.into()));
                 }
-                writer.files.push((file, start));
+                writer.files.push((file, found));
                 Ok(())
             })?;
         }
@@ -242,9 +242,10 @@ impl Writer {
     pub fn first_spectra(&self) -> Result<Vec<u8>, Error> {
         let mut spectra = vec![0; self.files.len() * self.file_set.spectrum_bytes()];
         let files = self.files.iter().zip(self.file_set.paths());
-        for (((file, start), path), spectrum) in files.zip(spectra.chunks_mut(self.file_set.spectrum_bytes()))
+        for (((file, header), path), spectrum) in
+            files.zip(spectra.chunks_mut(self.file_set.spectrum_bytes()))
         {
-            on_file(path, || Ok(file.read_exact_at(spectrum, *start)?))?;
+            on_file(path, || Ok(file.read_exact_at(spectrum, header.len() as u64)?))?;
         }
         Ok(spectra)
     }
@@ -272,11 +273,11 @@ impl Writer {
 
     /// Makes all that was appended survive a power cut.
     pub fn commit(&mut self) -> Result<(), Error> {
-        self.each(|index, file, _| {
-            file.write_all_at(
-                &self.file_set.header(self.file_set.files[index].0, self.first, self.tokens),
-                0,
-            )?;
+        self.each(|index, file, end| {
+            if self.file_set.kind == Kind::Dada {
+                let header = &self.files[index].1;
+                file.write_all_at(&dada::with_file_size(header, end - header.len() as u64), 0)?;
+            }
             file.sync_data()
         })
     }
@@ -285,8 +286,8 @@ impl Writer {
     fn each(&self, work: impl Fn(usize, &File, u64) -> std::io::Result<()>) -> Result<(), Error> {
         let bytes = self.tokens * self.file_set.spectrum_bytes() as u64;
         let mut files = self.files.iter().zip(self.file_set.paths()).enumerate();
-        files.try_for_each(|(index, ((file, start), path))| {
-            on_file(path, || Ok(work(index, file, start + bytes)?))
+        files.try_for_each(|(index, ((file, header), path))| {
+            on_file(path, || Ok(work(index, file, header.len() as u64 + bytes)?))
         })
     }
 }

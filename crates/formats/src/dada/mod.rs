@@ -11,4 +11,4 @@ mod written;
 
 pub use reader::Reader;
 pub use writer::Writer;
-pub(crate) use written::{beam_header, is_only_header, is_same_recording};
+pub(crate) use written::{beam_header, is_only_header, is_same_recording, with_file_size};

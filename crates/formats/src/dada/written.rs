@@ -92,7 +92,7 @@ fn text(start: Timestamp, tokens: Range<u64>, token_bytes: u64, lines: &[(&str, 
         ("OBS_OVERLAP", "0".into()),
         ("RESOLUTION", token_bytes.to_string()),
     ];
-    let lines = common.iter().chain(lines).map(|(key, value)| format!("{key:12} {value}\n"));
+    let lines = common.iter().chain(lines).map(|(key, value)| line(key, value));
     let mut bytes = lines.collect::<String>().into_bytes();
     bytes.resize(USUAL_BYTES as usize, 0);
     bytes
@@ -106,6 +106,18 @@ pub(crate) fn is_same_recording(found: &[u8], wanted: &[u8]) -> bool {
         Some((Observed::of(&header).ok()?.stated.start, keys.map(|key| header.text(key).map(String::from))))
     };
     meaning(found).is_some_and(|found| Some(found) == meaning(wanted))
+}
+
+/// One of our headers with another `FILE_SIZE`, and nothing else changed.
+pub(crate) fn with_file_size(header: &[u8], bytes: u64) -> Vec<u8> {
+    let size = line("FILE_SIZE", &bytes.to_string());
+    let lines = header.split_inclusive(|&byte| byte == b'\n');
+    let lines = lines.map(|line| if line.starts_with(b"FILE_SIZE ") { size.as_bytes() } else { line });
+    lines.flatten().copied().chain(std::iter::repeat(0)).take(header.len()).collect()
+}
+
+fn line(key: &str, value: &str) -> String {
+    format!("{key:12} {value}\n")
 }
 
 /// Whether these bytes are a DADA file with no sample in it.

@@ -1,0 +1,16 @@
+# A38: A guest's files had its host's frequencies
+
+**Status.** Fixed.
+
+**How it showed.** Found by an independent tester.
+A guest at 600 MHz on a host at 300 MHz wrote filterbanks at 300 MHz.
+
+**Cause.** Every output was labelled from the submitted program.
+
+**Fix.** `Client::statements` gives each output the frequency of its own program. `add` refuses a `start` or `sample_rate` that contradicts the run's.
+
+**Tests.** `tests/formats/test_headers.py`.
+
+**Cost.** A guest with other defaults needs its host's `-D` settings.
+
+**What was tried and failed.** See [the journal](../files-and-labels.md).
