@@ -45,13 +45,18 @@ impl Header {
         Header(lines.rev().collect())
     }
 
+    /// The first word of a value, which is all that PSRDADA reads.
     pub fn text(&self, key: &str) -> Option<&str> {
+        self.whole_value(key)?.split_whitespace().next()
+    }
+
+    pub fn whole_value(&self, key: &str) -> Option<&str> {
         self.0.get(key).map(String::as_str).filter(|value| !is_among(value, &PLACEHOLDERS))
     }
 
     /// A number. Words may follow it, unless they would change its value.
     pub fn get<T: FromStr>(&self, key: &str) -> Result<Option<T>, Problem> {
-        let Some(mut words) = self.text(key).map(str::split_whitespace) else { return Ok(None) };
+        let Some(mut words) = self.whole_value(key).map(str::split_whitespace) else { return Ok(None) };
         let number = words.next().and_then(|word| word.parse().ok());
         let changes_it = |word: &str| word.starts_with(char::is_numeric) || is_among(word, &OTHER_UNITS);
         match number.filter(|_| !words.next().is_some_and(changes_it)) {
@@ -62,7 +67,7 @@ impl Header {
 
     /// An error that names a key and its value.
     pub fn refuse(&self, key: &str, why: &str) -> Problem {
-        Problem::Unfit(format!("its {key} is {}; {why}", self.text(key).unwrap_or("not given")))
+        Problem::Unfit(format!("its {key} is {}; {why}", self.whole_value(key).unwrap_or("not given")))
     }
 
     /// Whether retune wrote it.

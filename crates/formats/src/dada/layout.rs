@@ -129,7 +129,7 @@ fn is_offset_binary(header: &Header, elem: Elem) -> Result<bool, Problem> {
         return Err(header.refuse("ENDIAN", "rewrite it as LITTLE"));
     }
     let Some(encoding) = header.text("ENCODING") else { return Ok(false) };
-    match (&*encoding.replace(['_', '-', ' '], "").to_ascii_uppercase(), elem.real()) {
+    match (&*encoding.replace(['_', '-'], "").to_ascii_uppercase(), elem.real()) {
         ("TWOSCOMPLEMENT", _) | ("FLOAT", Elem::F32) => Ok(false),
         ("OFFSETBINARY", Elem::I8 | Elem::I16) => Ok(true),
         _ => {
@@ -141,7 +141,7 @@ fn is_offset_binary(header: &Header, elem: Elem) -> Result<bool, Problem> {
 /// The axes of a block that `ORDER` names, slowest first. An axis of length one has no bearing on the order.
 fn ordered_axes(header: &Header, counts: &[Lettered]) -> Result<Vec<Lettered>, Problem> {
     // The dumps of earlier releases do not state their order.
-    let order = header.text("ORDER").unwrap_or(if header.is_ours() { "TPF" } else { "T" });
+    let order = header.whole_value("ORDER").unwrap_or(if header.is_ours() { "TPF" } else { "T" });
     // Some recorders call an antenna a signal.
     let mut letters = Vec::from_iter(order.to_ascii_uppercase().replace('S', "A").chars());
     let most = |letter| if letter == 'T' { 2 } else { AXES.iter().filter(|axis| axis.0 == letter).count() };

@@ -63,7 +63,7 @@ fn start(header: &Header) -> Result<Option<Timestamp>, Problem> {
 
 /// A date and time, or seconds of Unix time.
 fn utc_start(header: &Header) -> Result<Option<Timestamp>, Problem> {
-    let Some(text) = header.text("UTC_START") else { return Ok(None) };
+    let Some(text) = header.whole_value("UTC_START") else { return Ok(None) };
     // The range leaves out Julian dates, and dates that are written without hyphens.
     let unix = split_decimal(text).filter(|(seconds, _)| (100_000_000..10_000_000_000).contains(seconds));
     let unix = unix.map(|(seconds, fraction)| {
