@@ -187,7 +187,6 @@ pub struct Writer {
     file_set: FileSet,
     /// Each with the header that it was begun with. It keeps that one, so its labels never change under a reader.
     files: Vec<(Arc<File>, Vec<u8>)>,
-    first: u64,
     tokens: u64,
 }
 
@@ -208,7 +207,7 @@ impl Writer {
     /// Opens files that [`Writer::create`] began, and of which so many `tokens` were committed. It changes nothing.
     pub fn open(file_set: &FileSet, locks: &[Lock], first: u64, tokens: u64) -> Result<Writer, Error> {
         assert!(file_set.paths().eq(locks.iter().map(Lock::path)), "these locks are of other files");
-        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), first, tokens };
+        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), tokens };
         for ((beam, path), file) in file_set.files.iter().zip(locks.iter().map(Lock::file)) {
             on_file(path, || {
                 let (mut found, bytes) = (file_set.header(*beam, first, 0), file.metadata()?.len());
