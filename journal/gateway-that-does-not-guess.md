@@ -57,6 +57,9 @@ invariant 43 times in 3,000 seeds. Some of those were mistakes of the simulation
 | A gateway that woke from a pause dated a fresh reply by the old packets that it was reading, and closed frames whose packets were still in its socket. This one was found by reading, and staged with no `sample_rate`. | The wait counts from the reply. |
 | A sound pair salvaged packets, because the standby's copy had overtaken the active gateway's own. | A late packet for a place that a standby supplied is a repeat. At first that included supplies that had brought nothing new, which dropped a packet in one seed of 50,000. |
 
+The adversary missed one, which a test of real processes showed in 5 runs of 12. A gateway stored a heap after its last report, and its successor did not report
+what it had adopted, so a silent slice stayed one heap short. The oracle demands progress only while a digitiser sends.
+
 The price of the intervals is that a slow controller widens the tolerance for a clock that is ahead, by up to two round trips.
 
 ## Evidence

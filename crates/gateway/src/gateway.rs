@@ -161,7 +161,9 @@ impl Gateway {
 
     /// What to tell the controller's clock now.
     pub fn report(&self, now: Duration) -> Report {
-        self.clock.report(now, self.role != Role::Standby, self.window.placed())
+        // A predecessor may have stored more than it ever reported, and silent slices must catch up with that.
+        let placed = self.window.placed().max(self.adopted);
+        self.clock.report(now, self.role != Role::Standby, placed)
     }
 
     /// Takes the answer to the report made at `asked_at`. `progress` is `None` if nobody has opened both sources yet.
