@@ -62,3 +62,17 @@ It gives a heap up when a packet overlaps it with other bytes, has another times
 - **Dropping another slice's packets before the state machine.** On a shared multicast group, that sender's stop heap no longer ended the stream. [B17](bugs/B17-old-stop-heap.md) had recorded the same trap.
 - **A warning for every salvage.** Each takeover salvages a few frames that the standby cannot confirm, so sound runs were full of warnings.
   A sender with stray packets is now named only after 16 of them, or 0.4 s.
+
+## Size
+
+The rebuilt gateway was meant to be smaller than the old one. It is not. These are lines without tests, when it first ran:
+
+| Part | Old | New |
+|---|--:|--:|
+| `formats/src/spead` | 1,480 | 1,362 |
+| `client/src/gateway` | 2,712 | 2,253 |
+| `gateway` and `array-clock` | | 2,121 |
+| All | 4,192 | 5,736 |
+
+About 1,100 of the new lines do what the old gateway did not: they read descriptors, follow an antenna's name, write and merge the salvage file, and name unusable senders.
+The estimate had left those out, and had put the state machine at 600 lines.

@@ -3,13 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use retune_formats::spead::salvage::{self, Fragment, stream_tag};
 use retune_graph::{Region, Shape};
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use super::note::Note;
+use super::options::find_flags;
 use crate::{Client, Error, Result, Retriever};
+
+/// How long a dump waits for flags that have stopped short of their samples.
+const FLAGS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The salvaged samples for some tokens of an input.
 #[derive(Default)]
@@ -32,6 +38,8 @@ pub struct SalvageMerge {
     pub undecoded_packets: u64,
     /// The packets that are of another run or input.
     pub foreign_packets: u64,
+    /// How many of the last tokens have no flags yet, and so are left as they are.
+    pub unflagged_tokens: u64,
 }
 
 struct Patch {
@@ -51,10 +59,13 @@ impl SalvageMerge {
         let (graph, stream) = (retriever.graph(), stream_tag(client.run().await?.0.0, input));
         let sources = client.view().sources;
         let note = sources.iter().filter(|it| it.input == input).find_map(|it| Note::parse(&it.note));
-        let Some(Note { flags, .. }) = note.filter(|it| it.flags < graph.inputs.len()) else {
-            let name = &graph.inputs[input].name;
+        // A later feed replaces the gateway's note, but most programs have only one input that can be the flags.
+        let name = &graph.inputs[input].name;
+        let candidates = graph.inputs.iter().filter_map(|it| find_flags(graph, name, &it.name).ok());
+        let [flags] = Vec::from_iter(candidates.filter(|&it| note.is_none_or(|note| note.flags == it)))[..]
+        else {
             return Err(Error::Invalid(format!(
-                "no gateway has fed samples to `{name}`, so it has no salvage"
+                "no input is known to have a gateway's flags for `{name}`, so its holes are unknown"
             )));
         };
         let [samples_stream, flags_stream] = [input, flags].map(|it| &graph[graph.inputs[it].stream]);
@@ -67,8 +78,10 @@ impl SalvageMerge {
             places: places(&samples_stream.shape, region),
             ..SalvageMerge::default()
         };
-        // Flags follow their samples, so all that was salvaged on time is in the files once these have come.
-        let stretches = merge.first_stretch..tokens.end.div_ceil(stretch);
+        let flagged = merge.await_flags(client, [input, flags], tokens.end).await?.max(tokens.start);
+        merge.unflagged_tokens = tokens.end - flagged;
+        let stretches =
+            merge.first_stretch..if flagged > tokens.start { flagged.div_ceil(stretch) } else { 0 };
         let mut stored =
             retriever.input(flags, stretches, Region([merge.antennas.clone()].into_iter().collect()));
         while let Some(flags) = stored.next().await? {
@@ -81,6 +94,22 @@ impl SalvageMerge {
             Ok(merge)
         };
         spawn_blocking(read).await.expect("reading panicked")
+    }
+
+    /// Returns the position, `end` at most, before which the flags are stored. A gateway that has died may have left
+    /// samples without flags, so it waits only while samples are missing or flags keep coming.
+    async fn await_flags(&self, client: &Client, [samples, flags]: [usize; 2], end: u64) -> Result<u64> {
+        let stored = |input| client.stored(input, self.antennas.clone());
+        let mut last = None;
+        loop {
+            let flagged = stored(flags).await?.saturating_mul(self.stretch).min(end);
+            if flagged == end || last == Some(flagged) {
+                return Ok(flagged);
+            }
+            let is_complete = stored(samples).await? >= end.min(client.view().input_end(samples));
+            last = is_complete.then_some(flagged);
+            sleep(FLAGS_TIMEOUT).await;
+        }
     }
 
     fn add(&mut self, datagram: &[u8], stream: u64, tokens: &Range<u64>) {

@@ -37,11 +37,16 @@ impl Entry {
 impl UnusableSenders {
     /// `is_digitiser` says whether other packets of that sender have had a place in the stream.
     pub fn note_refusal(&mut self, arrival: Arrival, refusal: &Refusal, is_digitiser: bool) {
-        // A digitiser may send other news beside its samples.
-        if !(is_digitiser && matches!(refusal, Refusal::UnknownItems(_))) {
-            let may_be_stray = is_digitiser && matches!(refusal, Refusal::Misfit(_) | Refusal::Malformed);
-            self.note(arrival, may_be_stray, refusal, refusal.cure());
-        }
+        let (may_be_stray, warning) = match refusal {
+            // A digitiser may send other news beside its samples.
+            Refusal::UnknownItems(_) if is_digitiser => return,
+            Refusal::Misfit(_) | Refusal::Malformed => (is_digitiser, ""),
+            Refusal::Misdescribed { .. } if is_digitiser => {
+                (false, ", so its earlier samples may have been misread")
+            }
+            _ => (false, ""),
+        };
+        self.note(arrival, may_be_stray, format_args!("{refusal}{warning}"), refusal.cure());
     }
 
     /// Strangers get only half of the entries, so that they cannot hide a digitiser's trouble.

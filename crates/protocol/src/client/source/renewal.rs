@@ -61,8 +61,6 @@ impl Source {
                 let (entry, next) = (&self.agent.view().sources[id.source], id.incarnation.next());
                 entry.is_opened_by(next, id.secret).then_some(next)
             }
-            // A reply follows the view that it speaks of. The caller then reports the fencing as a typed failure.
-            Err(_) if self.agent.view().sources[id.source].incarnation != id.incarnation => None,
             Err(failure) => return Err(failure),
         };
         (self.renewal, self.next_renewal) = (None, self.agent.now + RETRY_INTERVAL);
