@@ -15,8 +15,8 @@ const GROWTH: usize = 20;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     /// NumPy's code for the type, such as `<f4`.
-    code: String,
-    dims: Vec<u64>,
+    pub code: String,
+    pub dims: Vec<u64>,
 }
 
 /// How a file's bytes differ from tokens, which are little-endian and in C order.
@@ -84,17 +84,20 @@ impl Header {
         if length > LONGEST_TEXT {
             return Err(Problem::Malformed("its header is enormous"));
         }
-        let text: String = String::from_utf8_lossy(&next(length)?).split_whitespace().collect();
+        let text = next(length)?;
+        let (header, storage) = Header::parse(&String::from_utf8_lossy(&text))
+            .ok_or(Problem::Malformed("its header makes no sense"))?;
+        Ok((header, (MAGIC.len() + 2 + width + length) as u64, storage))
+    }
+
+    /// Parses the dictionary, which SPEAD's descriptors have too. The code is made little-endian.
+    pub fn parse(text: &str) -> Option<(Header, Storage)> {
+        let text: String = text.split_whitespace().collect();
         let text = text.replace('"', "'");
         let storage = Storage {
             is_big_endian: text.contains("'descr':'>"),
             is_fortran_order: text.contains("'fortran_order':True"),
         };
-        let header = Header::parse(&text).ok_or(Problem::Malformed("its header makes no sense"))?;
-        Ok((header, (MAGIC.len() + 2 + width + length) as u64, storage))
-    }
-
-    fn parse(text: &str) -> Option<Header> {
         let between = |open, close| Some(text.split_once(open)?.1.split_once(close)?.0);
         let code = match between("'descr':'", '\'')?.as_bytes() {
             // Byte order means nothing for single bytes, and writers differ in what they put.
@@ -103,7 +106,7 @@ impl Header {
             other => String::from_utf8_lossy(other).into(),
         };
         let dims = between("'shape':(", ')')?.split_terminator(',').map(|dim| dim.parse().ok());
-        Some(Header { code, dims: dims.collect::<Option<_>>()? })
+        Some((Header { code, dims: dims.collect::<Option<_>>()? }, storage))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -7,7 +7,7 @@ mod header;
 mod reader;
 mod writer;
 
-pub(crate) use header::describe;
+pub(crate) use header::{Header, describe};
 pub(crate) use reader::is_empty_array;
 pub use reader::{Reader, read_table};
 pub use writer::{Writer, write_table};

@@ -10,7 +10,7 @@ use retune_graph::Shape;
 
 use super::packet::{DESCRIPTOR, Number, Packet, big_endian};
 use super::{FIRST_ANTENNA, Refusal, SAMPLE_ITEMS, TIMESTAMP};
-use crate::npy::describe;
+use crate::npy::{Header, describe};
 
 pub(super) const NAME: u64 = 0x10;
 pub(super) const MEANING: u64 = 0x11;
@@ -152,14 +152,11 @@ impl ItemType {
     }
 
     fn from_numpy(header: &str) -> Option<ItemType> {
-        let text = header.split_whitespace().collect::<String>().replace('"', "'");
-        let between = |open, close| Some(text.split_once(open)?.1.split_once(close)?.0);
-        let code = between("'descr':'", '\'')?;
-        let (kind, bytes) = code.trim_start_matches(['<', '>', '|', '=']).split_at_checked(1)?;
+        let (Header { code, dims }, storage) = Header::parse(header)?;
+        let (kind, bytes) = code.trim_start_matches(['<', '|']).split_at_checked(1)?;
         let bits = 8 * u64::from(bytes.parse::<u8>().ok()?);
-        let scalar = Scalar { kind: kind.parse().ok()?, bits, is_big_endian: code.starts_with('>') };
-        let axes = between("'shape':(", ')')?.split_terminator(',').map(|len| len.parse().ok().map(Some));
-        ItemType::new(scalar, axes.collect::<Option<_>>()?, !text.contains("'fortran_order':False"))
+        let scalar = Scalar { kind: kind.parse().ok()?, bits, is_big_endian: storage.is_big_endian };
+        ItemType::new(scalar, dims.into_iter().map(Some).collect(), storage.is_fortran_order)
     }
 
     /// SPEAD's own form. A field is a letter and a width, and an axis is a flag and a length. The flavour sets their sizes.
