@@ -9,36 +9,18 @@ import pytest
 import spead2
 import spead2.recv
 import spead2.send
-from edge_tools import Gateway, heap, stored
+from edge_tools import Gateway, copying, heap, stored
 from salvage import ANTENNA, POSITION, parse_packet, salvaged_packets
 from testbed import eventually, require
 
-import retune
-
 HEAP, STRETCH, ANTENNAS, ORIGIN = 256, 64, 4, 5000
-PROGRAM = """
-frame = 1024
-[parameters]
-sample_rate = 1e5
-[inputs]
-antennas = "ci8[antenna=4, pol=2]"
-arrived = {{ token = "u8[antenna=4]", every = {stretch} }}
-[stages]
-samples = {{ kind = "copy", from = "antennas" }}
-flags = {{ kind = "copy", from = "arrived" }}
-[outputs]
-samples = "samples"
-flags = "flags"
-"""
 SAMPLES = np.random.default_rng(0).integers(1, 100, (8 * HEAP, ANTENNAS, 2, 2), np.int8)
 UDP_SEGMENT = 103
 """Linux's socket option for sending several datagrams as one."""
 
 
 def submit(bed, stretch=STRETCH):
-    path = bed.folder / "program.toml"
-    path.write_text(PROGRAM.format(stretch=stretch))
-    bed.cluster.submit(retune.Program.load(path))
+    bed.cluster.submit(copying(bed, "ci8[antenna=4, pol=2]", ANTENNAS, stretch))
 
 
 def start(bed, *options, name="gateway"):

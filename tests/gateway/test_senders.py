@@ -12,35 +12,17 @@ import numpy as np
 import pytest
 import spead2
 import spead2.send
-from edge_tools import CHANNELS, RATE, Gateway, heap, stop_and_audit, voltages
+from edge_tools import CHANNELS, RATE, Gateway, copying, heap, stop_and_audit, voltages
 from salvage import Sent, salvaged_packets
 from testbed import comes_within, eventually, free_port, require
 from witness import assert_in_time
 
-import retune
-
 HEAP, HEAPS = 256, 16
-PROGRAM = """
-frame = 1024
-[parameters]
-sample_rate = {rate}
-[inputs]
-antennas = "{kind}[antenna=2]"
-arrived = {{ token = "u8[antenna=2]", every = {stretch} }}
-[stages]
-samples = {{ kind = "copy", from = "antennas" }}
-flags = {{ kind = "copy", from = "arrived" }}
-[outputs]
-samples = "samples"
-flags = "flags"
-"""
 SAMPLES = voltages(HEAPS * HEAP, antennas=2)
 
 
 def submit(bed, kind="ci8"):
-    path = bed.folder / "program.toml"
-    path.write_text(PROGRAM.format(rate=RATE, kind=kind, stretch=CHANNELS))
-    bed.cluster.submit(retune.Program.load(path), fixed_tables=True)
+    bed.cluster.submit(copying(bed, f"{kind}[antenna=2]", antennas=2), fixed_tables=True)
 
 
 def start(bed, kind="ci8"):
