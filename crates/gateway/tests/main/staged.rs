@@ -296,12 +296,13 @@ fn a_reply_does_not_close_what_a_paused_gateway_has_yet_to_read() {
 
 #[test]
 fn a_silent_slice_catches_up_with_what_a_gateway_stored_after_its_last_report() {
-    let mut world = World::new(Setup::of(&[1, 1]));
+    let mut world = World::new(Setup { frame: STRETCH, ..Setup::of(&[1, 1]) });
     world.silence([1], FOR_EVER);
-    world.run(SECOND + HEAP).silence([0], FOR_EVER);
+    world.run(SECOND + STRETCH).silence([0], FOR_EVER);
+    assert_eq!(world.run(2).slices[0].end, SECOND + STRETCH);
     world.kill(0);
     assert_eq!(world.run(SECOND).slices[1].end, SECOND);
     world.start_gateway(0);
-    assert_eq!(world.run(SECOND).slices[1].end, SECOND + HEAP);
+    assert_eq!(world.run(SECOND).slices[1].end, SECOND + STRETCH);
     finish(world, &["Stream"]);
 }
