@@ -171,7 +171,7 @@ const BUGS: &[Bug] = &[
         breaks: "ExactOutput",
         file: "controller/steps/ingest.rs",
         sound: "if write_offs.is_some() {",
-        broken: "if write_offs == Some(0) {",
+        broken: "if write_offs == Some(crate::ViewVersion(0)) {",
     },
     Bug {
         name: "carry out every copy of a request",
