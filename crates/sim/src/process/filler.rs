@@ -49,11 +49,14 @@ impl Shell for FillerShell {
         turn.drain(&mut self.0);
         let Some(failure) = self.0.failure() else { return Some(self.0.next_tick()) };
         turn.trace(format_args!("fails: {failure}"));
-        let is_fair = match failure {
-            Failure::Fenced | Failure::Absent | Failure::Ended { .. } | Failure::Stopped => true,
-            Failure::Rejected(RequestError::NotAbsent) => true,
-            _ => false,
-        };
+        let is_fair = matches!(
+            failure,
+            Failure::Fenced
+                | Failure::Absent
+                | Failure::Ended { .. }
+                | Failure::Stopped
+                | Failure::Rejected(RequestError::NotAbsent)
+        );
         if !is_fair {
             turn.world.observer.violate(Promise::Progress, format!("a filler failed: {failure}"));
         }

@@ -209,12 +209,12 @@ impl Controller {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use retune_graph::{Position, Program};
+    use retune_graph::Position;
 
     use super::*;
     use crate::controller::Effect;
     use crate::model::deals::DealLog;
-    use crate::model::view::{Dealing, Head, Run, RunId, View};
+    use crate::model::view::{Head, View};
     use crate::{Message, StateMachine};
 
     const N0: NodeId = NodeId(0);
@@ -233,16 +233,7 @@ mod tests {
 
         /// Nodes are doubted only during a run.
         fn running(mut self) -> Cluster {
-            let run = Run {
-                id: RunId(1),
-                program: Program::default(),
-                lead: None,
-                hedging: true,
-                keep: Duration::ZERO,
-                dealing: Dealing::Queue,
-                fill_after: Vec::new(),
-            };
-            *edit!(self.0, run) = Some(run.packed());
+            edit!(self.0, run).clone_from(&crate::fixture::view().run);
             edit!(self.0, marks).limit = Position(100);
             self
         }
