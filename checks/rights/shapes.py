@@ -12,30 +12,11 @@ import struct
 import time
 
 import rogue_caller as rogue
-from rogue_caller import ADOPT, MARK, OPEN, PING, SECRET, SUBSCRIBE, WRITE, encode, frame, header
-from wire import (
-    CANCEL,
-    CONFIRM,
-    FETCH,
-    FOLLOW,
-    GATEWAY,
-    OFFER,
-    PUT,
-    RENEW,
-    STAGE_TABLE,
-    STATUS,
-    STORED,
-    SURVEY,
-    SWITCH,
-    TELL,
-    TUNE,
-    WHY,
-    ballot,
-    beat,
-    dial,
-    endpoint,
-    numbers,
+from rogue_caller import (
+    ADOPT, ASK_STORED, CANCEL, CONFIRM, FETCH, FOLLOW, GATEWAY, MARK, OFFER, OPEN, PING, PUT, RENEW, SECRET, STAGE_TABLE,
+    STATUS, SUBSCRIBE, SURVEY, SWITCH, TELL, TUNE, WHY, WRITE, ballot, beat, encode, frame, header, numbers,
 )
+from wire import dial, endpoint
 
 FRAME, ANTENNAS = 2048, 256
 BLOCK_BYTES = FRAME * ANTENNAS * 2
@@ -139,7 +120,7 @@ def statuses(a):
 
 @anybody
 def censuses(a):
-    many = a.request(STORED, 0, 0, ANTENNAS) * 100
+    many = a.request(ASK_STORED, 0, 0, ANTENNAS) * 100
     a.crowd([a.controller], LINKS[a.right], lambda _: many, gathers=True, pause=0.3)
 
 
@@ -190,7 +171,7 @@ def mutations(a):
         return frame(encode(*some(*random.choice(choices))))
 
     def to_controller():
-        choices = [a.request(STORED, *some(0, 0, 5))]
+        choices = [a.request(ASK_STORED, *some(0, 0, 5))]
         if a.right == "read":
             waiting = [b"\1", 5, "what", b"\2", 0, 1, 5, b"\0"]
             at = a.frame * FRAME

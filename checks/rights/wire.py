@@ -1,4 +1,4 @@
-"""Crowds of connections that send whatever they are told to, and the messages for them."""
+"""Crowds of connections that send whatever they are told to. The wire format is in tests/kit/rogue_caller.py."""
 
 import contextlib
 import os
@@ -8,13 +8,10 @@ import socket
 import ssl
 import struct
 import time
-import tomllib
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from rogue_caller import BALLOT, REQUEST, SECRET, blake3, crc32c, encode, frame
+from rogue_caller import REPLY, greet, label, read_head, request, tls_context
 
-TELL, CANCEL, FOLLOW, OFFER, PUT, FETCH, SURVEY, WATCH = 2, 5, 8, 11, 13, 19, 22, 26
-SUBMIT, SWITCH, TUNE, STAGE_TABLE, STATUS, WHY, GATEWAY, CONFIRM, STORED, RENEW = 0, 2, 3, 4, 9, 10, 11, 18, 23, 24
 NICENESS = 3
 """Enough for the cluster to go first, and not so much that other work on the machine starves the attacker."""
 
@@ -47,19 +44,8 @@ class Attacker:
         self.folder, self.right, self.target = folder, right, target
         self.run, self.nodes, self.controller = target["run"], target["nodes"], target["controller"]
         self.connected = self.sent = self.received = 0
-        self.tls = self._load_credentials() if right != "none" else None
+        self.tls = tls_context(folder / f"{right}.toml") if right != "none" else None
         self._began = time.monotonic()
-
-    def _load_credentials(self):
-        credentials = tomllib.loads((self.folder / f"{self.right}.toml").read_text())["credentials"]
-        identity = self.folder / f"{self.right}-{random.getrandbits(32)}.pem"
-        identity.write_text(credentials["certificate"] + credentials["key"])
-        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        tls.check_hostname = False
-        tls.load_verify_locations(cadata=credentials["authority"])
-        tls.load_cert_chain(identity)
-        identity.unlink()
-        return tls
 
     @property
     def frame(self):
@@ -67,11 +53,7 @@ class Attacker:
         return self.target["frame"] + int((time.monotonic() - self._began) * self.target["frames_a_second"])
 
     def connect(self, address, **options):
-        plain = dial(address, **options)
-        plain.sendall(plain.recv(16))
-        link = self.tls.wrap_socket(plain)
-        link.sendall(b"\0")
-        link.recv(1)
+        link = greet(dial(address, **options), self.tls)
         self.connected += 1
         return link
 
@@ -111,8 +93,7 @@ class Attacker:
 
     def request(self, kind, *fields):
         """With a version so new that the ledger never takes it for one that it has forgotten."""
-        origin = encode(random.getrandbits(63), 1 << 50, 1, self.run)
-        return frame(encode(REQUEST, random.getrandbits(40), origin, kind, *fields))
+        return request(random.getrandbits(40), random.getrandbits(63), 1 << 50, self.run, kind, *fields)
 
     def ask(self, requests):
         """Makes requests of the controller, and returns the heads of the replies in their order of arrival."""
@@ -122,14 +103,12 @@ class Attacker:
         for first in range(0, len(requests), 100):
             link.sendall(b"".join(requests[first:][:100]))
             while len(replies) < len(requests[: first + 100]):
-                _, head_bytes, _, _, _ = struct.unpack("<5I", incoming.read(20))
-                if (head := incoming.read(head_bytes))[0] == REQUEST + 1:
+                if head := read_head(incoming, REPLY):
                     replies.append(head)
         return replies
 
     def label(self, number, source, incarnation, plain_bytes, body=b""):
-        crc = crc32c(body)
-        return encode(self.run, 0, number, source, incarnation, plain_bytes, crc, crc, 1, blake3(body))
+        return label(f"{self.run:x}", incarnation, plain_bytes, body, number=number, source=source)
 
 
 def attack(shape, folder, right, target, traffic):
@@ -142,21 +121,3 @@ def attack(shape, folder, right, target, traffic):
 
     signal.signal(signal.SIGTERM, leave)
     shape(attacker)
-
-
-def numbers(head):
-    """Reads a head that has nothing but varints."""
-    values, value, shift = [], 0, 0
-    for byte in head:
-        value, shift = value | (byte & 0x7F) << shift, shift + 7
-        if byte < 0x80:
-            values, value, shift = [*values, value], 0, 0
-    return values
-
-
-def beat(*report):
-    return frame(encode(WATCH, 0, 0, 0, 0, True, *(report or [0])))
-
-
-def ballot(label, body=b""):
-    return frame(encode(BALLOT, label, SECRET, bool(body)), body)
