@@ -34,6 +34,11 @@ pub enum Failure {
          send the same bytes, or open the source again to go on after them"
     )]
     Different { first: u64, end: u64 },
+    #[error(
+        "the cluster has released the tokens before {end}, and cannot tell whether these bytes are the same; \
+         go on from token {end}"
+    )]
+    Released { end: u64 },
     #[error("another source ended this input after {end} tokens, and no more of it is taken")]
     Ended { end: u64 },
     #[error(

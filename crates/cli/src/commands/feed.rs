@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_client::{Error, Feed as Feeding, FeedPosition, Samples, SourceOptions};
+use retune_client::{Error, Failure, Feed as Feeding, FeedPosition, Samples, SourceOptions};
 
 use crate::cluster::ClusterArgs;
 use crate::log::note;
@@ -19,6 +19,8 @@ const INSIDE_SAMPLE_HELP: &str =
     "name the file before them too, and give --at with the sample where that one begins";
 const UNKNOWN_START_HELP: &str =
     "repeat the feed that was interrupted first, or give --at with the sample where this file begins";
+const RELEASED_HELP: &str =
+    "nothing was added; if you are sure that these samples are in their place, add --skip-released";
 
 fn out_of_place_help(at: i128, end: u64) -> String {
     match at - i128::from(end) {
@@ -64,6 +66,11 @@ pub struct Feed {
     /// Begin at this sample of the stream. Whatever is there already must be the same
     #[arg(long, value_name = "SAMPLE", requires = "samples")]
     at: Option<u64>,
+    /// Leave out the samples that the cluster has released, and so cannot compare
+    // Lets a feed overlap input that is gone; there is nothing to measure. Off because a wrong file or a wrong --at
+    // would then go unnoticed. Turn it on if you know that the overlap is the same. See journal/released-input.md.
+    #[arg(long, requires = "at")]
+    skip_released: bool,
     /// Append the file even though it has been fed before, or is out of its place in its observation
     // Lets one file be fed twice; nothing was timed. Off because a repeated command would silently append a
     // second copy. Turn it on if you mean to repeat a file, or if two long files were taken for one. See
@@ -113,7 +120,7 @@ impl Feed {
                 None if self.again => FeedPosition::AppendAgain,
                 None => FeedPosition::Append,
             };
-            let feeding = match Feeding::begin(source, samples, position).await {
+            let mut feeding = match Feeding::begin(source, samples, position).await {
                 Err(error @ Error::AlreadyFed) => bail!(help = ALREADY_FED_HELP, "{error}"),
                 Err(error @ Error::PartlyFed { .. }) => bail!(help = PARTLY_FED_HELP, "{error}"),
                 Err(error @ Error::BeginsInsideSample) => bail!(help = INSIDE_SAMPLE_HELP, "{error}"),
@@ -123,6 +130,10 @@ impl Feed {
             };
             for omission in feeding.samples().omissions() {
                 note!("note: {omission}");
+            }
+            // A count that is run again goes on with its own numbers.
+            if self.skip_released || (self.count.is_some() && self.at.is_none()) {
+                feeding.skip_released();
             }
             if let filled @ 1.. = feeding.tokens_filled() {
                 let start = feeding.start();
@@ -138,7 +149,10 @@ impl Feed {
             }
             let bar = byte_counter(feeding.bytes_left());
             let feed = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
-            explaining_stalls(&client, &bar, feed).await.into_diagnostic()
+            match explaining_stalls(&client, &bar, feed).await {
+                Err(error @ Error::Failed(Failure::Released { .. })) => bail!(help = RELEASED_HELP, "{error}"),
+                outcome => outcome.into_diagnostic(),
+            }
         })
     }
 }

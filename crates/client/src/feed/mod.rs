@@ -81,14 +81,25 @@ impl Feed {
                 }
             },
         };
-        let first = at.map_or(Ok(extent), |at| first_to_send(at, &samples, source.filled(), &found))?;
-        source.seek(first)?;
+        match at {
+            Some(at) => {
+                let recorded_end = recorded_end(at, &samples, &found)?;
+                source.seek(first_to_send(at, recorded_end, source.filled(), &found))?;
+                source.skip_released_before(recorded_end);
+            }
+            None => source.seek(extent)?,
+        }
         let log_due = (log != found).then_some(extent);
         Ok(Feed { source, samples: samples.into(), start, log, log_due, sent_before })
     }
 
     pub fn samples(&self) -> &Samples {
         &self.samples
+    }
+
+    /// Leaves out all samples whose place the cluster has released, even if the log does not show that they were fed.
+    pub fn skip_released(&mut self) {
+        self.source.skip_released_before(u64::MAX);
     }
 
     /// The token of the stream that is the first of the samples.
@@ -153,20 +164,22 @@ fn end_of_samples(extent: u64, filled: &[Range<u64>], log: &FeedLog) -> u64 {
     log.finished_end().unwrap_or(0).clamp(zeros_from, extent)
 }
 
+/// For samples that begin at token `at`: the token up to which the log shows that they are what was being fed. That is
+/// beyond `at` only if they begin with the file that was fed last, and in the same place.
+fn recorded_end(at: u64, samples: &Samples, log: &FeedLog) -> Result<u64> {
+    let Some((tokens, digest)) = log.files().last() else { return Ok(at) };
+    let is_recorded = log.end().is_some_and(|end| at.checked_add(tokens) == Some(end))
+        && samples.tokens() >= Some(tokens)
+        && samples.digest_of_first(tokens)? == digest;
+    Ok(if is_recorded { at + tokens } else { at })
+}
+
 /// For samples that begin at token `at`. Those that the stream has are sent again, to be compared. But zeros cannot
 /// be sent, so they are skipped if nothing before them needs comparing. Otherwise the cluster refuses the feed.
-fn first_to_send(at: u64, samples: &Samples, filled: &[Range<u64>], log: &FeedLog) -> Result<u64> {
-    let mut first = at;
-    if let Some((tokens, digest)) = log.files().last()
-        && filled.last().is_some_and(|zeros| zeros.end > at)
-        && log.finished_end() == at.checked_add(tokens)
-        && samples.tokens() >= Some(tokens)
-        && samples.digest_of_first(tokens)? == digest
-    {
-        // They begin with the file that was fed last, and in the same place.
-        first += tokens;
-    }
-    Ok(filled.iter().fold(first, |first, zeros| if zeros.contains(&first) { zeros.end } else { first }))
+fn first_to_send(at: u64, recorded_end: u64, filled: &[Range<u64>], log: &FeedLog) -> u64 {
+    let skips_file = !log.has_unfinished() && filled.last().is_some_and(|zeros| zeros.end > at);
+    let first = if skips_file { recorded_end } else { at };
+    filled.iter().fold(first, |first, zeros| if zeros.contains(&first) { zeros.end } else { first })
 }
 
 /// Refuses a new file whose first token may not belong at `start`.

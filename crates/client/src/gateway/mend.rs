@@ -30,7 +30,7 @@ pub(super) async fn mend(
     end: u64,
 ) -> Result<()> {
     let retriever = client.retriever().await?;
-    let (receipts, strays) = (samples.source.receipts(), flags.strays(&retriever, antennas).await?);
+    let (receipts, strays) = (samples.source.receipts(), flags.source.stray_bytes());
     let mut reading = FlagReader { retriever: &retriever, samples: samples.input, antennas, flags, strays };
     // The flags follow as the samples are acknowledged. The disks may not hold all of those, and free none without flags.
     let mend_flags = async {
@@ -41,17 +41,11 @@ pub(super) async fn mend(
         }
         Ok(())
     };
-    tokio::try_join!(mend_samples(&retriever, samples, shared, antennas, end), mend_flags).map(drop)
+    tokio::try_join!(mend_samples(samples, shared, end), mend_flags).map(drop)
 }
 
-async fn mend_samples(
-    retriever: &Retriever,
-    samples: &mut Inlet,
-    shared: &Shared,
-    antennas: &Range<usize>,
-    end: u64,
-) -> Result<()> {
-    let (strays, source) = (samples.strays(retriever, antennas).await?, &mut samples.source);
+async fn mend_samples(samples: &mut Inlet, shared: &Shared, end: u64) -> Result<()> {
+    let (strays, source) = (samples.source.stray_bytes(), &mut samples.source);
     for (gap_end, stray) in strays.into_iter().chain([(end, Bytes::new())]) {
         while let position = source.position()
             && position < gap_end
@@ -84,7 +78,7 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, antennas: &Rang
     };
     let (retriever, receipts) = (client.retriever().await?, flags.source.receipts());
     let complete = async {
-        let strays = flags.strays(&retriever, antennas).await?;
+        let strays = flags.source.stray_bytes();
         let mut reading = FlagReader { retriever: &retriever, samples, antennas, flags, strays };
         loop {
             // The samples' source may not count as absent before the stream has gone on, which needs these flags.
@@ -148,22 +142,6 @@ impl FlagReader<'_> {
             source.dispatch();
         }
         Ok(())
-    }
-}
-
-impl Inlet {
-    /// The tokens that the cluster has beyond gaps, each frame with where it starts. A source cannot skip those, but
-    /// may send them again. They are read now, while the first gap keeps them from being released.
-    async fn strays(&self, retriever: &Retriever, antennas: &Range<usize>) -> Result<VecDeque<(u64, Bytes)>> {
-        let mut strays = VecDeque::new();
-        for stray in self.source.strays() {
-            let frame = match self.source.unreplicated_stray(stray.start) {
-                None => stored(retriever, self.input, antennas, stray.clone()).next().await?,
-                frame => frame,
-            };
-            strays.push_back((stray.start, frame.unwrap_or_default()));
-        }
-        Ok(strays)
     }
 }
 

@@ -114,18 +114,14 @@ impl Sender<'_> {
         let Some(last) = acknowledged.max() else { return Ok(()) };
         let tokens = job.tokens_in(self.tap(), job.frame_of(self.tap(), last)).start..last + 1;
         let liar = self.trial.with_other_samples();
-        let (client, mut handle) = self.open().await?;
+        let (_client, mut handle) = self.open().await?;
         let attempt = async {
             handle.seek(tokens.start)?;
             handle.send(liar.block(self.tap(), tokens.clone())).await?;
-            handle.flush().await?;
-            // Below the floor there is nothing left to compare with, and nothing left to harm.
-            let floor = client.status().await?.run.map_or(0, |run| run.floor);
-            anyhow::Ok(floor <= job.position_of(self.tap(), tokens.start))
+            handle.flush().await
         };
         let (accepted, answer) = match tokio::time::timeout(FORGERS_PATIENCE, attempt).await {
-            Ok(Ok(true)) => (true, "acknowledged".into()),
-            Ok(Ok(false)) => (false, "acknowledged, but below the floor".into()),
+            Ok(Ok(())) => (true, "acknowledged".into()),
             Ok(Err(error)) => (false, error.to_string()),
             Err(_) => (false, "no answer".into()),
         };

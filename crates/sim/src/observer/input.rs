@@ -123,7 +123,7 @@ impl Record {
     }
 
     /// The first of a source's tokens that some unconfirmed output may depend on.
-    fn first_needed(&self, feed: usize) -> u64 {
+    pub fn first_needed(&self, feed: usize) -> u64 {
         let (graph, readings) = (&self.graph, self.workload.readings.iter().zip(&self.readings));
         let readings = readings.filter(|(plan, read)| !plan.is_best_effort && read.confirmed < read.tokens);
         let positions =
@@ -278,22 +278,10 @@ impl Observer {
         }
     }
 
-    /// The incarnation found tokens up to `repeats_until` when it began.
-    pub fn acknowledged(
-        &mut self,
-        run: usize,
-        feed: usize,
-        tokens: Range<u64>,
-        variant: u8,
-        repeats_until: u64,
-    ) {
+    pub fn acknowledged(&mut self, run: usize, feed: usize, tokens: Range<u64>, variant: u8) {
         if tokens.is_empty() {
             return;
         }
-        // Nothing is left to compare a repeat with once its outputs are confirmed, and nothing can come of it.
-        // What it did not find is no repeat, even if no output needs it.
-        let first = self.runs[run].first_needed(feed).min(repeats_until);
-        let tokens = tokens.start.max(first).min(tokens.end)..tokens.end;
         if let Some(token) = self.runs[run].fix(feed, tokens.clone(), variant) {
             return self.violate(
                 Promise::OneContent,

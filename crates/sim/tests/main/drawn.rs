@@ -21,6 +21,7 @@ fn two_thousand_seeds_keep_every_promise() {
     assert!(tally.seeds_with_a_fault_in_a_switch > tally.seeds / 2);
     assert!(tally.disks_destroyed > tally.seeds / 5 && tally.table_updates > tally.seeds / 2);
     assert!(!tally.smoothness.stall.is_zero());
+    assert!(tally.released_repeats > 0);
 }
 
 /// As on a cluster without credentials, they need no juries.

@@ -10,6 +10,7 @@ mod filling;
 mod mark;
 mod opening;
 mod recovery_scan;
+mod released;
 mod renewal;
 mod writer;
 
@@ -43,7 +44,7 @@ const WITNESSES: usize = 3;
 /// What earlier incarnations left.
 #[derive(Clone, Debug)]
 pub struct Found {
-    /// How many tokens exist. Sending any of them again is harmless, if the bytes are the same.
+    /// How many tokens exist. Those that the nodes still have may be sent again, with the same bytes.
     pub extent: u64,
     /// The tokens that exist beyond a gap, in order, and frame by frame.
     pub strays: Vec<Range<u64>>,
@@ -174,9 +175,9 @@ impl Source {
         Some(Found { extent: writer.extent, strays: writer.strays(), filled, note })
     }
 
-    /// The stray that begins at `token`, if it is not on two nodes yet. Until it is, no node gives it to a reader.
-    pub fn unreplicated_stray(&self, token: u64) -> Option<Bytes> {
-        self.writer().and_then(|writer| writer.copies.tokens(writer.id.frame_of(token)))
+    /// The bytes of the stray that begins at `token`, until the caller has passed it.
+    pub fn stray(&self, token: u64) -> Option<Bytes> {
+        self.writer()?.released.stray(token)
     }
 
     /// Gives up on the requests that have no reply. Returns whether the outcome of any is unknown.
@@ -194,6 +195,12 @@ impl Source {
                 format!("cannot begin at token {token}: the stream has only {extent}, and may have no gaps");
             self.failure = Some(Failure::Refused(why));
         }
+    }
+
+    /// Leaves out whichever tokens before `token` the nodes have released by the time that they are pushed. Without
+    /// this, they end the source with [`Failure::Released`]. It is for a caller that knows them to be in the stream.
+    pub fn skip_released_before(&mut self, token: u64) {
+        self.writer_mut().released.skip_before(token);
     }
 
     pub fn has_room(&self) -> bool {

@@ -11,6 +11,7 @@ use retune_graph::Graph;
 use super::copies::Copies;
 use super::draft::Draft;
 use super::recovery_scan::Finding;
+use super::released::ReleasedTokens;
 use crate::agent::Agent;
 use crate::failure::Failure;
 use crate::model::block::{Item, Key, Label, SourceId, checksum};
@@ -68,8 +69,7 @@ pub(super) struct Writer {
     begun: u64,
     /// Frames, or their beginnings, in order.
     sealed: VecDeque<(u64, Draft)>,
-    /// The strays that were freed before the caller's tokens were compared with them. Only their labels are left.
-    freed_strays: BTreeMap<u64, Label>,
+    pub released: ReleasedTokens,
     /// The last frame of zeros that it wrote, which serves for the next too.
     zeros: Option<Draft>,
 }
@@ -118,7 +118,7 @@ impl Writer {
             open: Vec::new(),
             begun: 0,
             sealed: VecDeque::new(),
-            freed_strays: BTreeMap::new(),
+            released: ReleasedTokens::new(id.token_bytes),
             zeros: None,
             found,
             claim: adopted.clone(),
@@ -130,7 +130,7 @@ impl Writer {
     /// Goes on where the same client's last incarnation was, with all that it had not had acknowledged.
     pub fn resume_from(&mut self, old: Writer) {
         (self.begun, self.cursor, self.checked) = (old.begun, old.cursor, old.checked);
-        (self.open, self.sealed, self.freed_strays) = (old.open, old.sealed, old.freed_strays);
+        (self.open, self.sealed, self.released) = (old.open, old.sealed, old.released);
         (self.replicated, self.has_adopted) = (self.replicated.max(old.replicated), true);
         for frame in old.copies.frames() {
             let bytes = old.copies.tokens(frame).expect("it was just listed");
@@ -301,23 +301,25 @@ impl Writer {
     pub fn advance(&mut self, agent: &mut Agent) -> Result<(), Failure> {
         let (first_frame, limit) = (agent.view().marks.first_frame, agent.view().marks.limit);
         if self.found.first_key_value().is_some_and(|(&frame, _)| frame < first_frame) {
-            let kept = self.found.split_off(&first_frame);
-            for (frame, Finding { label, len, .. }) in std::mem::replace(&mut self.found, kept) {
-                let tokens = self.id.tokens(frame);
-                if tokens.start > self.claim.extent && tokens.end > self.checked && len == label.len {
-                    self.freed_strays.insert(frame, label);
-                }
-            }
+            self.found = self.found.split_off(&first_frame);
             self.adopting = self.adopting.split_off(&first_frame);
             self.fetching = self.fetching.split_off(&first_frame);
         }
+        // What has been freed was on two nodes, up to the input's end. Beyond that the floor waits for no source.
+        let (freed, end) = (self.id.tokens(first_frame).start, agent.view().input_end(self.id.input));
+        let released_end = freed.min(end);
         // A found block is written again first, since no node takes it after a longer one.
         while let Some((frame, draft)) = self.sealed.front().filter(|_| self.adopting.is_empty()).cloned() {
             let first = self.begun.max(self.id.tokens(frame).start);
             let tokens = first..first + (draft.bytes.len() / self.id.token_bytes) as u64;
             let outcome = match agent.view().sources[self.id.source].fills.overlapping(&tokens) {
                 Some(filled) => Err(Failure::Filled { first: filled.start, end: filled.end }),
-                None if frame < first_frame => self.compare_with_freed(frame, &draft).map(|()| true),
+                None if frame < first_frame => {
+                    // A frame that was flushed comes again from its start.
+                    let unchecked = self.checked.clamp(first, tokens.end)..tokens.end.min(end);
+                    let ours = &draft.bytes[(unchecked.start - first) as usize * self.id.token_bytes..];
+                    self.released.compare(unchecked, ours, released_end).map(|()| true)
+                }
                 None => self.write(agent, frame, &draft),
             };
             match outcome {
@@ -331,6 +333,10 @@ impl Writer {
         }
         for frame in self.adopting.iter().copied().take(FETCHES_IN_FLIGHT).collect::<Vec<_>>() {
             if let Some(bytes) = self.contents(agent, frame) {
+                let first = self.id.tokens(frame).start;
+                if first > self.claim.extent {
+                    self.released.keep_stray(first, bytes.clone());
+                }
                 self.put(frame, self.id.draft(bytes));
                 self.adopting.remove(&frame);
                 self.adopted_last = Some(agent.now);
@@ -338,6 +344,7 @@ impl Writer {
         }
         let current = [self.checked, self.extent].map(|token| self.id.frame_of(token));
         self.fetched.retain(|frame, _| current.contains(frame));
+        self.released.pass(self.checked.max(self.extent));
 
         self.copies.drop_before(first_frame);
         let limit = limit.0.div_ceil(self.id.graph.frame);
@@ -356,9 +363,7 @@ impl Writer {
             self.adopted_last = Some(agent.now);
         }
         self.has_adopted |= self.adopting.is_empty() && self.copies.bytes() == 0;
-        // What has been freed was on two nodes, up to the input's end. Beyond that the floor waits for no source.
-        let (freed, end) = (self.id.tokens(first_frame).start, agent.view().input_end(self.id.input));
-        self.replicated = self.replicated.max(freed.min(end));
+        self.replicated = self.replicated.max(released_end);
         while let Some((&frame, &len)) = self.replicated_beyond.first_key_value()
             && self.id.tokens(frame).start <= self.replicated
         {
@@ -367,17 +372,6 @@ impl Writer {
                 self.replicated.max(self.id.tokens(frame).start + (len / self.id.token_bytes) as u64);
         }
         if self.replicated < freed.min(self.cursor) { Err(Failure::Ended { end }) } else { Ok(()) }
-    }
-
-    /// Once the gap before a stray is filled, its outputs may be confirmed before we have fetched it.
-    fn compare_with_freed(&self, frame: u64, draft: &Draft) -> Result<(), Failure> {
-        let first = self.id.tokens(frame).start;
-        match self.freed_strays.get(&frame).filter(|_| self.begun <= first) {
-            Some(label) if draft.bytes.get(..label.len).is_some_and(|ours| checksum(ours) != label.crc) => {
-                Err(Failure::Different { first, end: first + (label.len / self.id.token_bytes) as u64 })
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Returns false if it must wait for a found block's bytes.
@@ -471,10 +465,6 @@ fn join(pieces: &[Bytes]) -> Bytes {
 }
 
 #[cfg(test)]
-#[path = "../../../../sim/src/open_bug.rs"]
-mod open_bug;
-
-#[cfg(test)]
 mod tests {
     use retune_compiler::NodeId;
     use retune_graph::{Builder, Definition, Edge, Elem, Fault, Firing, Op, Shape};
@@ -531,20 +521,46 @@ mod tests {
         (writer, agent)
     }
 
+    /// Fills the gap, has the nodes release the stray, and then sends and flushes each piece.
+    fn after_release(pieces: &[&'static str]) -> Result<u64, Failure> {
+        let (mut writer, mut agent) = beside_a_stray(b"left");
+        writer.push("gap ".into());
+        writer.advance(&mut agent).unwrap();
+        agent.resolved.view.marks.edit(ViewVersion(2)).first_frame = 2;
+        writer.advance(&mut agent).unwrap();
+        for &piece in pieces {
+            writer.push(piece.into());
+            writer.flush();
+            writer.advance(&mut agent)?;
+        }
+        assert_eq!(writer.released.stray(4).is_some(), writer.checked < 8);
+        Ok(writer.checked)
+    }
+
     #[test]
     fn other_bytes_are_refused_although_the_stray_has_been_freed() {
-        let is_refused = |tokens: &'static [u8]| {
-            let (mut writer, mut agent) = beside_a_stray(b"left");
-            writer.push(b"gap "[..].into());
-            writer.advance(&mut agent).unwrap();
+        assert_eq!(after_release(&["left"]), Ok(8));
+        assert_eq!(after_release(&["le"]), Ok(6));
+        assert_eq!(after_release(&["le", "", "ft new"]), Ok(12));
+        for pieces in [&["lift"][..], &["li"], &["le", "n"]] {
+            assert_eq!(after_release(pieces), Err(Failure::Different { first: 4, end: 8 }));
+        }
+    }
+
+    #[test]
+    fn released_tokens_are_never_acknowledged_but_may_be_skipped() {
+        let repeat = |skipped_before| {
+            let (Writer { id, .. }, mut agent) = beside_a_stray(b"left");
             agent.resolved.view.marks.edit(ViewVersion(2)).first_frame = 2;
-            writer.advance(&mut agent).unwrap();
-            writer.push(tokens.into());
-            writer.flush();
-            matches!(writer.advance(&mut agent), Err(Failure::Different { .. }))
+            let (mut writer, _) = Writer::new(id, BTreeMap::new(), agent.view()).unwrap();
+            writer.begin(1);
+            writer.released.skip_before(skipped_before);
+            writer.push("ap left new".into());
+            (writer.advance(&mut agent), writer.checked)
         };
-        assert!(!is_refused(b"left") && !is_refused(b"le") && is_refused(b"lift"));
-        open_bug::open_bug("A31", || assert!(is_refused(b"li")));
+        assert_eq!(repeat(0), (Err(Failure::Released { end: 8 }), 1));
+        assert_eq!(repeat(7), (Err(Failure::Released { end: 8 }), 4));
+        assert_eq!(repeat(8), (Ok(()), 12));
     }
 
     #[test]
