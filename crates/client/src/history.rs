@@ -5,15 +5,18 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use retune_formats::history::{Folder, History, Version};
 use retune_graph::{Graph, Position, Stage, StageId, TableId};
+use retune_protocol::Failure;
 use retune_protocol::request::Request;
 use retune_protocol::view::{TableEntry, View};
-use retune_protocol::{Failure, ViewVersion};
 
 use crate::submit::FROM_THE_PROGRAM;
 use crate::{Client, Error, Result};
+
+const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What [`Client::save_history`] found.
 pub struct SavedHistory {
@@ -21,8 +24,9 @@ pub struct SavedHistory {
     pub lost: Vec<Version>,
     /// Whether the stream has ended, and no table can change any more in a way that bears on it.
     pub is_final: bool,
-    /// The version of the view that was saved.
-    version: ViewVersion,
+    /// The updates that the nodes keep and the folder now has, and the position before which the history is complete.
+    updates: Vec<u64>,
+    horizon: Position,
 }
 
 impl Client {
@@ -44,20 +48,7 @@ impl Client {
     pub async fn save_history(&self, folder: &Folder) -> Result<SavedHistory> {
         let (graph, view) = self.fresh_view().await?;
         let client = self.for_run(view.run_id().expect("the view has a run"));
-        let mut history = history(&graph, &view);
-        if folder.has_history() {
-            let (earlier, name) = (folder.history()?, folder.0.display());
-            if earlier.run != history.run {
-                return Err(Error::Invalid(format!(
-                    "{name} has the history of another run; name a new folder"
-                )));
-            }
-            if !history.extend_back(&earlier, view.marks.last_forgotten) {
-                let problem =
-                    format!("versions have been forgotten since {name} was saved; name a new folder");
-                return Err(Error::Invalid(problem));
-            }
-        }
+        let history = continued_history(folder, &graph, &view)?;
         let (mut retriever, mut lost) = (None, Vec::new());
         for (entry, version) in versions(&graph, &view) {
             if folder.path(&version).exists() {
@@ -80,18 +71,42 @@ impl Client {
             }
         }
         folder.write_history(&history)?;
-        Ok(SavedHistory { lost, is_final: is_final(&graph, &view), version: view.version() })
+        let (saved, unsaved): (Vec<_>, Vec<_>) = versions(&graph, &view)
+            .into_iter()
+            .filter(|(entry, _)| entry.is_kept())
+            .partition(|(_, version)| folder.path(version).exists());
+        let updates = saved.into_iter().map(|(entry, _)| entry.update).collect();
+        let is_final = unsaved.is_empty() && is_final(&graph, &view);
+        Ok(SavedHistory { lost, is_final, updates, horizon: view.marks.horizon })
     }
 
-    /// Has the nodes keep every version that came after `saved`, until a later call says that it is saved too.
-    /// They do so for a minute at most, and not if an update has waited 5 s for the room.
-    pub async fn follow_history(&self, saved: Option<&SavedHistory>) -> Result<()> {
-        self.order(Request::FollowTables { saved: saved.map_or(ViewVersion(0), |saved| saved.version) }).await
+    /// Keeps a folder up to date until its history is final, under a subscription that the folder names. The nodes keep
+    /// each version until it is saved. If this fails or is cancelled, they go on doing so for the next call.
+    pub async fn follow_history(&self, folder: &Folder) -> Result<SavedHistory> {
+        let (graph, view) = self.fresh_view().await?;
+        let client = self.for_run(view.run_id().expect("the view has a run"));
+        // A folder that will not do must leave no subscription behind.
+        continued_history(folder, &graph, &view)?;
+        let name = folder.subscription(&format!("history-{:08x}", rand::random::<u32>()))?;
+        client.order(Request::SubscribeToHistory { name: name.clone() }).await?;
+        loop {
+            match client.save_and_confirm(folder, name.clone()).await {
+                Ok(saved) if saved.is_final => return Ok(saved),
+                Err(error) if !matches!(error, Error::Unreachable { .. }) && !error.is_outcome_unknown() => {
+                    return Err(error);
+                }
+                _ => tokio::time::sleep(SAVE_INTERVAL).await,
+            }
+        }
     }
 
-    /// Says that a follower needs nothing more.
-    pub async fn leave_history(&self) -> Result<()> {
-        self.order(Request::FollowTables { saved: ViewVersion(u64::MAX) }).await
+    async fn save_and_confirm(&self, folder: &Folder, name: String) -> Result<SavedHistory> {
+        let saved = self.save_history(folder).await?;
+        let request = match saved.is_final {
+            true => Request::LeaveHistory { name },
+            false => Request::ConfirmHistory { name, updates: saved.updates.clone(), horizon: saved.horizon },
+        };
+        self.order(request).await.and(Ok(saved))
     }
 
     /// A view that is no older than this call, and the graph of its run.
@@ -111,6 +126,22 @@ fn is_final(graph: &Graph, view: &View) -> bool {
     let (ingested, whole) = (view.ingested_front(graph), graph.front(Position(1 << 56), &ends));
     let is_fixed = view.run.as_ref().is_some_and(|run| run.lead.is_none());
     ingested.firings == whole.firings && (is_fixed || view.marks.horizon >= graph.tables_needed(&whole))
+}
+
+/// The view's history, with the older versions that only the folder still lists.
+fn continued_history(folder: &Folder, graph: &Graph, view: &View) -> Result<History> {
+    let mut history = history(graph, view);
+    if folder.has_history() {
+        let (earlier, name) = (folder.history()?, folder.0.display());
+        if earlier.run != history.run {
+            return Err(Error::Invalid(format!("{name} has the history of another run; name a new folder")));
+        }
+        if !history.extend_back(&earlier, view.marks.last_forgotten) {
+            let problem = format!("versions have been forgotten since {name} was saved; name a new folder");
+            return Err(Error::Invalid(problem));
+        }
+    }
+    Ok(history)
 }
 
 fn history(graph: &Graph, view: &View) -> History {

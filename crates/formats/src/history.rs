@@ -9,11 +9,12 @@ use bytes::Bytes;
 use retune_graph::{Position, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::durable::replace;
+use crate::durable::{replace, sync_folder};
 use crate::error::on_file;
 use crate::{Error, Problem, npy};
 
 const LIST: &str = "history.toml";
+const SUBSCRIPTION: &str = "subscription";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +63,15 @@ impl Folder {
         self.write(&self.0.join(LIST), |draft| Ok(std::fs::write(draft, text)?))
     }
 
+    /// The name of the subscription that keeps this folder up to date. A folder that has none yet is given `new`.
+    pub fn subscription(&self, new: &str) -> Result<String, Error> {
+        let path = self.0.join(SUBSCRIPTION);
+        if !path.exists() {
+            self.write(&path, |draft| Ok(std::fs::write(draft, format!("{new}\n"))?))?;
+        }
+        on_file(&path, || Ok(std::fs::read_to_string(&path)?.trim().into()))
+    }
+
     /// Where a version's contents are kept, if they are.
     pub fn path(&self, version: &Version) -> PathBuf {
         self.0.join(format!("{}-{:.32}.npy", version.table, version.blake3))
@@ -82,7 +92,9 @@ impl Folder {
     }
 
     fn write(&self, path: &Path, write: impl FnOnce(&Path) -> Result<(), Problem>) -> Result<(), Error> {
-        on_file(&self.0, || Ok(std::fs::create_dir_all(&self.0)?))?;
+        if !self.0.is_dir() {
+            on_file(&self.0, || Ok(std::fs::create_dir_all(&self.0).and_then(|()| sync_folder(&self.0))?))?;
+        }
         on_file(path, || replace(path, write))
     }
 }

@@ -156,7 +156,7 @@ fn view() -> View {
         control_ledger: section(requests(321)),
         feed_ledger: section(requests(322)),
         read_ledger: section(requests(323)),
-        following: section(json!({"clients": [301], "has_others": true})),
+        history: section(json!({"by_name": {"h": {"bit": 256, "horizon": 301}}, "saved": {"302": 257}})),
     }
 }
 

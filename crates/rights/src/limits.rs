@@ -162,13 +162,17 @@ pub const MAX_SOURCES_BYTES: usize = 224 * KIB;
 pub const MAX_FILLS: usize = 1024;
 /// About 1,200 table versions. Expired ones are forgotten to make room.
 pub const MAX_TABLES_BYTES: usize = 128 * KIB;
-/// Of that, what the tables of a program may take as it is submitted: about 1,000. The rest is for their later versions.
+/// More versions than fit in that.
+pub const MAX_TABLE_VERSIONS: usize = MAX_TABLES_BYTES / 64;
+/// Of those bytes, what the tables of a program may take as it is submitted: about 1,000. The rest is for their later versions.
 pub const MAX_FIRST_TABLES_BYTES: usize = MAX_TABLES_BYTES / 4 * 3;
 /// About 1,000 subscriptions with short names.
 pub const MAX_SUBSCRIPTIONS_BYTES: usize = 48 * KIB;
 /// Each of the three ledgers of recent requests, which then holds about 2,000. The oldest make room.
 pub const MAX_LEDGER_BYTES: usize = 48 * KIB;
-/// The lineage, the marks and the tables' followers: a list of nodes, a fault, 64 clients at most, and some numbers.
+/// Subscriptions to the history of the tables.
+pub const MAX_HISTORY_SUBSCRIPTIONS: usize = 16;
+/// The lineage, the marks and the history's subscriptions: a list of nodes, a fault, a few names, and some numbers.
 pub const MAX_OTHER_BYTES: usize = 24 * KIB;
 
 const _: () = assert!(MAX_AMENDMENTS_BYTES <= MAX_PACKED_PROGRAM_BYTES - 3 * MAX_PLAN_BYTES);

@@ -151,6 +151,11 @@ fn clients(run: &RunStatus) -> Vec<String> {
         let state = presence(it.connected) + if it.best_effort { ", best effort" } else { "" };
         [it.name.clone(), it.output.clone(), it.confirmed.to_string(), state]
     });
+    let histories = run.history_subscriptions.iter().map(|it| {
+        let state = format!("unsaved versions: {}", it.unsaved_versions);
+        [it.name.clone(), "(tables)".into(), it.horizon.to_string(), state]
+    });
+    let subscriptions = Vec::from_iter(subscriptions.chain(histories));
     let outputs = run.outputs.iter().map(|it| {
         let until = it.until.map_or(String::new(), |until| until.to_string());
         let state = match (&it.fault, it.tokens) {
@@ -165,7 +170,7 @@ fn clients(run: &RunStatus) -> Vec<String> {
         is_amended.then(|| columns(["OUTPUT", "FROM", "UNTIL", "STATE"], outputs)),
         (!run.sources.is_empty()).then(|| columns(["SOURCE", "ACKNOWLEDGED", "STATE"], sources)),
         (!run.gateways.is_empty()).then(|| gateways(&run.gateways)),
-        (!run.subscriptions.is_empty())
+        (!subscriptions.is_empty())
             .then(|| columns(["SUBSCRIPTION", "OUTPUT", "CONFIRMED", "STATE"], subscriptions)),
     ];
     tables.into_iter().flatten().collect()

@@ -104,8 +104,7 @@ impl Scene {
     /// A leader has taken over `view` and made its first commit, but has heard from nobody.
     pub fn new(view: View) -> Scene {
         let now = Time::ZERO;
-        let (membership, progress) =
-            (Membership::new(now, &view.roster), StreamProgress::new(now, &view.following));
+        let (membership, progress) = (Membership::new(now, &view.roster), StreamProgress::default());
         let mut scene = Scene { now, log: Log::new(view, crate::fixture::build), membership, progress };
         scene.commit();
         scene

@@ -13,8 +13,8 @@ use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Member, Standing, State};
 use crate::wire::report::ClientReport;
 use crate::wire::status::{
-    Decision, NodeStatus, OutputStatus, PlanStatus, RunStatus, SourceStatus, Status, StoreMember,
-    SubscriptionStatus,
+    Decision, HistorySubscriptionStatus, NodeStatus, OutputStatus, PlanStatus, RunStatus, SourceStatus,
+    Status, StoreMember, SubscriptionStatus,
 };
 
 impl Controller {
@@ -148,6 +148,14 @@ impl Controller {
             best_effort: subscription.is_best_effort,
         });
         let subscriptions: Vec<SubscriptionStatus> = subscriptions.collect();
+        let history_subscriptions = view.history.horizons().map(|(name, horizon)| {
+            let unsaved = view.tables.iter().filter(|entry| view.history.lacking(entry).any(|it| it == name));
+            HistorySubscriptionStatus {
+                name: name.into(),
+                horizon: horizon.0,
+                unsaved_versions: unsaved.count(),
+            }
+        });
         let held_for = subscriptions.iter().filter(|it| !it.best_effort);
         let outputs = graph.outputs.iter().enumerate().map(|(index, output)| OutputStatus {
             name: output.name.clone(),
@@ -180,6 +188,7 @@ impl Controller {
             sources: sources.collect(),
             filled: self.log.draft.filled(),
             subscriptions,
+            history_subscriptions: history_subscriptions.collect(),
             fault: view.marks.fault.as_ref().map(ToString::to_string),
             outputs: outputs.collect(),
             gateways: self.ingest.gateways().status(self.now, graph),

@@ -99,7 +99,7 @@ impl Request {
         use Request::*;
         match self {
             Stop { .. } | Tune { .. } | Status | LatestStatus | Why | Open { .. } | Renew { .. } => Ok(()),
-            DeclareAbsent { .. } | Stored { .. } | FollowTables { .. } => Ok(()),
+            DeclareAbsent { .. } | Stored { .. } => Ok(()),
             Submitting { .. } => Ok(()),
             Gateway(report) => report.check_bounds(),
             Fill { gaps, .. } => {
@@ -129,7 +129,13 @@ impl Request {
                 check_token(from.unwrap_or(0))
             }
             Confirm { name, confirmed, .. } => check_subscription_name(name).and(check_token(*confirmed)),
-            Unsubscribe { name, .. } => check_subscription_name(name),
+            Unsubscribe { name } | SubscribeToHistory { name } | LeaveHistory { name } => {
+                check_subscription_name(name)
+            }
+            ConfirmHistory { name, updates, .. } => {
+                check_subscription_name(name)?;
+                at_most("the number of versions to confirm", updates.len(), MAX_TABLE_VERSIONS)
+            }
         }
     }
 }

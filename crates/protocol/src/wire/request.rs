@@ -162,15 +162,24 @@ pub enum Request {
         is_stuck: bool,
         secret: Secret,
     },
-    /// The caller saves the tables' history, and has all that was in this version of the view. For a while, the
-    /// nodes keep the contents of later updates until it says that it has those too.
-    FollowTables {
-        saved: ViewVersion,
+    /// Creates a subscription to the history of the tables, unless it exists.
+    SubscribeToHistory {
+        name: String,
     },
     /// The caller is submitting this run, and says so again and again until it runs. If it stops before the tables
     /// are on the nodes, the run lapses.
     Submitting {
         run: RunId,
+    },
+    /// The subscription has saved the versions of these updates, and a history that is complete before `horizon`.
+    ConfirmHistory {
+        name: String,
+        updates: Vec<u64>,
+        horizon: Position,
+    },
+    /// Ends a subscription to the history, whose client has saved all that bears on the stream.
+    LeaveHistory {
+        name: String,
     },
 }
 
@@ -279,14 +288,19 @@ impl Request {
                 | Request::Why
                 | Request::Gateway(_)
                 | Request::Stored { .. }
-                | Request::FollowTables { .. }
         )
     }
 
     /// Whether a copy that arrives again, however late, changes nothing. The others are recorded in a request log.
     pub fn is_idempotent(&self) -> bool {
         self.is_query()
-            || matches!(self, Request::Mark { .. } | Request::Confirm { .. } | Request::Submitting { .. })
+            || matches!(
+                self,
+                Request::Mark { .. }
+                    | Request::Confirm { .. }
+                    | Request::ConfirmHistory { .. }
+                    | Request::Submitting { .. }
+            )
     }
 
     /// About how much of the controller's memory it takes while it waits. Submissions have a limit of their own.
@@ -298,6 +312,7 @@ impl Request {
                 Request::Adopt { adoption, .. } => size_of_val(adoption.found.strays.as_slice()),
                 Request::Fill { gaps, .. } => size_of_val(gaps.as_slice()),
                 Request::Mark { note, .. } => note.len(),
+                Request::ConfirmHistory { updates, .. } => size_of_val(updates.as_slice()),
                 _ => 0,
             }
     }
@@ -305,12 +320,16 @@ impl Request {
     pub fn right(&self) -> Right {
         use Request::*;
         match self {
-            Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } => Right::Watch,
+            Status | LatestStatus | Why | Stored { .. } => Right::Watch,
             Gateway(_) => Right::Feed,
             Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
                 Right::Feed
             }
-            Subscribe { .. } | Confirm { .. } => Right::Read,
+            Subscribe { .. }
+            | Confirm { .. }
+            | SubscribeToHistory { .. }
+            | ConfirmHistory { .. }
+            | LeaveHistory { .. } => Right::Read,
             _ => Right::Control,
         }
     }

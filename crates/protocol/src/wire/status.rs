@@ -84,6 +84,7 @@ pub struct RunStatus {
     /// The input that is zeros, because its source was absent.
     pub filled: Vec<Filled>,
     pub subscriptions: Vec<SubscriptionStatus>,
+    pub history_subscriptions: Vec<HistorySubscriptionStatus>,
     pub fault: Option<String>,
     /// All that the run has had, with those that were added and removed.
     pub outputs: Vec<OutputStatus>,
@@ -175,6 +176,15 @@ pub struct SubscriptionStatus {
     pub connected: bool,
     /// Whether it holds no input back, and so may miss outputs.
     pub best_effort: bool,
+}
+
+/// A subscription to the history of the tables.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HistorySubscriptionStatus {
+    pub name: String,
+    /// Its saved history is complete before this position.
+    pub horizon: u64,
+    pub unsaved_versions: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

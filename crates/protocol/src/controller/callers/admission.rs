@@ -45,10 +45,12 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
         StageTable { .. } | Switch(_) => Ok(()),
         // These are checked as they are committed.
         Add(_) | Remove { .. } => Ok(()),
+        // Their section keeps to its own limits.
+        SubscribeToHistory { .. } | ConfirmHistory { .. } | LeaveHistory { .. } => Ok(()),
         Submitting { .. } | Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => {
             Ok(())
         }
-        Status | LatestStatus | Why | Stored { .. } | FollowTables { .. } | Gateway(_) => Ok(()),
+        Status | LatestStatus | Why | Stored { .. } | Gateway(_) => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } => Ok(()),
     }
 }

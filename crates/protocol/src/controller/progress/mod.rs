@@ -6,8 +6,8 @@
 //! into the view.
 
 pub mod flow;
-pub mod followers;
 pub mod frontier;
+pub mod history;
 mod input;
 mod readers;
 pub mod reports;
@@ -21,34 +21,23 @@ use std::time::Duration;
 use retune_graph::{Graph, Position};
 
 use self::flow::Flow;
-use self::followers::Followers;
 use self::frontier::Frontier;
 use self::reports::{Client, ClientReports};
 use self::tables::Unawaited;
 use crate::model::block::SourceId;
-use crate::model::view::{Following, Watermarks};
+use crate::model::view::Watermarks;
 use crate::wire::report::ClientReport;
 use crate::{Link, Time, ViewVersion};
 
 /// What this leader has heard from clients, and what it has measured of the stream.
+#[derive(Default)]
 pub struct StreamProgress {
     flow: Flow,
     clients: ClientReports,
-    followers: Followers,
     unawaited_tables: Unawaited,
 }
 
 impl StreamProgress {
-    /// For a new leader, which knows only who was following the tables.
-    pub fn new(now: Time, following: &Following) -> StreamProgress {
-        StreamProgress {
-            flow: Flow::default(),
-            clients: ClientReports::default(),
-            followers: Followers::of_new_leader(following, now),
-            unawaited_tables: Unawaited::default(),
-        }
-    }
-
     pub fn flow(&self) -> &Flow {
         &self.flow
     }
@@ -60,7 +49,7 @@ impl StreamProgress {
 
     /// Forgets what belongs to the run that has been stopped. Clients stay connected, so their reports stay too.
     pub fn end_run(&mut self) {
-        (self.flow, self.followers) = Default::default();
+        self.flow = Flow::default();
     }
 
     /// `version` is that of the view which the client had when it made the report.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use retune_graph::{Position, TableId};
 
 use super::StreamProgress;
-use super::followers::{REQUEST_TIMEOUT, is_followed};
 use super::watermarks::oldest_table_use;
 use crate::controller::ingest::disks::check_disks;
 use crate::controller::observed::Observed;
@@ -101,14 +100,7 @@ fn has_room_for(seen: Observed, entry: &TableEntry) -> bool {
 pub fn earliest_update(seen: Observed) -> Option<Position> {
     let largest = seen.view().tables.iter().map(|entry| entry.bytes).max()?;
     seen.view().run.as_ref()?.lead?;
-    let wait = if may_update_wait(seen) { REQUEST_TIMEOUT } else { Duration::ZERO };
-    // Were it to fall back once the followers have caught up, an older update would outlast a newer one.
-    let position = horizon_after(seen, TIME_TO_ASK_AGAIN + upload_time(largest) + wait);
-    Some(position.max(seen.progress.followers.earliest_update))
-}
-
-pub fn may_update_wait(seen: Observed) -> bool {
-    is_followed(seen) && !spare_tables(seen).is_empty()
+    Some(horizon_after(seen, TIME_TO_ASK_AGAIN + upload_time(largest)))
 }
 
 fn horizon_after(seen: Observed, time: Duration) -> Position {
@@ -123,11 +115,6 @@ fn horizon_after(seen: Observed, time: Duration) -> Position {
 pub fn too_late(seen: Observed) -> RequestError {
     let earliest = earliest_update(seen).unwrap_or_default().0;
     format!("too late: tables are final up to there; the earliest position that will do is {earliest}").into()
-}
-
-/// The indices of the versions that only a follower can still want.
-pub fn spare_tables(seen: Observed) -> Vec<usize> {
-    [passed_tables(seen, seen.view().marks.floor), unused_tables(seen)].concat()
 }
 
 /// The indices of the versions that the nodes keep, although nothing above `floor` needs them.

@@ -6,16 +6,15 @@ use super::requests::DONE;
 use crate::controller::Controller;
 use crate::controller::ingest::sources::{credible, vouched};
 use crate::controller::log::edit;
-use crate::controller::progress::followers::{is_followed, is_kept_for_followers, may_wait_for_followers};
+use crate::controller::progress::history::{explain_lack_of_room, saved_tables};
 use crate::controller::progress::subscriptions::{Start, find_start};
 use crate::controller::progress::tables::{
-    check_is_live, earliest_update, is_ready_to_set, may_update_wait, passed_tables, spare_tables,
-    tables_with, too_late, unused_tables,
+    check_is_live, is_ready_to_set, passed_tables, tables_with, too_late, unused_tables,
 };
 use crate::controller::progress::watermarks::{furthest_delivered, furthest_state, move_bounds, move_live};
-use crate::controller::requests::{Outcome, Pending};
+use crate::controller::requests::Outcome;
 use crate::limits::MAX_GUEST_TABLES;
-use crate::model::view::{RunId, Subscription, TableEntry};
+use crate::model::view::{HistorySubscriptions, RunId, Subscription, TableEntry};
 use crate::wire::report::ClientReport;
 use crate::wire::request::{Reply, Request};
 use crate::{Time, ViewVersion};
@@ -114,12 +113,7 @@ impl Controller {
         is_believed
     }
 
-    pub(in crate::controller) fn stage_table(
-        &mut self,
-        run: RunId,
-        entry: TableEntry,
-        pending: &Pending,
-    ) -> Outcome {
+    pub(in crate::controller) fn stage_table(&mut self, run: RunId, entry: TableEntry) -> Outcome {
         let graph = &self.observed().current(Some(run))?.graph;
         if self.view().tables.iter().any(|old| old.update == entry.update) {
             return DONE;
@@ -134,16 +128,8 @@ impl Controller {
             Some(table) if table.shape.bytes() == entry.bytes => check_is_live(self.observed(), entry.table)?,
             _ => return Err("that is not the size of any such table".into()),
         }
-        let mut staged = tables_with(self.observed(), &entry);
-        if staged.is_err() && is_followed(self.observed()) {
-            let spare = spare_tables(self.observed());
-            if !spare.is_empty() && may_wait_for_followers(self.observed(), pending) {
-                return Ok(None);
-            }
-            self.expire(spare);
-            staged = tables_with(self.observed(), &entry);
-        }
-        let (tables, forgotten) = staged?;
+        let (tables, forgotten) =
+            tables_with(self.observed(), &entry).map_err(|why| explain_lack_of_room(self.observed(), why))?;
         *edit!(self, tables) = tables;
         if forgotten > self.view().marks.last_forgotten {
             edit!(self, marks).last_forgotten = forgotten;
@@ -209,59 +195,67 @@ impl Controller {
         // Beyond the horizon nothing has been computed, so a version at the same position can be replaced.
         tables.retain(|old| old.table != table || old.from != Some(from));
         tables.push(entry);
+        self.prune_history();
         Ok(Some(Reply::TableSet { from }))
     }
 
     fn expire_tables(&mut self, floor: Position) {
-        let mut passed = passed_tables(self.observed(), floor);
-        passed.retain(|&index| !is_kept_for_followers(self.observed(), &self.view().tables[index]));
-        self.expire(passed);
+        self.expire_if_saved(passed_tables(self.observed(), floor));
     }
 
     /// Expires the tables of retired stages, once the last plan that has those stages has gone.
     pub(in crate::controller) fn expire_unused_tables(&mut self) {
-        let mut unused = unused_tables(self.observed());
-        unused.retain(|&index| !is_kept_for_followers(self.observed(), &self.view().tables[index]));
-        unused.into_iter().for_each(|index| edit!(self, tables)[index].expired = true);
+        self.expire_if_saved(unused_tables(self.observed()));
     }
 
-    fn expire(&mut self, indices: Vec<usize>) {
-        for index in indices {
+    fn expire_if_saved(&mut self, indices: Vec<usize>) {
+        let saved = saved_tables(self.view(), indices);
+        for &index in &saved {
             let entry = &mut edit!(self, tables)[index];
             (entry.expired, entry.chunk_hashes) = (true, Vec::new());
         }
+        if !saved.is_empty() {
+            self.prune_history();
+        }
     }
 
-    pub(in crate::controller) fn hear_follower(&mut self, pending: &Pending, saved: ViewVersion) -> Outcome {
-        self.observed().current(pending.origin.run)?;
-        self.progress.hear_follower(self.now, pending.origin.client, saved);
-        self.record_followers();
+    /// Changes the subscriptions to the history, and lets go of the versions that were kept only for them.
+    pub(in crate::controller) fn change_history(
+        &mut self,
+        change: impl FnOnce(&mut HistorySubscriptions) -> Result<(), String>,
+    ) -> Outcome {
+        self.observed().current(None)?;
+        let mut history = HistorySubscriptions::clone(&self.view().history);
+        change(&mut history)?;
+        if self.record_history(history) {
+            self.expire_tables(self.view().marks.floor);
+            self.expire_unused_tables();
+        }
         DONE
     }
 
-    fn record_followers(&mut self) {
-        let following = self.progress.following();
-        if *self.view().following != following {
-            *edit!(self, following) = following;
+    /// It is no error if there is no such subscription, or no run.
+    pub(in crate::controller) fn leave_history(&mut self, name: &str) -> Outcome {
+        _ = self.change_history(|history| {
+            history.unsubscribe(name);
+            Ok(())
+        });
+        DONE
+    }
+
+    fn prune_history(&mut self) {
+        self.record_history(HistorySubscriptions::clone(&self.view().history));
+    }
+
+    /// Returns whether that changed anything.
+    fn record_history(&mut self, mut history: HistorySubscriptions) -> bool {
+        history.prune(&self.view().tables);
+        let is_new = *self.view().history != history;
+        if is_new {
+            *edit!(self, history) = history;
             // Nobody is sent that section, and the version must show in one that is sent.
             edit!(self, marks);
         }
-    }
-
-    /// Lets go of the versions that were kept only for followers, as those save them or run out of time.
-    pub(in crate::controller) fn review_followers(&mut self) {
-        if !self.progress.has_followers() && !is_followed(self.observed()) {
-            return;
-        }
-        let kept = self.log.draft.view.tables.iter().filter(|entry| entry.is_kept());
-        self.progress.tick_followers(self.now, self.log.next(), kept.map(|entry| entry.update));
-        self.record_followers();
-        if self.log.draft.run.is_some() {
-            if may_update_wait(self.observed()) {
-                let earliest = earliest_update(self.observed()).unwrap_or_default();
-                self.progress.keep_earliest_update(earliest);
-            }
-            self.expire_tables(self.view().marks.floor);
-        }
+        is_new
     }
 }

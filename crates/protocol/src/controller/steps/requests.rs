@@ -12,7 +12,7 @@ use crate::controller::log::edit;
 use crate::controller::membership::leaving::may_wait_for_repair;
 use crate::controller::observed::observed;
 use crate::controller::plans::orders::nodes_for;
-use crate::controller::progress::followers::is_history_being_saved;
+use crate::controller::progress::history::is_history_saved;
 use crate::controller::requests::{Outcome, Pending, check_run};
 use crate::controller::submission::Accepted;
 use crate::model::view::State;
@@ -35,7 +35,9 @@ impl Controller {
                 DONE
             }
             Request::Stop { discard_unread: true } => self.stop(),
-            Request::Stop { discard_unread: false } if is_history_being_saved(self.observed(), pending) => {
+            Request::Stop { discard_unread: false }
+                if !is_history_saved(self.observed(), pending.arrived)? =>
+            {
                 Ok(None)
             }
             Request::Stop { discard_unread: false } => {
@@ -58,8 +60,7 @@ impl Controller {
                 );
                 DONE
             }
-            Request::StageTable { run, entry } => self.stage_table(run, entry, pending),
-            Request::FollowTables { saved } => return self.hear_follower(pending, saved),
+            Request::StageTable { run, entry } => self.stage_table(run, entry),
             Request::SetTable { run, update, at } => self.set_table(run, update, at, &mut pending.since),
             Request::Drain { node, undo: false } => {
                 let node = self.observed().node_named(&node)?;
@@ -121,8 +122,13 @@ impl Controller {
             }
             Request::Unsubscribe { name } => {
                 edit!(self, subscriptions).retain(|subscription| subscription.name != name);
-                DONE
+                self.leave_history(&name)
             }
+            Request::SubscribeToHistory { name } => self.change_history(|history| history.subscribe(&name)),
+            Request::ConfirmHistory { name, updates, horizon } => {
+                self.change_history(|history| history.confirm(&name, &updates, horizon))
+            }
+            Request::LeaveHistory { name } => self.leave_history(&name),
         };
         if matches!(outcome, Ok(Some(_))) {
             self.log.draft.refresh();
@@ -196,6 +202,7 @@ impl Controller {
         edit!(self, sources).clear();
         edit!(self, tables).clear();
         edit!(self, subscriptions).clear();
+        *edit!(self, history) = Default::default();
         self.reset_roster();
         self.ingest.end_run();
         self.progress.end_run();

@@ -50,6 +50,7 @@ impl Subscription {
 }
 
 impl TableEntry {
+    /// With the record of which subscriptions have saved it.
     pub(crate) fn max_bytes(&self) -> usize {
         8 * NUMBER + self.origin.len() + size_of_val(self.chunk_hashes.as_slice())
     }
@@ -79,22 +80,27 @@ impl View {
             control_ledger,
             feed_ledger,
             read_ledger,
-            following,
+            history,
         } = self;
+        let (history_subscriptions, saved_versions) = history.budgeted_parts();
         at_most("the size of the roster", encoded_bytes(&**roster), MAX_ROSTER_BYTES)?;
         run.iter().try_for_each(check_packed_run)?;
         at_most("the size of the amendments", encoded_bytes(&**amendments), MAX_AMENDMENTS_BYTES)?;
         at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
         placements.check_budget()?;
         at_most("the size of the sources", encoded_bytes(&**sources), MAX_SOURCES_BYTES)?;
-        at_most("the size of the table versions", encoded_bytes(&**tables), MAX_TABLES_BYTES)?;
+        at_most(
+            "the size of the table versions",
+            encoded_bytes(&(&**tables, saved_versions)),
+            MAX_TABLES_BYTES,
+        )?;
         at_most("the size of the subscriptions", encoded_bytes(&**subscriptions), MAX_SUBSCRIPTIONS_BYTES)?;
         for request_log in [control_ledger, feed_ledger, read_ledger] {
             at_most("the size of a ledger", encoded_bytes(&**request_log), MAX_LEDGER_BYTES)?;
         }
         at_most(
             "the size of the rest of the view",
-            encoded_bytes(&(lineage, marks, is_stopping, following)),
+            encoded_bytes(&(lineage, marks, is_stopping, history_subscriptions)),
             MAX_OTHER_BYTES,
         )
     }

@@ -8,6 +8,7 @@ mod budget;
 mod delta;
 mod fills;
 mod format;
+mod history;
 mod jury;
 mod placement;
 mod program;
@@ -32,6 +33,7 @@ pub use adoptions::*;
 pub use amendments::*;
 pub use fills::*;
 pub use format::*;
+pub use history::*;
 pub use jury::*;
 pub use placement::*;
 pub use program::*;
@@ -145,15 +147,7 @@ sections! {
     read_ledger: RequestLog,
     // Only the next leader needs it, and reads it from the store.
     #[serde(skip)]
-    following: Following,
-}
-
-/// The clients that save the history of the tables.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Following {
-    pub clients: Vec<u64>,
-    /// Whether there are more than the leader keeps track of.
-    pub has_others: bool,
+    history: HistorySubscriptions,
 }
 
 impl View {

@@ -181,7 +181,7 @@ pub struct TableEntry {
 
 impl TableEntry {
     /// Whether it has a position, and the nodes still keep its contents.
-    pub(crate) fn is_kept(&self) -> bool {
+    pub fn is_kept(&self) -> bool {
         self.from.is_some() && !self.expired
     }
 }
