@@ -2,8 +2,7 @@
 
 ## Status
 
-Open in part. Other bytes are still acknowledged where nothing is left to compare them with: a part of a freed stray, and input that was released before the source came, as with `feed --at 0`.
-The position keeps its first content. A checksum cannot judge a part, and to refuse such tokens unseen would refuse every honest repeat too.
+Fixed.
 
 ## How it showed
 
@@ -11,6 +10,7 @@ Found by a sweep of the simulator, in seed 7312294 of abf35205.
 
 An earlier life of a source had left strays: blocks beyond a gap. Its successor filled the gap, and then sent other bytes for the strays' tokens. They were acknowledged, and should have been refused (P26).
 The position kept the strays' content, and all readers agreed on it.
+The same happened to any input that had been released: `feed --at 0` with another file succeeded.
 
 ## Cause
 
@@ -18,24 +18,26 @@ The successor was still fetching a stray to compare, from a node that had just b
 
 ## Fix
 
-A writer keeps the labels of the strays that are freed before it has compared them, and goes by their checksums (`source/writer.rs`).
-That does not stop a source that forges a checksum, which deceives only itself. Nor does it cover a stray of which a part was overruled.
+A writer fetches each stray anyway, to adopt it. It now keeps those bytes until its caller has passed them. All other released tokens are refused with `Released { end }`
+(`client/source/released.rs`). A feed skips them if its log shows that they are its own, or if it is given `--skip-released`. See [released-input.md](../released-input.md).
 
 ## Tests
 
-`other_bytes_are_refused_although_the_stray_has_been_freed`, in that file, which fails without the fix. Its last case, a part of a stray, is marked as this bug. The seed passes.
+`other_bytes_are_refused_although_the_stray_has_been_freed` and `released_tokens_are_never_acknowledged_but_may_be_skipped` in `client/source/writer.rs`, and `tests/ingest/test_released.py`.
+The simulator and the benchmark's forger no longer excuse an acknowledgement below the floor.
 
 ## Cost
 
-None.
+A source holds its strays in memory for longer. They are at most what its predecessors had not had acknowledged.
+`feed --at` refuses an honest repeat of released samples too, unless it begins with the file that was fed last.
 
 ## What was tried and failed
 
-Nothing.
+The first fix kept only the checksums of freed strays. A checksum cannot judge a part of a stray, and it did nothing for other released input.
 
 ## Attacks
 
-By an independent tester, on real processes.
+On the first fix, by an independent tester, on real processes.
 The bug was staged on real processes, with strays that were read and freed before their tokens were sent again: a frame of other bytes was acknowledged before the fix, and refused in three of three runs after it.
 The same bytes, whole or in flushed pieces, were accepted in six of six runs, and three fills around strays gave exact output.
 Other bytes for only a part of a freed stray, followed by a flush, are still acknowledged, in three of three runs.

@@ -1,6 +1,6 @@
 # F17: versions that were kept for a follower got updates and guests refused
 
-**Status.** Fixed.
+**Status.** Fixed. [Subscriptions](../history-subscriptions.md) have since replaced the mechanism described here, and no update waits for a follower.
 
 **How it showed.** Found by an independent tester of the fix of [B30](B30-follower-lost-versions.md), which caused it.
 The leader changed under a healthy follower, or a follower was ended by Ctrl-C. In a series of large updates, each a second beyond
@@ -17,7 +17,7 @@ lack of room, although the others had retired.
 **Fix.** The control store names the followers, 64 at most. A follower also leaves on SIGINT, SIGTERM and an error. While versions
 are kept only for followers, `earliest_update` lies 5 s later, and under one leader it does not fall back from there. Retired tables give way as passed versions do.
 
-**Tests.** The last four in `tests/tables/test_followers.py`, and one in `controller/followers.rs`.
+**Tests.** `test_versions_are_not_kept_for_a_follower_that_has_them_or_has_no_subscription` in `tests/tables/test_followers.py`.
 
 **Cost.** A commit when a follower comes or goes. With no controller, a follower takes up to 10 s to end, unless it gets a second
 signal. Nothing is kept between a follower's end and the start of the next.
