@@ -223,6 +223,20 @@ def test_a_guest_that_needs_the_room_is_refused_until_the_follower_has_saved_ret
     assert all(any(bed.folder.glob(f"history/{guest}.*")) for guest in ("g2", "g3"))
 
 
+def test_following_needs_the_right_to_read(bed):
+    cluster = bed.start(2, credentials=True)
+    (bed.folder / "gain.toml").write_text(GAIN.format(frame=64, lanes=4))
+    cluster.submit(retune.Program.load(bed.folder / "gain.toml"))
+    bed.file = bed.folder / "watch.toml"
+    refusal = bed.run("tables", "--save", bed.folder / "other", "--follow")
+    assert refusal.returncode == 1 and "read" in refusal.stderr and mark(bed, "history_subscriptions") == []
+
+    bed.file = bed.folder / "read.toml"
+    follower = follow(bed)
+    set_three_versions(bed)
+    assert_the_history_replays(bed, follower, pass_all_versions(bed))
+
+
 @pytest.mark.open_bug("F20", timing=True)
 def test_the_earliest_position_that_a_new_leader_names_will_do(bed):
     cluster = bed.start(2)
