@@ -122,7 +122,8 @@ def main(megabytes, antennas=32, width=1):
             reader.start()
 
             def take_dump():
-                line = f"dump --from {site.mark('ingested') - DUMP_BYTES // antennas // 2} -o dump.dada"
+                size = min(DUMP_BYTES, megabytes * 10**6)  # Only three seconds are kept.
+                line = f"dump --from {site.mark('ingested') - size // antennas // 2} -o dump.dada"
                 dump.extend([time.monotonic(), site.retune(line), time.monotonic()])
 
             threading.Timer(DUMP_AT, take_dump).start()
