@@ -38,7 +38,10 @@ A flat array of bytes is refused for a complex input, although our own benchmark
 | Inherit across a loss, if timestamps and heap numbers advanced together | Survives loss, but cannot tell a lost heap of samples from a lost change of antenna |
 | **Inherit along an unbroken chain** | Works on a network that loses nothing. At the first loss the sender is salvaged and named |
 
-One case gets past the chain. A sender restarts on the same port with another antenna, replays both its old timestamps and its old heap numbers, and loses exactly the heaps that its
+The chain must reach back to the sender's first heap, since a lost one may have named another antenna of the same socket. A sender that counts from 0, or for each antenna,
+hides that loss. So the first unnamed heap is held for 0.1 s, and a second heap of the same time ends all inheriting.
+
+Two cases get past this. A socket that hides the loss in that way also loses the second heap, or sends it later than that. Or a sender restarts on the same port with another antenna, replays both its old timestamps and its old heap numbers, and loses exactly the heaps that its
 earlier life had sent. The packets that arrive are then those of a sound sender.
 
 ## Joining by heap number

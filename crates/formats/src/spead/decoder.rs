@@ -1,7 +1,7 @@
 //! From datagrams to pieces of samples that each say where they belong.
 //!
-//! A datagram passes three steps. Its descriptors are read at once. It is then held for a moment if its sender's
-//! descriptors may be about to arrive. Last, it is decoded by its own item pointers, or refused.
+//! A datagram passes three steps. Its descriptors are read at once. It is then held for a moment if its sender's next
+//! packets may change its meaning. Last, it is decoded by its own item pointers, or refused.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -127,14 +127,14 @@ impl Decoder {
             return handler.refuse(arrival, datagram, &Refusal::Malformed);
         };
         self.now = self.now.max(arrival.time);
-        let is_new = self.senders.hear(arrival).is_some_and(|it| it.awaits_descriptors(self.options.grace()));
+        let should_hold = self.senders.hear(arrival).is_some_and(|it| it.should_hold(&packet, &self.options));
         let must_wait = match self.read_descriptors(arrival, &packet, datagram) {
             Some(true) => {
                 self.release(arrival.sender, handler);
                 false
             }
             Some(false) => true,
-            None => is_new || self.held.by_sender.contains_key(&arrival.sender),
+            None => should_hold || self.held.by_sender.contains_key(&arrival.sender),
         };
         if must_wait {
             self.held.push(arrival, datagram);

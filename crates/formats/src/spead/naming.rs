@@ -1,13 +1,14 @@
 //! The antenna of a heap that does not name one.
 //!
 //! In SPEAD an item keeps its value until it is sent again, and spead2 by default sends only what has changed. But a
-//! lost heap may have named another antenna. So a heap inherits its sender's antenna only if every heap since the one
-//! that named it has arrived, with no gap in heap numbers or in time, and the sender has never named another.
+//! lost heap may have named another antenna. So a heap inherits its sender's antenna only if every heap since the
+//! sender's first has arrived, with no gap in heap numbers or in time, and the sender has never named another.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use super::packet::{Number, Packet};
+use super::{FIRST_ANTENNA, TIMESTAMP};
 
 /// How many heaps are remembered, and so how far they may be reordered without breaking the chain.
 const MAX_RECENT: usize = 64;
@@ -20,25 +21,44 @@ pub(super) struct Naming {
     antenna: Option<u64>,
     /// Whether it sends for several antennas, which may each have been named only once.
     is_shared: bool,
-    /// The number of the first heap that has not arrived since the antenna was named. `None` if the chain is broken.
+    /// The number of the first heap that has not arrived. `None` if the chain is broken.
     next: Option<u64>,
     /// The number of the chain's last heap of samples, with its timestamp.
     last: Option<(u64, u64)>,
     /// The numbers and fingerprints of the last heaps that named no antenna.
     recent: VecDeque<(u64, u64)>,
+    /// The timestamp and fingerprint of the first heap of samples that named no antenna, since one was last named.
+    first_unnamed: Option<(Number, u64)>,
 }
 
 impl Naming {
     pub fn name(&mut self, heap_number: u64, antenna: u64) {
         self.is_shared |= self.antenna.replace(antenna).is_some_and(|it| it != antenna);
-        (self.next, self.last) = (Some(heap_number + 1), None);
+        // Each packet of a heap names it again. Senders count from 0 or 1.
+        let follows = self.next.is_some_and(|next| [heap_number, heap_number + 1].contains(&next));
+        let is_unbroken = follows || (1..heap_number).all(|it| self.has_seen(it));
+        (self.next, self.last) = (is_unbroken.then_some(heap_number + 1), None);
+    }
+
+    /// Looks at a heap as it arrives, and returns whether it is the first to name no antenna. That one should be held
+    /// for a moment: if the sender has an antenna whose name was lost, another heap of the same time will follow.
+    pub fn preview(&mut self, heap: &Packet) -> bool {
+        if heap.has(FIRST_ANTENNA) {
+            self.first_unnamed = None;
+        } else if heap.may_be_whole()
+            && let Some(timestamp) = heap.samples_extent().and(heap.number(TIMESTAMP, None))
+        {
+            let is_first = self.first_unnamed.is_none();
+            let first = *self.first_unnamed.get_or_insert_with(|| (timestamp, fingerprint(heap)));
+            self.is_shared |= first.0 == timestamp && first.1 != fingerprint(heap);
+            return is_first;
+        }
+        false
     }
 
     /// Notes a whole heap that names no antenna, and returns its antenna if that is certain.
     pub fn inherit(&mut self, heap: &Packet) -> Option<u64> {
-        let (number, tail) = (heap.heap_number, heap.payload.len().saturating_sub(FINGERPRINT_BYTES));
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        let entry = (number, hasher.hash_one((heap.words, &heap.payload[tail..])));
+        let entry @ (number, _) = (heap.heap_number, fingerprint(heap));
         if !self.recent.contains(&entry) {
             // A number that is used again shows that the sender has restarted, perhaps with another antenna.
             if self.next.take_if(|next| number < *next).is_some() || self.has_seen(number) {
@@ -67,4 +87,9 @@ impl Naming {
     fn has_seen(&self, number: u64) -> bool {
         self.recent.iter().any(|it| it.0 == number)
     }
+}
+
+fn fingerprint(heap: &Packet) -> u64 {
+    let tail = &heap.payload[heap.payload.len().saturating_sub(FINGERPRINT_BYTES)..];
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((heap.words, tail))
 }

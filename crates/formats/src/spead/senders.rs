@@ -36,9 +36,12 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    /// Whether descriptors may be about to arrive, since it has sent none and is newer than `grace`.
-    pub fn awaits_descriptors(&self, grace: Duration) -> bool {
-        !self.description.describes_samples() && self.heard_at < self.first_heard_at + grace
+    /// Whether packets that are about to arrive may change the meaning of this one. They may be a new sender's
+    /// descriptors, or show that it sends for more antennas than it has named.
+    pub fn should_hold(&mut self, packet: &Packet, options: &DecoderOptions) -> bool {
+        (!options.layout.covers_array && self.naming.preview(packet))
+            || (!self.description.describes_samples()
+                && self.heard_at < self.first_heard_at + options.grace())
     }
 }
 
@@ -126,7 +129,8 @@ impl Senders {
         let heap_bytes = end.map(|_| known_bytes).or(described_bytes.map(|it| it.max(known_bytes)));
         let Layout { sample, covers_array } = &self.options.layout;
         let samples = (known_bytes / sample.bytes()) as u64;
-        if !covers_array && !sender.naming.is_continuous(packet.heap_number, timestamp, samples) {
+        let is_continuous = sender.naming.is_continuous(packet.heap_number, timestamp, samples);
+        if !(is_continuous || *covers_array || packet.has(FIRST_ANTENNA)) {
             return Err(Refusal::Unnamed);
         }
         if let Some((found, described)) = heap_bytes.zip(described_bytes).filter(|(found, it)| found != it) {

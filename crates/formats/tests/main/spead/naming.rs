@@ -34,8 +34,23 @@ fn a_socket_that_sends_for_several_antennas_must_name_each_heap() {
 }
 
 #[test]
+fn a_shared_socket_is_found_out_although_one_of_its_names_is_lost() {
+    assert_eq!(placed(&[(2, 0, 1, true), (3, 1, 0, false)]), 1.0, "its first heap is missing");
+    assert_eq!(placed(&[(1, 0, 1, true), (2, 1, 0, false), (3, 1, 1, false)]), 1.0, "it counts from 0");
+    assert_eq!(placed(&[(1, 0, 1, true), (2, 1, 0, false), (2, 1, 1, false)]), 1.0, "each antenna counts");
+
+    let unnamed = |antenna| Heap::new(2, HEAP, antenna).without(ANTENNA);
+    let slow = [(0, Heap::new(1, 0, 1)), (1000, unnamed(0)), (1099, unnamed(1))];
+    assert_eq!(
+        decode_arrivals(options(), slow.map(|(at, it)| (arrival(1, at), it.whole()))).exact_heaps(),
+        1.0
+    );
+}
+
+#[test]
 fn a_sender_that_restarts_unheard_does_not_get_its_predecessors_antenna() {
-    assert_eq!(placed(&[(1, 0, 0, true), (2, 1, 0, false), (2, 1, 1, false), (3, 2, 1, false)]), 2.0);
+    assert_eq!(placed(&[(1, 0, 0, true), (2, 1, 0, false), (2, 1, 1, false), (3, 2, 1, false)]), 1.0);
+    assert_eq!(placed(&[(1, 0, 0, true), (2, 1, 0, false), (2, 0, 1, false), (3, 2, 1, false)]), 2.0);
     assert_eq!(placed(&[(1, 0, 0, true), (2, 1, 0, false), (3, 4, 1, false), (4, 5, 1, false)]), 2.0);
 }
 
