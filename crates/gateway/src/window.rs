@@ -15,7 +15,7 @@ use crate::salvage::Salvage;
 use crate::{Cause, Closed, Counts, Salvaged, Settings, Summary, Supply};
 
 /// The most holes that a summary lists, and the most real ranges. Each lane has an equal share.
-const MAX_SUMMARY_RANGES: usize = 1 << 14;
+pub(crate) const MAX_SUMMARY_RANGES: usize = 1 << 14;
 
 pub(crate) struct Window {
     settings: Settings,
@@ -310,6 +310,7 @@ impl Window {
     pub fn supply(&self, summary: &mut Summary) -> Option<Supply> {
         let (mut supply, mut room) = (Supply::default(), Supply::MAX_BYTES);
         while room > 0
+            && supply.has_room()
             && let Some((lane, hole)) = summary.holes.pop().filter(|it| it.0 < self.settings.lanes())
         {
             if let Some(span) = self.frames.spans(lane, hole.clone()).next() {

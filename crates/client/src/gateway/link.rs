@@ -15,6 +15,7 @@ use retune_protocol::block::checksum;
 use retune_protocol::gateway::{Contact, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::GatewayOptions;
@@ -30,13 +31,15 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SUPPLIES: usize = 8;
 /// This leaves room for a summary, and for the places of many small supplies.
-const MAX_BODY_BYTES: usize = 4 * MAX_SUPPLIES * Supply::MAX_BYTES;
+const MAX_BODY_BYTES: usize = 2 * MAX_SUPPLIES * Supply::MAX_BYTES;
 const MAX_CALLERS: usize = 64;
 
 pub(super) struct Links {
     board: Switchboard<Link, Envelope>,
     contact: Contact,
     heap_antennas: usize,
+    /// How many such groups the slice has.
+    lanes: usize,
     /// Both are by the other gateway's id.
     calls: BTreeMap<u64, Call>,
     callers: BTreeMap<u64, Caller>,
@@ -83,6 +86,12 @@ struct Caller {
 }
 
 impl Body {
+    fn is_bounded(&self, lanes: usize) -> bool {
+        self.summary.as_ref().is_none_or(|it| it.is_bounded(lanes))
+            && self.supplies.len() <= MAX_SUPPLIES
+            && self.supplies.iter().all(Supply::is_bounded)
+    }
+
     /// Gives this to the machine, and returns the answer.
     fn answer(mut self, machine: &mut Machine) -> Body {
         let supplied = machine.counts().supplied_samples;
@@ -99,7 +108,7 @@ impl Body {
 }
 
 impl Links {
-    pub async fn open(access: &Access, options: &GatewayOptions) -> Result<Links> {
+    pub async fn open(access: &Access, options: &GatewayOptions, antennas: usize) -> Result<Links> {
         let security = access.security.clone().always_encrypted();
         let address = match &options.link {
             Some(address) => *address,
@@ -126,7 +135,14 @@ impl Links {
         let mut board = Switchboard::new(security, Message::VERSION, limits);
         board.listen(listener, Link::Caller, |_| Right::Feed);
         let heap_antennas = options.heap_antennas;
-        Ok(Links { board, contact, heap_antennas, calls: BTreeMap::new(), callers: BTreeMap::new() })
+        Ok(Links {
+            board,
+            contact,
+            heap_antennas,
+            lanes: antennas / heap_antennas,
+            calls: BTreeMap::new(),
+            callers: BTreeMap::new(),
+        })
     }
 
     pub fn contact(&self) -> Contact {
@@ -145,8 +161,12 @@ impl Links {
                 Event::Accepted { .. } | Event::Arriving { .. } => {}
                 Event::Message { link, message, body, checksum } => {
                     let is_sound = message.checksum == checksum && self.is_expected(link, &message);
-                    match is_sound.then(|| postcard::from_bytes(&body)) {
-                        Some(Ok(body)) => self.heard(link, message.from, body, shared),
+                    // On another thread, since this task also feeds the cluster.
+                    let lanes = self.lanes;
+                    let parse =
+                        move || postcard::from_bytes::<Body>(&body).ok().filter(|it| it.is_bounded(lanes));
+                    match spawn_blocking(move || is_sound.then(parse).flatten()).await {
+                        Ok(Some(body)) => self.heard(link, message.from, body, shared),
                         _ => self.hang_up(link),
                     }
                 }

@@ -96,7 +96,7 @@ impl Gateway {
             stream: stream_tag(run.0, samples),
             epoch,
         });
-        let links = Links::open(&client.access, &options).await?;
+        let links = Links::open(&client.access, &options, settings.antennas.len()).await?;
         let inputs = [(samples, input.into()), (flags, options.flags.clone())];
         let mut post = Post { client, inputs, settings, unacknowledged_bytes: options.source_bytes() };
         let reporter = Reporter::new(&post, links.contact(), address);
