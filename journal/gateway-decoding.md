@@ -26,7 +26,9 @@ So are packets that follow the start of a heap with descriptors. The state machi
 
 One limit remains. Samples that come more than that before a sender's first descriptors, or after a change whose descriptors were lost, are read in the input's layout.
 
-A flat array of bytes is refused for a complex input, although our own benchmark described its samples so. A digitiser of real samples has the same descriptor.
+At first only the input's own axes were taken. An independent tester tried 44 settings of spead2, and 10 whose bytes were right were refused: flat arrays (as our own benchmark had),
+axes run together, structured types, and PySPEAD's descriptors. Nine are now taken. A flat array says nothing of axes, so for those it counts as no descriptor,
+and a digitiser of real samples that feeds a complex input is not caught. The tenth, `[samples * antennas, 2]`, stays refused, since it is also what a wrong `--heap-antennas` looks like.
 
 ## An antenna that is named once
 

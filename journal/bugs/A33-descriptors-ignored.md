@@ -20,13 +20,14 @@ Its packets are salvaged with their descriptors, and it is named with what was f
 
 ## Tests
 
-`crates/formats/tests/main/spead/descriptors.rs`, and `test_heaps_that_are_described_otherwise_than_the_input_are_salvaged` in `tests/gateway/test_senders.py`.
+`crates/formats/tests/main/spead/descriptors.rs`, `tests/gateway/test_descriptors.py`, and `test_heaps_that_are_described_otherwise_than_the_input_are_salvaged` in `tests/gateway/test_senders.py`.
 
 ## Cost
 
-The first packets of a sender with no descriptors are held for 0.1 s. A descriptor must give the samples' true axes, so a flat array of bytes is refused.
+The first packets of a sender with no descriptors are held for 0.1 s. A flat array has no axes to check, and one of unsigned bytes no type either.
 
 ## What was tried and failed
 
 A heap with no stated size and more samples than described was cut to the described length, and the rest was dropped. It is now refused.
+PySPEAD describes big-endian samples as little-endian, and the first fix believed it. Its descriptors are now known by the width of their axes.
 [The decision](../gateway-decoding.md) says why nothing is converted.

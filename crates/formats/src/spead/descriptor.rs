@@ -19,6 +19,12 @@ pub(super) const FORMAT: u64 = 0x13;
 pub(super) const DESCRIBED_ID: u64 = 0x14;
 pub(super) const NUMPY_HEADER: u64 = 0x15;
 
+// PySPEAD, the first implementation, gives a field and an axis these sizes in every flavour.
+const PYSPEAD_FIELD_BYTES: usize = 4;
+const PYSPEAD_AXIS_BYTES: usize = 8;
+
+const BYTE: Scalar = Scalar { kind: 'u', bits: 8, is_big_endian: false };
+
 /// How the heaps of a stream hold their samples.
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -119,13 +125,21 @@ fn check_integer(item: &'static str, found: Option<ItemType>) -> Result<Integer,
     }
 }
 
+/// Takes the input's own axes, or those of a sample run together, or a flat array of its numbers or of bytes.
+/// Time may not be run together with the antennas alone, since heaps of fewer antennas are described just so.
 fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usize>, Refusal> {
     let mut expected = ItemType::from_numpy(&describe(&layout.sample)).expect("it is a NumPy header");
-    let time = found.as_ref().filter(|it| it.scalar == expected.scalar && !it.is_fortran_order);
-    match time.and_then(|it| it.axes.strip_suffix(&expected.axes[..])) {
-        Some([]) => Ok(Some(layout.sample.bytes())),
-        Some([count]) => Ok(count.map(|it| (it as usize).saturating_mul(layout.sample.bytes()))),
-        _ => {
+    let flat_sample = [expected.axes.iter().copied().product()];
+    let fits = |it: &&ItemType| match &it.axes[..] {
+        [] | [_] => it.scalar == expected.scalar || it.scalar == BYTE,
+        [_time, sample @ ..] => {
+            let has_axes = it.axes == expected.axes || sample == expected.axes || sample == flat_sample;
+            has_axes && it.scalar == expected.scalar && !it.is_fortran_order
+        }
+    };
+    match found.as_ref().filter(fits) {
+        Some(found) => Ok(found.bytes()),
+        None => {
             expected.axes.insert(0, None);
             Err(misdescribed("samples", found, expected))
         }
@@ -137,31 +151,61 @@ fn misdescribed(item: &'static str, found: Option<ItemType>, expected: impl ToSt
     Refusal::Misdescribed { item, found, expected: expected.to_string() }
 }
 
+/// Replaces a structured type in a NumPy header, such as `[('re','|i1'),('im','|i1')]`, by the type of its fields.
+/// Also returns their number, which acts as a last axis. It is `None` if they differ.
+fn merge_fields(header: &str) -> Option<(String, u64)> {
+    let Some((before, rest)) = header.split_once('[') else { return Some((header.into(), 1)) };
+    let (list, after) = rest.split_once(']')?;
+    let codes = list.split_terminator(')').map(|field| Some(field.rsplit_once(',')?.1.trim()));
+    let codes: Vec<_> = codes.collect::<Option<_>>()?;
+    let code = codes.first().filter(|&first| codes.iter().all(|it| it == first))?;
+    Some((format!("{before}{code}{after}"), codes.len() as u64))
+}
+
+/// Whether the axes have PySPEAD's size. In narrower ones, some length would show in the high bytes.
+fn is_pyspead_shape(shape: &[u8]) -> bool {
+    !shape.is_empty() && shape.chunks(PYSPEAD_AXIS_BYTES).all(|it| matches!(it, [_, 0, 0, 0, _, _, _, _]))
+}
+
 impl ItemType {
     /// A type with more axes is not read, which bounds what is remembered of a sender.
     const MAX_AXES: usize = 16;
 
     fn parse(descriptor: &Packet) -> Option<ItemType> {
         let field = |id| descriptor.values(id).next().unwrap_or(Some(&[]));
+        let address_bytes = usize::from(descriptor.address_bits / 8);
         match field(NUMPY_HEADER)? {
-            [] => {
-                ItemType::from_format(field(FORMAT)?, field(SHAPE)?, usize::from(descriptor.address_bits / 8))
+            [] => ItemType::from_format(field(FORMAT)?, field(SHAPE)?, address_bytes),
+            header => {
+                let mut found = ItemType::from_numpy(str::from_utf8(header).ok()?)?;
+                // PySPEAD sends numbers in the opposite byte order to the one that it states.
+                let is_pyspead = address_bytes + 1 != PYSPEAD_AXIS_BYTES && is_pyspead_shape(field(SHAPE)?);
+                found.scalar.is_big_endian ^= is_pyspead && found.scalar.bits > 8;
+                Some(found)
             }
-            header => ItemType::from_numpy(str::from_utf8(header).ok()?),
         }
     }
 
+    /// It is `None` if an axis varies.
+    fn bytes(&self) -> Option<usize> {
+        let scalar_bytes = self.scalar.bits as usize / 8;
+        self.axes.iter().try_fold(scalar_bytes, |bytes, &len| Some(bytes.saturating_mul(len? as usize)))
+    }
+
     fn from_numpy(header: &str) -> Option<ItemType> {
-        let (Header { code, dims }, storage) = Header::parse(header)?;
+        let (header, fields) = merge_fields(header)?;
+        let (Header { code, dims }, storage) = Header::parse(&header)?;
         let (kind, bytes) = code.trim_start_matches(['<', '|']).split_at_checked(1)?;
         let bits = 8 * u64::from(bytes.parse::<u8>().ok()?);
         let scalar = Scalar { kind: kind.parse().ok()?, bits, is_big_endian: storage.is_big_endian };
-        ItemType::new(scalar, dims.into_iter().map(Some).collect(), storage.is_fortran_order)
+        ItemType::new(scalar, dims.into_iter().chain([fields]).map(Some).collect(), storage.is_fortran_order)
     }
 
     /// SPEAD's own form. A field is a letter and a width, and an axis is a flag and a length. The flavour sets their sizes.
     fn from_format(format: &[u8], shape: &[u8], address_bytes: usize) -> Option<ItemType> {
-        let (field, axis_bytes) = (format.get(..9 - address_bytes)?, 1 + address_bytes);
+        let is_pyspead = format.chunks(PYSPEAD_FIELD_BYTES).all(|it| matches!(it, [_, 0, 0, 1..=64]));
+        let field = format.get(..if is_pyspead { PYSPEAD_FIELD_BYTES } else { 9 - address_bytes })?;
+        let axis_bytes = if is_pyspead_shape(shape) { PYSPEAD_AXIS_BYTES } else { 1 + address_bytes };
         let is_plain = b"uif".contains(&field[0]) && format.chunks(field.len()).all(|it| it == field);
         let axes = shape.chunks(axis_bytes).map(|axis| (axis[0] == 0).then(|| big_endian(&axis[1..])));
         // Several equal fields, such as a real and an imaginary part, are a last axis.
