@@ -1,8 +1,9 @@
 //! Writes the salvage file on a thread of its own, so that a slow disk holds up no packets.
 
 use std::fs::File;
-use std::io::{self, BufWriter, Seek};
+use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -20,7 +21,7 @@ use rustix::fs::{Access, access};
 use super::counts::SalvageCounts;
 use crate::{Error, Result};
 
-/// The file is flushed after so many packets, or when no more are waiting. Only then do they count as salvaged.
+/// The file is written after so many packets, or when no more are waiting. Only then do they count as salvaged.
 const MAX_BATCH: usize = 256;
 
 pub(super) struct SalvageOptions {
@@ -40,8 +41,6 @@ pub(super) struct Salvager {
     file: Arc<SalvageFile>,
     /// `None` once it has finished.
     writer: Option<(Sender<Record>, JoinHandle<()>)>,
-    /// The size that the file will have when all that is queued has been written.
-    file_bytes: u64,
     fragments: u64,
     is_queue_limited: bool,
 }
@@ -54,8 +53,18 @@ struct SalvageFile {
     queued_bytes: AtomicU64,
     salvaged: AtomicU64,
     unsaved: AtomicU64,
+    /// How many files have been moved away or deleted. Each is followed by one with a new name.
+    rotations: AtomicU64,
     /// Why the first packet was unsaved.
     problem: OnceLock<String>,
+}
+
+/// The file that is being written.
+struct OpenFile {
+    file: File,
+    /// The end of its last whole batch.
+    bytes: u64,
+    packets: u64,
 }
 
 /// A name for a new salvage file in `folder`, which is created if need be. The default is the current folder.
@@ -86,25 +95,22 @@ pub(super) fn new_path(folder: Option<&Path>, input: &str, settings: &Settings) 
 impl Salvager {
     /// The file is created when the first packet comes.
     pub fn start(options: SalvageOptions) -> Salvager {
-        let (queued_bytes, salvaged, unsaved, problem) = Default::default();
-        let file = Arc::new(SalvageFile { options, queued_bytes, salvaged, unsaved, problem });
+        let (queued_bytes, salvaged, unsaved, rotations, problem) = Default::default();
+        let file = Arc::new(SalvageFile { options, queued_bytes, salvaged, unsaved, rotations, problem });
         let ((queue, records), shared) = (channel(), file.clone());
         let writer = Some((queue, std::thread::spawn(move || shared.keep_writing(&records))));
-        Salvager { file, writer, file_bytes: HEADER_BYTES, fragments: 0, is_queue_limited: true }
+        Salvager { file, writer, fragments: 0, is_queue_limited: true }
     }
 
     pub fn save_datagram(&mut self, arrival: Arrival, datagram: &[u8], spare_bytes: usize) {
         let (bytes, SalvageFile { options, queued_bytes, .. }) = (record_bytes(datagram), &*self.file);
         let max_queued_bytes = (options.max_queued_bytes + spare_bytes) as u64;
-        let problem = if self.file_bytes + bytes > options.max_file_bytes {
-            "it has reached --salvage-limit"
-        } else if datagram.len() > MAX_DATAGRAM_BYTES {
+        let problem = if datagram.len() > MAX_DATAGRAM_BYTES {
             "a datagram is too long for it"
         } else if self.is_queue_limited && queued_bytes.load(Relaxed) > max_queued_bytes {
             "its disk is too slow"
         } else {
             queued_bytes.fetch_add(bytes, Relaxed);
-            self.file_bytes += bytes;
             match self.writer.as_ref().map(|(queue, _)| queue.send((arrival, datagram.to_vec()))) {
                 Some(Ok(())) => return,
                 _ => "its writer has ended",
@@ -150,19 +156,15 @@ impl Salvager {
             drop(queue);
             thread.join().unwrap_or_else(|_| self.file.lose(1, "its writer has panicked"));
         }
-        let SalvageFile { options, unsaved, problem, .. } = &*self.file;
+        let SalvageFile { unsaved, problem, .. } = &*self.file;
         problem.get().map_or(Ok(()), |why| {
-            Err(Error::Unsaved {
-                packets: unsaved.load(Relaxed),
-                path: options.path.clone(),
-                why: why.clone(),
-            })
+            Err(Error::Unsaved { packets: unsaved.load(Relaxed), path: self.file.path(), why: why.clone() })
         })
     }
 
     pub fn counts(&self) -> SalvageCounts {
         let (salvaged, unsaved) = (self.file.salvaged.load(Relaxed), self.file.unsaved.load(Relaxed));
-        let salvage_file = (salvaged > 0).then(|| self.file.options.path.display().to_string());
+        let salvage_file = (salvaged > 0).then(|| self.file.path().display().to_string());
         SalvageCounts { salvaged, unsaved, salvage_file }
     }
 }
@@ -172,44 +174,75 @@ fn record_bytes(datagram: &[u8]) -> u64 {
 }
 
 impl SalvageFile {
-    /// After an error the file is cut back to its last whole batch, and nothing more is added to it.
-    fn keep_writing(&self, records: &Receiver<Record>) {
-        let next_batch =
-            || Vec::from_iter(records.recv().into_iter().chain(records.try_iter()).take(MAX_BATCH));
-        let mut batch = next_batch();
-        if !batch.is_empty()
-            && let Err(error) = self.write(&mut batch, next_batch)
-        {
-            // If only the sync has failed, any of the packets may be missing.
-            let lost = if batch.is_empty() { self.salvaged.load(Relaxed) } else { batch.len() as u64 };
-            self.lose(lost, &error.to_string());
-            records.iter().for_each(|_| self.lose(1, "writing has failed"));
+    fn path(&self) -> PathBuf {
+        match self.rotations.load(Relaxed) {
+            0 => self.options.path.clone(),
+            count => self.options.path.with_extension(format!("{count}.pcap")),
         }
     }
 
-    /// Writes `batch` and all that follow it. An error leaves in `batch` the packets that were being written.
-    fn write(&self, batch: &mut Vec<Record>, next_batch: impl Fn() -> Vec<Record>) -> io::Result<()> {
-        let SalvageOptions { path, destination, epoch, .. } = &self.options;
-        let unix_epoch = UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO).saturating_sub(epoch.elapsed());
-        let file = File::create_new(path)?;
-        tracing::info!("what cannot go into the stream is being saved in {}", path.display());
-        let mut whole_bytes = 0;
-        let mut write_all = || {
-            let mut writer = Writer::new(BufWriter::with_capacity(1 << 18, &file), *destination)?;
-            while !batch.is_empty() {
-                for (arrival, datagram) in batch.iter() {
-                    writer.write(unix_epoch + arrival.time, arrival.sender, datagram)?;
-                    self.queued_bytes.fetch_sub(record_bytes(datagram), Relaxed);
-                }
-                writer.flush()?;
-                whole_bytes = (&file).stream_position()?;
-                self.salvaged.fetch_add(batch.len() as u64, Relaxed);
-                *batch = next_batch();
+    /// An error costs only its own batch, since the operator may make room at any time.
+    fn keep_writing(&self, records: &Receiver<Record>) {
+        let mut open = None;
+        while let Ok(first) = records.recv() {
+            let mut batch = Vec::from_iter([first].into_iter().chain(records.try_iter()).take(MAX_BATCH));
+            let batch_bytes = batch.iter().map(|(_, it)| record_bytes(it)).sum();
+            // Writing to a deleted file succeeds, and saves nothing.
+            if let Some(gone) = open.take_if(|_| matches!(self.path().try_exists(), Ok(false))) {
+                self.close(gone);
+                self.rotations.fetch_add(1, Relaxed);
             }
-            Ok(())
+            let mut file_bytes = open.as_ref().map_or(0, |it| it.bytes).max(HEADER_BYTES);
+            batch.retain(|(_, datagram)| {
+                file_bytes += record_bytes(datagram);
+                let fits = file_bytes <= self.options.max_file_bytes;
+                if !fits {
+                    self.lose(1, "it has reached --salvage-limit");
+                }
+                fits
+            });
+            match self.append(&mut open, &batch) {
+                Ok(()) => _ = self.salvaged.fetch_add(batch.len() as u64, Relaxed),
+                Err(error) => self.lose(batch.len() as u64, &error.to_string()),
+            }
+            self.queued_bytes.fetch_sub(batch_bytes, Relaxed);
+        }
+        open.into_iter().for_each(|it| self.close(it));
+    }
+
+    /// Creates the file if need be. After an error, it is cut back to its last whole batch.
+    fn append(&self, open: &mut Option<OpenFile>, batch: &[Record]) -> io::Result<()> {
+        let SalvageOptions { destination, epoch, .. } = &self.options;
+        let unix_epoch = UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO).saturating_sub(epoch.elapsed());
+        let mut pcap = Vec::new();
+        let mut writer = Writer::new(&mut pcap, *destination)?;
+        for (arrival, datagram) in batch {
+            writer.write(unix_epoch + arrival.time, arrival.sender, datagram)?;
+        }
+        let OpenFile { file, bytes, packets } = match open {
+            Some(open) => open,
+            None => open.insert(self.create()?),
         };
-        let outcome = write_all();
-        outcome.and(file.set_len(whole_bytes)).and(file.sync_all()).and(sync_folder(path))
+        let new = &pcap[HEADER_BYTES.min(*bytes) as usize..];
+        file.write_all_at(new, *bytes).inspect_err(|_| _ = file.set_len(*bytes))?;
+        *bytes += new.len() as u64;
+        *packets += batch.len() as u64;
+        Ok(())
+    }
+
+    fn create(&self) -> io::Result<OpenFile> {
+        let path = self.path();
+        std::fs::create_dir_all(path.parent().expect("it is in a folder"))?;
+        // The name is random, so only an earlier attempt that failed can have left an empty file of it.
+        let file = File::create(&path)?;
+        sync_folder(&path)?;
+        tracing::info!("what cannot go into the stream is being saved in {}", path.display());
+        Ok(OpenFile { file, bytes: 0, packets: 0 })
+    }
+
+    /// If the sync fails, any of the file's packets may be missing.
+    fn close(&self, OpenFile { file, packets, .. }: OpenFile) {
+        file.sync_all().unwrap_or_else(|error| self.lose(packets, &error.to_string()));
     }
 
     fn lose(&self, packets: u64, why: &str) {
@@ -217,7 +250,7 @@ impl SalvageFile {
         self.problem.get_or_init(|| {
             tracing::error!(
                 "packets are being lost, since {} cannot take them: {why}",
-                self.options.path.display()
+                self.path().display()
             );
             why.into()
         });

@@ -118,10 +118,6 @@ impl<W: Write> Writer<W> {
             PcapPacket::new(time, self.frame.len() as u32, &self.frame[..]).map_err(io::Error::other)?;
         self.pcap.write_packet(&record).map(drop).map_err(cause)
     }
-
-    pub fn flush(&mut self) -> io::Result<()> {
-        self.pcap.flush().map_err(cause)
-    }
 }
 
 fn cause(error: PcapWriteError) -> io::Error {
