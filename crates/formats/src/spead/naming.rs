@@ -44,7 +44,9 @@ impl Naming {
     /// for a moment: if the sender has an antenna whose name was lost, another heap of the same time will follow.
     pub fn preview(&mut self, heap: &Packet) -> bool {
         if heap.has(FIRST_ANTENNA) {
-            self.first_unnamed = None;
+            // Some senders leave the item out for antenna 0 only.
+            let unnamed = self.first_unnamed.take();
+            self.is_shared |= unnamed.is_some_and(|it| Some(it.0) == heap.number(TIMESTAMP, None));
         } else if heap.may_be_whole()
             && let Some(timestamp) = heap.samples_extent().and(heap.number(TIMESTAMP, None))
         {

@@ -34,6 +34,13 @@ fn a_socket_that_sends_for_several_antennas_must_name_each_heap() {
 }
 
 #[test]
+fn a_socket_that_names_all_its_antennas_but_one_passes_no_name_on() {
+    assert_eq!(placed(&[(1, 0, 0, false), (2, 0, 1, true), (3, 1, 0, false)]), 1.0);
+    assert_eq!(placed(&[(1, 0, 1, true), (2, 0, 0, false), (3, 1, 1, true), (4, 1, 0, false)]), 2.0);
+    assert_eq!(placed(&[(1, 0, 1, true), (2, 1, 0, false), (3, 1, 1, true), (4, 2, 0, false)]), 2.0);
+}
+
+#[test]
 fn a_shared_socket_is_found_out_although_one_of_its_names_is_lost() {
     assert_eq!(placed(&[(2, 0, 1, true), (3, 1, 0, false)]), 1.0, "its first heap is missing");
     assert_eq!(placed(&[(1, 0, 1, true), (2, 1, 0, false), (3, 1, 1, false)]), 1.0, "it counts from 0");
