@@ -26,6 +26,11 @@ impl TokenBucket {
         self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(amount as f64 / self.per_second);
     }
 
+    /// Cancels any debt, so that the bucket is empty at worst.
+    pub fn forgive_debt(&mut self, now: Time) {
+        self.paid_at = self.paid_at.min(now + self.burst);
+    }
+
     /// Spends one token if there is credit, and returns whether there was.
     pub fn take(&mut self, now: Time) -> bool {
         let has_credit = self.has_credit(now);
@@ -45,5 +50,13 @@ mod tests {
         assert_eq!((0..1000).filter(|_| bucket.take(now)).count(), 100);
         bucket.spend(now, 5000);
         assert_eq!([4900, 5100].map(|later| bucket.has_credit(now + ms(later))), [false, true]);
+    }
+
+    #[test]
+    fn forgiving_a_debt_gives_no_tokens() {
+        let (mut bucket, now) = (TokenBucket::new(1000.0, ms(100)), ms(60_000));
+        bucket.spend(now, 5000);
+        bucket.forgive_debt(now);
+        assert_eq!([0, 1].map(|later| bucket.has_credit(now + ms(later))), [false, true]);
     }
 }

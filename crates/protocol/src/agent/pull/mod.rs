@@ -22,6 +22,7 @@ use crate::model::block::Key;
 use crate::model::route::{Origin, Route, Router};
 use crate::model::view::CANDIDATES;
 use crate::settings::MAX_ITEMS_PER_TICK;
+use crate::token_bucket::TokenBucket;
 use crate::wire::report::Waiting;
 use crate::{PackedValue, Time, Via};
 
@@ -30,9 +31,10 @@ const LONGEST_TIMEOUT: Duration = ms(2000);
 /// For a task with state, as long as its node answers pings. Most likely it is catching up, or waits for one that
 /// is, and a stand-in would only send that one back to the snapshot.
 const STATEFUL_TIMEOUT: Duration = ms(60_000);
-/// Hedges earned by each answer, and the most that can be saved up. Overload must not breed more work.
+/// The hedged requests that each answer earns.
 const HEDGE_RATE: f64 = 0.08;
-const HEDGE_BURST: f64 = 32.0;
+/// The answers whose earnings can be saved up, as a time on [`Puller::answer_clock`]. That allows 32 hedges at once.
+const HEDGE_BURST: Duration = Duration::from_secs(388);
 /// So many nodes are remembered, and for so long, to have had input of which they are no candidates.
 const MAX_OVERFLOWS: usize = CANDIDATES + 1;
 const OVERFLOW_MEMORY: Duration = ms(2000);
@@ -50,7 +52,10 @@ pub(crate) struct Puller<T> {
     /// a search for each block in turn would be slower than the stream.
     overflows: BTreeMap<NodeId, Time>,
     next_id: u64,
-    hedges: f64,
+    /// Limits hedged requests. It fills with answers and not with time, so hedging cannot amplify an overload.
+    hedge_budget: TokenBucket,
+    /// The clock of `hedge_budget`, on which each answer is one second.
+    answer_clock: Time,
 }
 
 /// A stream, and whether the asks are for its snapshot. Those have a queue of their own, since a task that is
@@ -84,7 +89,8 @@ impl<T: Copy + Ord> Puller<T> {
             undealt: BTreeSet::new(),
             overflows: BTreeMap::new(),
             next_id: 0,
-            hedges: HEDGE_BURST,
+            hedge_budget: TokenBucket::new(HEDGE_RATE, HEDGE_BURST),
+            answer_clock: Time::ZERO,
         }
     }
 
@@ -198,7 +204,7 @@ impl<T: Copy + Ord> Puller<T> {
         queue.newest = queue.newest.max(first);
         queue.just_answered = queue.just_answered.max(Some(first));
         queue.lateness.record(request.overtaken.map_or(Duration::ZERO, |since| agent.now - since));
-        self.hedges = HEDGE_BURST.min(self.hedges + HEDGE_RATE);
+        self.answer_clock += Duration::from_secs(1);
         Some((request.tag, PackedValue { name: request.route.name, len, body }))
     }
 
@@ -307,9 +313,13 @@ impl<T: Copy + Ord> Puller<T> {
                 if is_stuck && exists && token == first {
                     queue.head = Some((first, now));
                     request.give_up(agent);
-                } else if is_late && !is_costly && run.hedging && self.hedges >= 1.0 && request.give_up(agent)
+                } else if is_late
+                    && !is_costly
+                    && run.hedging
+                    && self.hedge_budget.has_credit(self.answer_clock)
+                    && request.give_up(agent)
                 {
-                    self.hedges -= 1.0;
+                    self.hedge_budget.spend(self.answer_clock, 1);
                 } else if let Some(Via::Block(Key::Input { frame, .. })) = request.route.via
                     && exists
                     && request.is_overdue(now)

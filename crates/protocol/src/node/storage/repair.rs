@@ -17,6 +17,7 @@ use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::model::view::State;
 use crate::node::send_budget::SendBudget;
 use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
+use crate::token_bucket::TokenBucket;
 use crate::{Link, Message, Nodes, Time, ViewVersion};
 
 /// How long a new block's source has to say that it is replicated.
@@ -34,8 +35,8 @@ const COPY_BYTES: usize = 24 << 20;
 const COPY_LOOKAHEAD: usize = 64;
 /// For blocks that can be computed from as they are.
 const BYTES_PER_SECOND: f64 = 150e6;
+const BURST: Duration = ms(100);
 
-#[derive(Default)]
 pub(super) struct Repair {
     repair_tasks: BTreeMap<Key, RepairTask>,
     due: BTreeSet<(Time, Key)>,
@@ -43,8 +44,23 @@ pub(super) struct Repair {
     to_copy: BTreeMap<(bool, Key), NodeId>,
     copying: BTreeMap<Label, (NodeId, Time)>,
     backoff_until: BTreeMap<NodeId, Time>,
-    next_copy: Time,
+    /// Limits the rate of the copies that hold up no output.
+    bandwidth: TokenBucket,
     repaired: ViewVersion,
+}
+
+impl Default for Repair {
+    fn default() -> Repair {
+        Repair {
+            repair_tasks: BTreeMap::new(),
+            due: BTreeSet::new(),
+            to_copy: BTreeMap::new(),
+            copying: BTreeMap::new(),
+            backoff_until: BTreeMap::new(),
+            bandwidth: TokenBucket::new(BYTES_PER_SECOND, BURST),
+            repaired: ViewVersion(0),
+        }
+    }
 }
 
 struct RepairTask {
@@ -353,7 +369,7 @@ impl Repair {
         while let Some((&(is_calm, key), &to)) =
             self.to_copy.iter().take(COPY_LOOKAHEAD).find(|&(_, &to)| !self.waits_for(to, unsent))
             && self.copying.keys().map(|label| label.len.max(PAGE)).sum::<usize>() < COPY_BYTES
-            && !(is_calm && agent.now < self.next_copy)
+            && (!is_calm || self.bandwidth.has_credit(agent.now))
         {
             if let Some(item) = block_index
                 .held
@@ -363,8 +379,9 @@ impl Repair {
                 && unsent.has_room(Link::Node(to))
             {
                 let Some(bytes) = block_index.body(key) else { return };
-                let pause = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
-                self.next_copy = self.next_copy.max(agent.now.saturating_sub(ms(100))).min(agent.now) + pause;
+                // Urgent copies exceed the rate, which must not hold up the others afterwards.
+                self.bandwidth.forgive_debt(agent.now);
+                self.bandwidth.spend(agent.now, bytes.len());
                 self.copying.insert(item.label, (to, agent.now));
                 agent.send_with(Link::Node(to), Message::Put(item), unsent.charge(Link::Node(to), bytes));
                 // The receiver would otherwise count its copy as the only one, until it hears from us again.
