@@ -7,6 +7,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 use crate::agent::{Agent, News};
+use crate::backoff::Backoff;
 use crate::client::Client;
 use crate::machine::ms;
 use crate::model::block::{Hash, Item, Key, Label, TABLE_CHUNK};
@@ -24,8 +25,7 @@ const RESEND_TIMEOUT: Duration = ms(15_000);
 pub struct Operator {
     agent: Agent,
     uploads: BTreeMap<Label, Upload>,
-    /// Nodes to pass over, and until when.
-    backoffs: BTreeMap<NodeId, Time>,
+    backoff: Backoff,
 }
 
 struct Upload {
@@ -42,7 +42,7 @@ impl Operator {
         Operator {
             agent: Agent::new(build, seed).without_deals(),
             uploads: BTreeMap::new(),
-            backoffs: BTreeMap::new(),
+            backoff: Backoff::default(),
         }
     }
 
@@ -107,11 +107,11 @@ impl Operator {
             }
             view.run_id() == Some(label.run) && is_listed(label.key, is_done && !view.plans.log.is_empty())
         });
-        self.backoffs.retain(|_, until| now < *until);
+        self.backoff.expire(now);
         let usable = |&node: &NodeId| {
             !self.agent.peers.is_lost(node)
                 && !self.agent.peers.is_silent(node)
-                && !self.backoffs.contains_key(&node)
+                && !self.backoff.contains(node)
         };
         let nodes: Vec<NodeId> = view.roster.serving().filter(usable).take(4).collect();
         for (&label, upload) in self
@@ -124,9 +124,9 @@ impl Operator {
                 now >= *sent + TRANSFER_TIMEOUT && !self.agent.peers.is_transferring(now, node)
             };
             for (node, _) in upload.sent.extract_if(.., is_overdue) {
-                self.backoffs.insert(node, now + TRANSFER_TIMEOUT);
+                self.backoff.begin(node, now + TRANSFER_TIMEOUT, ());
             }
-            for &node in nodes.iter().filter(|node| !self.backoffs.contains_key(node)) {
+            for &node in nodes.iter().filter(|&&node| !self.backoff.contains(node)) {
                 // An update has a deadline, so a copy that was sent to a silent node is not waited for.
                 let expected = upload.sent.keys().filter(|&&node| !self.agent.peers.is_silent(node)).count();
                 let is_needed = expected + upload.stored.len() < 2;
@@ -167,7 +167,7 @@ impl Client for Operator {
         upload.sent.remove(&node);
         match message {
             Message::Stored { .. } => drop(upload.stored.insert(node)),
-            _ => drop(self.backoffs.insert(node, self.agent.now + REFUSAL_TIMEOUT)),
+            _ => self.backoff.begin(node, self.agent.now + REFUSAL_TIMEOUT, ()),
         }
     }
 

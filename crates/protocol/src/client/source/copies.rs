@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::ballots::Ballots;
 use crate::agent::Agent;
+use crate::backoff::Backoff;
 use crate::estimate::Lateness;
 use crate::machine::ms;
 use crate::model::block::{Key, Label, Refusal};
@@ -46,22 +47,22 @@ pub(super) struct Copies {
     bytes: usize,
     /// The frames that have had a receipt or a refusal since they were last looked at.
     dirty: BTreeSet<u64>,
-    backoffs: BTreeMap<NodeId, Backoff>,
+    backoff: Backoff<Refused>,
     lateness: Lateness,
     /// The frame after the last that was offered, and the last that is on two nodes.
     next_frame: u64,
     newest_stored: u64,
 }
 
-/// A node that has refused a block is passed over for a while.
-struct Backoff {
-    until: Time,
+/// What a node's refusal says about other blocks.
+#[derive(Default)]
+struct Refused {
     /// If it had no room: for which frame, and with input up to which kept and acknowledged. It may have room for
     /// earlier frames, and for any once those marks have moved.
     no_room: Option<(u64, (u64, Position))>,
 }
 
-impl Backoff {
+impl Refused {
     fn covers(&self, view: &View, frame: u64) -> bool {
         self.no_room.is_none_or(|(refused, marks)| refused <= frame && marks == input_marks(view))
     }
@@ -111,7 +112,7 @@ impl Copies {
             offered_bytes: 0,
             bytes: 0,
             dirty: BTreeSet::new(),
-            backoffs: BTreeMap::new(),
+            backoff: Backoff::default(),
             lateness: Lateness::default(),
             next_frame: 0,
             newest_stored: 0,
@@ -238,10 +239,8 @@ impl Copies {
     pub fn refused(&mut self, agent: &Agent, node: NodeId, label: Label, why: Refusal) {
         let Key::Input { frame, .. } = label.key else { return };
         let no_room = (why == Refusal::NoRoom).then(|| (frame, input_marks(agent.view())));
-        if no_room.is_none()
-            || self.backoffs.get(&node).is_none_or(|backoff| !backoff.covers(agent.view(), frame))
-        {
-            self.backoffs.insert(node, Backoff { until: agent.now + REFUSAL_TIMEOUT, no_room });
+        if no_room.is_none() || self.backoff.reason(node).is_none_or(|why| !why.covers(agent.view(), frame)) {
+            self.backoff.begin(node, agent.now + REFUSAL_TIMEOUT, Refused { no_room });
         }
         if let Some((frame, block)) = self.find(label) {
             block.copies.retain(|copy| copy.node != node);
@@ -266,7 +265,7 @@ impl Copies {
 
     /// Has every block that is on offer looked at again, and the silence of the nodes that it waits for noticed.
     pub fn tick(&mut self, agent: &mut Agent) {
-        self.backoffs.retain(|_, backoff| agent.now < backoff.until);
+        self.backoff.expire(agent.now);
         let mut pings = 0;
         for (&frame, block) in self.blocks.range(..self.next_frame) {
             self.dirty.insert(frame);
@@ -376,7 +375,7 @@ impl Copies {
         let mut chosen = Nodes::new();
         let all = agent.resolved.candidates(frame).into_iter().chain(others);
         let is_backed_off =
-            |node| self.backoffs.get(&node).is_some_and(|backoff| backoff.covers(agent.view(), frame));
+            |node| self.backoff.reason(node).is_some_and(|why| why.covers(agent.view(), frame));
         let has_refused = |node: &NodeId| block.refusers.contains(node);
         for node in all.clone().filter(|node| !has_refused(node)).chain(all.filter(has_refused)) {
             if is_new(node) && !chosen.contains(&node) && !is_gone(node) && !is_backed_off(node) {

@@ -12,6 +12,7 @@ use retune_compiler::NodeId;
 
 use super::block_index::{BlockIndex, Held, keys};
 use crate::agent::Agent;
+use crate::backoff::Backoff;
 use crate::machine::ms;
 use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::model::view::State;
@@ -43,7 +44,7 @@ pub(super) struct Repair {
     /// Blocks to copy and where to, those that hold up output first.
     to_copy: BTreeMap<(bool, Key), NodeId>,
     copying: BTreeMap<Label, (NodeId, Time)>,
-    backoff_until: BTreeMap<NodeId, Time>,
+    backoff: Backoff,
     /// Limits the rate of the copies that hold up no output.
     bandwidth: TokenBucket,
     repaired: ViewVersion,
@@ -56,7 +57,7 @@ impl Default for Repair {
             due: BTreeSet::new(),
             to_copy: BTreeMap::new(),
             copying: BTreeMap::new(),
-            backoff_until: BTreeMap::new(),
+            backoff: Backoff::default(),
             bandwidth: TokenBucket::new(BYTES_PER_SECOND, BURST),
             repaired: ViewVersion(0),
         }
@@ -260,16 +261,12 @@ impl Repair {
 
     pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
         self.copied(key);
-        self.backoff_until.insert(node, now + REFUSAL_TIMEOUT);
-    }
-
-    fn is_backed_off(&self, now: Time, node: NodeId) -> bool {
-        self.backoff_until.get(&node).is_some_and(|&until| now < until)
+        self.backoff.begin(node, now + REFUSAL_TIMEOUT, ());
     }
 
     /// Where to copy a block, given the candidates that lack it. `None` if it can wait for one that has refused.
     fn destination(&self, agent: &Agent, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
-        let is_willing = |node: &NodeId| !self.is_backed_off(agent.now, *node);
+        let is_willing = |node: &NodeId| !self.backoff.contains(*node);
         let mut willing = lacking.iter().copied().filter(is_willing);
         let candidates = agent.resolved.candidates(frame);
         let apart = willing.clone().find(|&node| !is_too_near(agent, node, &candidates));
@@ -303,6 +300,7 @@ impl Repair {
         unsent: &mut SendBudget,
         receipt: Receipt,
     ) {
+        self.backoff.expire(agent.now);
         let mut compare: BTreeMap<NodeId, Vec<Item>> = BTreeMap::new();
         let due: Vec<Key> = self
             .due
