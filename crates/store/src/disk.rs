@@ -1,8 +1,8 @@
 //! A file of pages. Tests put a disk that loses and tears writes in its place.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -52,8 +52,6 @@ pub fn open(path: &Path) -> io::Result<File> {
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => options.open(path)?,
         other => other?,
     };
-    // An earlier release may have made the file. If another account owns it, that one chose its permissions.
-    let _ = file.set_permissions(Permissions::from_mode(OWNER_ONLY));
     // The process before us may have died between a write and its sync. Or its sync failed, and then the
     // kernel shows cached pages that the disk never got.
     file.sync_data()?;

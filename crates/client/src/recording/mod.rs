@@ -17,7 +17,7 @@ use retune_protocol::status::Filled;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
-use self::provenance::{Fingerprint, Provenance, Synced};
+use self::provenance::{Fingerprint, Provenance};
 use self::sink::{Sink, Target};
 use self::spead::Sender;
 pub use self::spead::{SpeadOptions, Transport};
@@ -146,15 +146,7 @@ impl Recording {
         };
         let (consumer, sink, mut provenance) = match found {
             Some(found) if is_ours(&found) => {
-                // Recordings by earlier releases have no count, but what they confirmed was synced.
-                let synced = found.synced.clone().unwrap_or_else(|| {
-                    let subscriptions = client.view().subscriptions;
-                    let own =
-                        subscriptions.iter().find(|it| it.name == options.subscription && it.output == index);
-                    let tokens = own.map_or(0, |own| own.confirmed.saturating_sub(found.first));
-                    Synced { tokens, first_spectra: None }
-                });
-                let tokens = target.resume_point(&locks, found.first, &synced)?;
+                let tokens = target.resume_point(&locks, found.first, found.synced.as_ref())?;
                 options.from = Some(found.first + tokens);
                 let consumer = client.consumer(output, options).await?;
                 (consumer, target.resume(&locks, found.first, tokens)?, found)

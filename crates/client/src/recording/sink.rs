@@ -63,7 +63,7 @@ impl Target {
     }
 
     /// How many tokens the files safely have, or why a recording cannot go on with them. It changes nothing.
-    pub fn resume_point(&self, locks: &[Lock], first: u64, synced: &Synced) -> Result<u64> {
+    pub fn resume_point(&self, locks: &[Lock], first: u64, synced: Option<&Synced>) -> Result<u64> {
         match self {
             Target::Npy(path, shape) => {
                 // The last life may have been killed between writing the header and syncing it.
@@ -71,6 +71,12 @@ impl Target {
                 Ok(npy::Reader::open(path, shape)?.tokens())
             }
             Target::Beams(file_set) => {
+                let Some(synced) = synced else {
+                    return Err(Error::Invalid(format!(
+                        "nothing records how much of {} is safely on disk; name other files",
+                        locks[0].path().display()
+                    )));
+                };
                 let writer = beam_files::Writer::open(file_set, locks, first, synced.tokens)?;
                 if synced.first_spectra.is_some() && synced_by(&writer)? != *synced {
                     return Err(Error::Invalid(format!(
