@@ -171,11 +171,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D15](D15-floods-of-queries.md) | A flood of queries stopped the controller, and with it output | 8200f873 | [a_flood_of_queries_is_answered_in_short_turns_and_holds_up_no_other_right](../../crates/protocol/src/controller/tests.rs) | A right's queries get a fifth of the leader's time |
 | [D16](D16-requests-that-wait.md) | Requests that wait kept the controller busy, and had no limit in bytes | 8200f873 | [large_requests_that_wait_take_a_bounded_memory](../../crates/protocol/src/controller/tests.rs) | An adoption that does not fit is refused later |
 | [D17](D17-unread-replies.md) | Replies that many connections left unread had no common limit | 6101f241, b6a407b9 | [many_clients_that_each_leave_a_little_unread_are_held_to_the_same_limit](../../crates/net/tests/main/quotas.rs) | A slow client can be cut off sooner |
-| [D18](D18-fetches.md) | Requests for whole blocks took a node far beyond its memory | b6a407b9, 62c6906a | [a_member_that_fetches_a_backlog_gets_all_of_it_and_no_faster_than_it_reads](../../crates/protocol/src/node/tests.rs) | Whole blocks are read one at a time for each right |
-| [D19](D19-ballots-of-many-sources.md) | The ballots of many sources took a juror beyond its memory | b6a407b9 | [many_sources_cannot_fill_a_juror_with_ballots_beyond_the_limit](../../crates/protocol/src/node/tests.rs) | With very many blocks open, a source can wait one beat |
+| [D18](D18-fetches.md) | Requests for whole blocks took a node far beyond its memory | b6a407b9, 62c6906a | [a_member_that_fetches_a_backlog_gets_all_of_it_and_no_faster_than_it_reads](../../crates/protocol/src/node/storage/tests.rs) | Whole blocks are read one at a time for each right |
+| [D19](D19-ballots-of-many-sources.md) | The ballots of many sources took a juror beyond its memory | b6a407b9 | [many_sources_cannot_fill_a_juror_with_ballots_beyond_the_limit](../../crates/protocol/src/node/storage/tests.rs) | With very many blocks open, a source can wait one beat |
 | [D20](D20-huge-notices.md) | Huge notices filled a gateway's memory | 0322dd0a | [a_notice_that_is_larger_than_any_real_one_is_not_kept](../../crates/client/src/gateway/pool/tests.rs) | None |
 | [D21](D21-crowds-of-connections.md) | A crowd's connections took a node beyond its memory | 6101f241 | [clients_may_have_fewer_seats_than_members](../../crates/net/tests/main/quotas.rs) | A node takes a quarter as many clients with credentials |
-| [D22](D22-surveys.md) | A flood of surveys made nodes fall silent | b6a407b9 | [a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end](../../crates/protocol/src/node/tests.rs) | Behind a long backlog a source restarts half a second later for each 100,000 blocks |
+| [D22](D22-surveys.md) | A flood of surveys made nodes fall silent | b6a407b9 | [a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end](../../crates/protocol/src/node/storage/tests.rs) | Behind a long backlog a source restarts half a second later for each 100,000 blocks |
 | [D25](D25-lying-reader-keeps-an-old-plan.md) | A lying reader kept an old plan for ever, and put off drains and switches | ae0e7094 | [a_liar_cannot_put_a_drain_off](../../crates/sim/tests/main/slow_plans.rs) | After 20 s an honest reader too can lose the old plan |
 | [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host | b7f1bad4 | [test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host](../../tests/security/test_hostile_stages.py) | A client that is checking can delay an `add` by 20 s; protocol |
 | [E2](E2-state-evicted-in-a-switch.md) | Large state in tight memory is evicted and replayed | 2f8716be | [a_chain_keeps_its_carry_while_three_plans_fill_the_memory](../../crates/sim/tests/main/state.rs) | A switch can be refused for want of room for the carry; protocol and format |

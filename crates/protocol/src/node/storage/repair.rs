@@ -113,8 +113,8 @@ fn is_safe(agent: &Agent, held: &Held, candidates: &[NodeId]) -> bool {
     worth(agent, held.partner, candidates) == Worth::Safe
 }
 
-/// Whether a copy on `partner` settles ours. A recovery scan relies on a second copy of every replicated block, so it must be
-/// on a node in service, or else on one whose drain has to wait for this block.
+/// Whether a copy on `partner` *settles* ours, which then counts as replicated. A recovery scan relies on a second
+/// copy of every replicated block, so it must be on a node in service, or else on one whose drain has to wait for this block.
 fn can_settle(agent: &Agent, held: &Held, partner: NodeId) -> bool {
     let roster = &agent.view().roster;
     let is_awaited = roster[partner].state == State::Draining && held.arrived < roster[partner].changed;
@@ -310,7 +310,7 @@ impl Repair {
             .map(|&(_, key)| key)
             .collect();
         for key in due {
-            let frame = frame(key).expect("only input is worried about");
+            let frame = frame(key).expect("only input is repaired");
             let until = self.repair_tasks[&key].awaited_until;
             // Without the deal log, as after a restart, every block would seem to be in the wrong place.
             let is_unplaced = !agent.resolved.is_routable(frame) || agent.resolved.deals.cursor().term == 0;
@@ -351,7 +351,7 @@ impl Repair {
     }
 
     /// Whether the copies for a node wait until it has read those before. Once they are overdue, the next are given up
-    /// instead, so that they hold up no others. Their blocks are still worried about.
+    /// instead, so that they hold up no others. Their blocks are still due for repair.
     fn waits_for(&self, node: NodeId, unsent: &SendBudget) -> bool {
         !unsent.has_room(Link::Node(node)) && self.copying.values().any(|&(to, _)| to == node)
     }
@@ -409,7 +409,7 @@ impl Repair {
         let is_overdue = |held: &&Held| held.item.replicated > 0 || held.arrived < roster;
         let is_single = |held: &&Held| {
             let candidates =
-                agent.resolved.candidates(frame(held.item.label.key).expect("only input is worried about"));
+                agent.resolved.candidates(frame(held.item.label.key).expect("only input is repaired"));
             held.live_partner(agent).is_none_or(|partner| is_needlessly_near(agent, partner, &candidates))
         };
         let singles = under_repair().filter(is_overdue).filter(is_single).count();
