@@ -45,7 +45,7 @@ use self::inventory_poll::Respondent;
 use self::juror::Juror;
 use self::repair::Repair;
 use self::scrub::Scrub;
-use self::writers::DeferredOffers;
+use self::writers::{DeferredOffers, Write};
 use super::send_budget::SendBudget;
 use super::{Context, Effect, ReadError};
 use crate::agent::Agent;
@@ -232,9 +232,12 @@ impl Storage {
             (Message::Ballot { label, secret, is_shown }, _) => {
                 self.vote(cx, link, label, secret, is_shown.then_some(body))
             }
-            (Message::Write { label, secret, votes }, _) => {
-                self.write(cx, room, link, label, secret, &votes, is_intact(label.body_crc), body)
-            }
+            (Message::Write { label, secret, votes }, _) => self.write(
+                cx,
+                room,
+                link,
+                Write { label, secret, votes, is_intact: is_intact(label.body_crc), body },
+            ),
             (Message::Acknowledged { label, receipts }, _) => self.acknowledged(cx, link, label, receipts),
             (Message::Put(item), _) => {
                 self.received(cx, link, item.label);

@@ -114,7 +114,8 @@ fn is_safe(agent: &Agent, held: &Held, candidates: &[NodeId]) -> bool {
 }
 
 /// Whether a copy on `partner` *settles* ours, which then counts as replicated. A recovery scan relies on a second
-/// copy of every replicated block, so it must be on a node in service, or else on one whose drain has to wait for this block.
+/// copy of every replicated block, so it must be on a node in service, or else on one whose drain has to
+/// wait for this block.
 fn can_settle(agent: &Agent, held: &Held, partner: NodeId) -> bool {
     let roster = &agent.view().roster;
     let is_awaited = roster[partner].state == State::Draining && held.arrived < roster[partner].changed;

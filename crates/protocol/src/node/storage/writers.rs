@@ -37,6 +37,16 @@ struct Offer {
     has_fetched: bool,
 }
 
+/// A block from a source, with its proofs that it may be written.
+pub(super) struct Write {
+    pub label: Label,
+    pub secret: Secret,
+    pub votes: Vec<Vote>,
+    /// Whether the body has the checksum that the label gives.
+    pub is_intact: bool,
+    pub body: Bytes,
+}
+
 impl DeferredOffers {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -95,22 +105,13 @@ impl Storage {
         }
     }
 
-    pub(super) fn write(
-        &mut self,
-        cx: &mut Context,
-        room: usize,
-        from: Link,
-        label: Label,
-        secret: Secret,
-        votes: &[Vote],
-        is_intact: bool,
-        body: Bytes,
-    ) {
+    pub(super) fn write(&mut self, cx: &mut Context, room: usize, from: Link, write: Write) {
+        let Write { label, secret, votes, is_intact, body } = write;
         self.received(cx, from, label);
         let outcome = match self.check_write(cx, from, label) {
             Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(cx, label, secret) => Err(Refusal::NotNow),
             Ok(()) if is_intact && !self.is_true_label(cx, from, label, &body) => Err(Refusal::NotNow),
-            Ok(()) if cx.clients.contains(from) && !self.is_agreed(cx, label, votes) => Err(Refusal::NotNow),
+            Ok(()) if cx.clients.contains(from) && !self.is_agreed(cx, label, &votes) => Err(Refusal::NotNow),
             outcome => outcome,
         };
         if outcome == Err(Refusal::NoCopy) {
