@@ -133,7 +133,7 @@ const BUGS: &[Bug] = &[
         broken: "self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body.clone()).or_else(|| {
                 let reading = self.reading.as_mut()?;
                 let first = reading.delivered.checked_sub(1)?;
-                let again = Delivery { first, count: 1, bytes: body, epoch: 0 };
+                let again = Delivery { first, count: 1, bytes: body, epoch: crate::Epoch(0) };
                 reading.ready.push_back(again);
                 None
             })",
