@@ -60,6 +60,10 @@ invariant 43 times in 3,000 seeds. Some of those were mistakes of the simulation
 The adversary missed one, which a test of real processes showed in 5 runs of 12. A gateway stored a heap after its last report, and its successor did not report
 what it had adopted, so a silent slice stayed one heap short. The oracle demands progress only while a digitiser sends.
 
+An independent tester found two more. Senders that waited for an unset clock were never named, and now are after 2 s. And when one clock slipped back by 1 s,
+`dump --salvage` merged 10,231 of its late samples at the wrong time. To doubt every late packet would make salvage useless for stragglers. So a packet far behind a set clock
+is merged only if a later packet of its antenna had come in time. A slipped clock can still fill a hole that a lost packet left just before the slip.
+
 The price of the intervals is that a slow controller widens the tolerance for a clock that is ahead, by up to two round trips.
 
 ## Evidence

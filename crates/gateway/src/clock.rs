@@ -10,6 +10,9 @@ use crate::{Reply, Report, Settings};
 /// The rate of the clock if the program states none. It outruns any digitiser, so all timestamps are believed.
 const UNKNOWN_SAMPLE_RATE: f64 = 1e10;
 
+/// A majority is usually heard within this time of the first packet. A longer wait for one is worth a warning.
+const USUAL_START: Duration = Duration::from_secs(2);
+
 /// What to do with a packet, given its timestamp.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -26,6 +29,7 @@ pub(crate) struct Clock {
     settings: Settings,
     /// The last packet of each lane.
     votes: Vec<Option<Stamp>>,
+    first_heard_at: Option<Duration>,
     state: State,
     /// Bounds on the clock's offset. It shows `offset + sample_rate * now`, or just the offset until it starts.
     /// Zeros go by the lower bound and early packets by the upper, so that a slow controller costs no samples.
@@ -59,6 +63,7 @@ impl Clock {
         Clock {
             settings,
             votes,
+            first_heard_at: None,
             state: State::Unstarted,
             min_offset: offset,
             max_offset: offset,
@@ -92,12 +97,26 @@ impl Clock {
 
     pub fn vote(&mut self, lane: usize, stamp: Stamp) {
         self.votes[lane] = Some(stamp);
+        self.first_heard_at.get_or_insert(stamp.arrival);
         if self.state == State::Unstarted {
             // The controller will do the same. Not waiting for it keeps a stream's first packets out of the queue.
             self.state = State::Unset;
             self.min_offset -= self.samples_in(stamp.arrival);
             self.max_offset = self.min_offset;
         }
+    }
+
+    pub fn is_behind(&self, arrival: Duration, end: u64) -> bool {
+        let is_trusted = self.is_set() && self.settings.sample_rate.is_some();
+        is_trusted
+            && (end as f64 + self.samples_in(self.settings.tolerance())) < self.position(arrival) as f64
+    }
+
+    /// Whether a lane's last packet waits for a clock that has been unset for unusually long.
+    pub fn is_holding_back(&self, now: Duration, lane: usize) -> bool {
+        !self.is_set()
+            && self.first_heard_at.is_some_and(|then| now >= then + USUAL_START)
+            && self.votes[lane].is_some_and(|it| self.judge(now, it) == Verdict::Wait)
     }
 
     pub fn judge(&self, now: Duration, stamp: Stamp) -> Verdict {

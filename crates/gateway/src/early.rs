@@ -18,6 +18,8 @@ pub(crate) struct Stamp {
     /// The position at which its samples end.
     pub end: u64,
     pub is_last_of_heap: bool,
+    /// Whether a set clock had passed it by more than the tolerance when it arrived.
+    pub is_behind: bool,
 }
 
 pub(crate) struct EarlyPacket {

@@ -111,7 +111,9 @@ impl Gateway {
         }
         if !span.bytes.is_empty() {
             let is_last_of_heap = offset + piece.bytes.len() == piece.heap_bytes;
-            let stamp = Stamp { arrival, end: span.range().end / settings.cell_bytes(), is_last_of_heap };
+            let end = span.range().end / settings.cell_bytes();
+            let stamp =
+                Stamp { arrival, end, is_last_of_heap, is_behind: self.clock.is_behind(arrival, end) };
             self.ending.hear_samples(arrival, piece.sender);
             self.clock.vote(span.lane, stamp);
             self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
@@ -297,6 +299,12 @@ impl Gateway {
     /// Whether a majority of the antennas has agreed with the array clock.
     pub fn is_clock_set(&self) -> bool {
         self.clock.is_set()
+    }
+
+    /// Whether the last packet of one of its antennas is held back because no majority has set the array clock.
+    pub fn is_holding_back(&self, antenna: usize) -> bool {
+        self.clock
+            .is_holding_back(self.now, (antenna - self.settings.antennas.start) / self.settings.heap_antennas)
     }
 
     /// The first position that it has not released.

@@ -13,6 +13,9 @@ use crate::piece::Span;
 pub enum Cause {
     /// Their place had been closed, or lies before the origin.
     Late,
+    /// They were late, far behind a set array clock, and no later samples of their antennas had come in time.
+    /// A clock that has slipped back explains that as well as a slow network does. They are counted as `late`.
+    Behind,
     /// They were stamped too far ahead of the array clock.
     Early,
     /// Other bytes had come for the same place. The first stand.
@@ -95,7 +98,7 @@ impl Salvage {
         let counts = &mut self.counts;
         counts.salvaged_samples += salvaged.bytes.len().div_ceil(self.settings.sample_bytes) as u64;
         *match salvaged.cause {
-            Cause::Late => &mut counts.late,
+            Cause::Late | Cause::Behind => &mut counts.late,
             Cause::Early => &mut counts.early,
             Cause::Conflicting => &mut counts.conflicting,
             Cause::Incomplete => &mut counts.incomplete,

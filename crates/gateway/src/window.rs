@@ -26,6 +26,8 @@ pub(crate) struct Window {
     floor: u64,
     /// The end of the furthest sample that has been accepted.
     placed: u64,
+    /// For each lane, the end of the furthest packet that came while its place was open.
+    in_time: Vec<u64>,
     /// While the gateway is active, the positions that it has closed from the frames. They no longer change.
     sent: Option<RangeSet>,
     /// For each lane, the latest bytes that are known to be stored as real.
@@ -45,6 +47,7 @@ impl Window {
             salvage: Salvage::new(settings.clone()),
             floor: first,
             placed: 0,
+            in_time: vec![0; settings.lanes()],
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
@@ -117,7 +120,11 @@ impl Window {
         let (late, open) = span.split_at(self.first_open() * self.settings.cell_bytes());
         let (mut is_repeat, mut new_bytes) = (late.bytes.is_empty() || self.is_repeat(late), 0);
         if !is_repeat {
-            self.salvage.save(Cause::Late, late);
+            let is_doubted = stamp.is_behind && stamp.end > self.in_time[span.lane];
+            self.salvage.save(if is_doubted { Cause::Behind } else { Cause::Late }, late);
+        }
+        if !open.bytes.is_empty() {
+            self.in_time[span.lane] = self.in_time[span.lane].max(stamp.end);
         }
         for part in open.split_by_frame(self.settings.lane_bytes()) {
             match self.write(part) {

@@ -161,7 +161,12 @@ impl Handler for State {
         let piece = Piece { sender, arrival: time, timestamp, antenna, heap_bytes, offset, bytes };
         let antenna = antenna as usize;
         match self.machine.handle_piece(piece) {
-            Ok(()) => self.senders[antenna - antennas.start] = sender,
+            Ok(()) => {
+                self.senders[antenna - antennas.start] = sender;
+                if self.machine.is_holding_back(antenna) {
+                    self.unusable.note_held_back(Arrival { sender, time }, antenna);
+                }
+            }
             Err(_) if antenna < self.shared_antennas && !antennas.contains(&antenna) => {
                 self.counts.other_slices += 1
             }

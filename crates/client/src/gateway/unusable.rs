@@ -61,7 +61,9 @@ impl UnusableSenders {
 
     pub fn note_salvage(&mut self, arrival: Arrival, &Salvaged { cause, antenna, .. }: &Salvaged) {
         let (problem, cure) = match cause {
-            Cause::Late => ("come after their place has closed", "check its clock, --origin and --wait"),
+            Cause::Late | Cause::Behind => {
+                ("come after their place has closed", "check its clock, --origin and --wait")
+            }
             Cause::Early => {
                 ("are stamped ahead of the array's clock", "check its clock, and the program's sample_rate")
             }
@@ -70,6 +72,12 @@ impl UnusableSenders {
             }
             _ => return,
         };
+        self.note(arrival, true, format_args!("its samples of antenna {antenna} {problem}"), cure);
+    }
+
+    pub fn note_held_back(&mut self, arrival: Arrival, antenna: usize) {
+        let problem = "wait for the array's clock, on which no majority of the antennas has agreed";
+        let cure = "start more than half of the digitisers, and check their clocks, --origin and sample_rate";
         self.note(arrival, true, format_args!("its samples of antenna {antenna} {problem}"), cure);
     }
 

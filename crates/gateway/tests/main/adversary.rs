@@ -193,6 +193,7 @@ fn no_seed_breaks_an_invariant() {
 
     let hazards = [
         "Late",
+        "Behind",
         "Early",
         "Conflicting",
         "Incomplete",

@@ -112,7 +112,9 @@ fn b25_a_lone_clock_that_is_42_s_ahead_makes_nobody_late() {
 fn b25_a_lone_clock_that_is_right_is_streamed_although_the_rest_never_start() {
     let mut world = World::new(Setup { behind: 10 * SECOND, ..Setup::of(&[1, 7]) });
     world.silence(1..8, FOR_EVER);
-    world.run(5 * SECOND).silence([0], FOR_EVER);
+    assert!(!world.run(SECOND).processes[0].gateway.is_holding_back(0));
+    world.run(4 * SECOND).silence([0], FOR_EVER);
+    assert!(world.processes[0].gateway.is_holding_back(0));
     assert!(!world.run(11 * SECOND).processes[0].gateway.is_clock_set());
     assert_eq!(finish(world, &["Stream"]).stream.len(), 500);
 }
@@ -252,6 +254,18 @@ fn without_a_sample_rate_a_silence_does_not_count_as_a_wrap_of_the_timestamps() 
     world.run(SECOND).silence(0..2, 10 * SECOND);
     world.run(11 * SECOND);
     assert_eq!(finish(world, &["Stream"]).stream.len(), 400);
+}
+
+#[test]
+fn late_packets_of_a_clock_that_slipped_back_are_doubted_where_they_would_fill_holes() {
+    let mut world = World::new(Setup::of(&[8]));
+    world.run(2 * SECOND).digitisers[0].error = -SECOND;
+    world.run(2 * SECOND).digitisers[0].error = 0;
+    world.run(SECOND);
+    let oracle = finish(world, &["Behind", "Late", "Stream"]);
+    for (samples, cause) in &oracle.salvage {
+        assert_eq!(*cause == Cause::Late, oracle.stream.contains_key(&(0, samples.label)));
+    }
 }
 
 #[test]
