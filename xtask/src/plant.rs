@@ -75,7 +75,7 @@ const BUGS: &[Bug] = &[
         file: "node/storage/partners.rs",
         sound: "for Item { label, replicated } in have {",
         broken: "for Item { label, replicated } in have {
-            if matches!(label.key, Key::Input { frame, .. } if self.agent.resolved.candidates(frame).get(2) == self.agent.me.as_ref()) {
+            if matches!(label.key, Key::Input { frame, .. } if cx.agent.resolved.candidates(frame).get(2) == cx.agent.me.as_ref()) {
                 self.block_index.free(label);
             }",
     },
