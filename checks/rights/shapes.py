@@ -178,7 +178,7 @@ def mutations(a):
             choices += [beat(2, run, "nobody", *some(0, at, at, at, 1), 0, *some(*waiting))] * 3
         if a.right == "feed":
             choices += [a.request(GATEWAY, *some(0, 1, 0, 1), False, False, *some(7), "", False, 0, 0)]
-            choices += [beat(1, run, *some(0, 1), SECRET, *some(5), True, *some(5))]
+            choices += [beat(1, run, *some(0, 1), SECRET, *some(5), True, *some(5), True, *some(0))]
         return random.choice(choices)
 
     places = [*a.nodes, a.controller]

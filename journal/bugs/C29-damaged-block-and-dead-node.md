@@ -2,7 +2,8 @@
 
 ## Status
 
-Open, and it cannot be fixed without breaking P27. It was G6. Nothing is lost, and no answer is wrong. `retune forget` of the dead node, accepting the loss, ends the wait, and status asks for it.
+Open where the dead node and the damaged block are on different hosts, and there it cannot be fixed without breaking P27. It is [mended](../lost-hosts.md) where they share a host.
+It was G6. Nothing is lost, and no answer is wrong. `retune forget` of the dead node, accepting the loss, ends the wait, and status asks for it.
 
 ## How it showed
 
@@ -17,7 +18,9 @@ To the cluster the damaged block looks like an acknowledged one whose other copy
 
 ## Fix
 
-None is possible. Take two runs in which node b has synced a block, the source and node a then stop, and b's copy rots.
+Two nodes of one host cannot acknowledge a block, so a damaged block is passed over if the only absent nodes share its host.
+
+For different hosts no fix is possible. Take two runs in which node b has synced a block, the source and node a then stop, and b's copy rots.
 
 1. Node a had synced it too, and the source was acknowledged. Its word of that reached nobody.
 2. The block never got to a.
@@ -31,7 +34,7 @@ A strong hash in every label would make only another operation safe: one in whic
 ## Tests
 
 `scripted::a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator` in the simulator. Its mark excuses only that a node had to be forgotten.
-A block is read from the disk there only after its node has restarted, so the test shows [C34](C34-one-crash-and-a-restart.md) too: a node is forgotten in 14 of its 16 seeds, with the damage or without.
+The mended case has `machines::a_damaged_block_is_passed_over_if_the_only_dead_node_shares_its_machine`.
 
 ## Cost
 

@@ -2,8 +2,17 @@
 
 ## Status
 
-Open. It is what [C6](C6-doubt-after-one-crash.md) left. Nothing is lost, and no answer is wrong. The wait ends when the dead node returns, or with `retune forget --accept-loss`, and status asks for that.
-Since the fix of [A22](A22-two-faced-source.md), a source that is no member also waits so without having restarted, if its jury has lost its quorum.
+Open for reboots. It is what [C6](C6-doubt-after-one-crash.md) left. Nothing is lost, and no answer is wrong.
+
+These cases are [mended](../lost-hosts.md):
+
+- The dead node and the restarted one share a host.
+- Only the node's process restarted, and its machine did not.
+- The sources outlived both faults, and one restarts after the output of all earlier input has been confirmed.
+
+What is left is a *reboot* of one host while another is dead and its blocks have not been copied again. A source that restarts before the floor has passed that input waits until the dead node returns,
+or until `retune forget --accept-loss`, which status asks for. Since the fix of [A22](A22-two-faced-source.md), a source that is no member also waits so without having restarted, if its jury has lost its quorum.
+The proof below covers a power cut, and clusters of two or three nodes. One reboot among four hosts or more could be mended by a third witness of every block, which was not built.
 
 ## How it showed
 
@@ -27,24 +36,27 @@ A controller is back, a stays away, a new node c joins (P50), and a new source o
 In run 1 it begins before what was acknowledged (P27), believes an old disk (P10), and gives a position two contents (P26), although a may only be paused, which K18 does not excuse. So no protocol keeps all of these. This one waits in both.
 A third witness of each acknowledgement cannot help, since there is no third process. On three nodes, run 1 is the same with c cut off: P12 and P41 each hold in full, so output must go on,
 and c knows no more than if nothing had been sent.
-On four or more it holds after a power cut, since any disk may then be old. It does not cover one crash and one restart among four or more, which is the case of the first test:
+On four or more it holds after a power cut, since any disk may then be old. It does not cover one crash and one reboot among four or more:
 there a third node could hear of each block although one is cut off.
 
-The proof needs a source that *may* have written more than the controller knows. That is so for any source that was killed, or is just idle, as in the test. The wait could be spared where the last incarnation had committed
+The proof needs b's machine to forget too. If only b's process stops, the kernel's memory differs between the two runs, and the store now keeps the end of its journal there.
+
+The proof needs a source that *may* have written more than the controller knows. That is so for any source that was killed, or is just idle. The wait could be spared where the last incarnation had committed
 that it would write no more. Only ending the stream does that now, and after a power cut there is no such record.
 
 ## Tests
 
-`test_a_source_goes_on_after_one_crash_while_another_node_restarted` in `tests/storage/test_doubt.py`, which is marked as open.
-So is `a_source_goes_on_after_a_power_cut_from_which_one_node_returns_only_much_later` in the simulator, for a source that needs a new jury.
+The mended cases have `test_a_source_goes_on_after_one_crash_while_another_node_restarted` in `tests/storage/test_doubt.py`, and the simulator's `machines` tests.
+Two tests in the simulator are marked as open: `a_source_goes_on_beside_a_dead_node_although_it_went_down_in_a_reboot`, and
+`a_source_goes_on_after_a_power_cut_from_which_one_node_returns_only_much_later`, for a source that needs a new jury.
 
 ## Cost
 
-None.
+One small write to memory for each sync.
 
 ## What was tried and failed
 
-No fix was built, since none can be complete. Nothing on the node's own disk can help, since an old copy has it too. These ways to narrow it were worked out, and none ends the wait after a power cut. Only the last would end it in the first test, and it was not tried:
+Nothing on the node's own disk can help, since an old copy has it too. These other ways to narrow it were worked out, and none ends the wait after a power cut. Only the last would end it after a single reboot:
 
 - **The committed marks** only say how much was acknowledged at least. The limit says how much at most, but that helps only if the store was full.
 - **A source that commits that it will write no more** helps only one that exits in good order. A gateway, or any source in a power cut, does not.

@@ -155,11 +155,7 @@ class Testbed:
 
     def start(self, nodes, *, cores=1, memory="256MiB", disk="256MiB", credentials=False, etcd=False, shim=None):
         """Starts a controller and nodes n0, n1, ..., and returns a client."""
-        if credentials:
-            init = [RETUNE, "init", "--dir", self.folder, "--controllers", f"127.0.0.1:{self.port}"]
-            subprocess.run(init, check=True, capture_output=True)
-        else:
-            self.write_cluster_file(self.file, self.port)
+        self.write_files(credentials=credentials)
         store = ["--etcd", self._start_etcd()] if etcd else ["--dir", self._data / "controller"]
         self.spawn("controller", self.command("controller", *store))
         self.names = [f"n{index}" for index in range(nodes)]
@@ -170,6 +166,14 @@ class Testbed:
         self.cluster = retune.Cluster(self.file)
         require(eventually(lambda: self.nodes_that_are("up") == self.names, 20), "all nodes to come up")
         return self.cluster
+
+    def write_files(self, *, credentials):
+        """Writes the cluster file, and with `credentials` one more for each right."""
+        if credentials:
+            init = [RETUNE, "init", "--dir", self.folder, "--controllers", f"127.0.0.1:{self.port}"]
+            subprocess.run(init, check=True, capture_output=True)
+        else:
+            self.write_cluster_file(self.file, self.port)
 
     def _start_etcd(self):
         require(shutil.which("etcd"), "etcd on the PATH")

@@ -45,10 +45,14 @@ const BUGS: &[Bug] = &[
         name: "acknowledge on one copy",
         breaks: "TwoCopies",
         file: "client/source/copies.rs",
-        sound: "if let [first, second, ..] = holders[..] {",
-        broken: "if let [first, ..] = holders[..] && let second = first {",
+        sound: "agent.view().may_pair(a.receipt.holder.node, b.receipt.holder.node)",
+broken: "a == b",
     },
-    Bug {
+    Bug { name: "acknowledge on one host although that is ruled out", breaks: "TwoCopies", file: "model/view/spread.rs",
+sound: "let is_waived = |node| self.spread.of(node) == Separation::Waived;", broken: "let is_waived = |_| true;" },
+Bug { name: "spare a host that may have both copies", breaks: "TwoCopies", file: "model/coverage.rs",
+sound: "spread.of(node) == Separation::Verified;", broken: "spread.of(node) != Separation::Required;" },
+Bug {
         name: "acknowledge before the sync",
         breaks: "TwoCopies",
         file: "node/storage/ingress.rs",

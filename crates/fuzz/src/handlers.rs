@@ -71,8 +71,13 @@ impl Pair {
         let mut controller =
             Controller::new(view.clone(), Default::default(), String::new(), 0, build, 1, now);
         for (id, member) in view.roster.iter().skip(1) {
-            let join =
-                Message::Join { profile: member.profile.clone(), boot: member.boot, have, remembered: have };
+            let join = Message::Join {
+                profile: member.profile.clone(),
+                boot: member.boot,
+                predecessor: None,
+                have,
+                remembered: have,
+            };
             let report =
                 NodeReport { run: view.run_id(), prepared: Epoch(u64::MAX), ..NodeReport::default() };
             for message in [join, Message::Heartbeat { have, as_of: None, report: report.into() }] {

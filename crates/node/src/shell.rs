@@ -1,6 +1,7 @@
 //! The loop round the state machine: events in, effects out.
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use retune_protocol::node::{Effect, Event, Memo, Node};
 use retune_protocol::report::Meters;
 use retune_protocol::view::RunId;
 use retune_shell::Links;
-use retune_store::{Found, Store};
+use retune_store::{Found, Store, Witness};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::workers::Workers;
@@ -32,7 +33,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     retune_exec::compile_in_turns_beyond(settings.compiling_bytes());
     let security = Security::new(&settings.cluster)?;
     let memo_file = retune_store::Memo::in_folder(&settings.dir);
-    let (store, labels, memo) = recover(&settings, &memo_file)
+    let (mut store, labels, memo) = recover(&settings, &memo_file)
         .map_err(|reason| Error::Store { dir: settings.dir.clone(), reason })?;
     let labels = labels.ok_or_else(|| Error::OtherVersion { dir: settings.dir.clone() })?;
     let memo = match memo.as_deref().map(postcard::take_from_bytes::<Memo>) {
@@ -55,6 +56,9 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         .with_receipt_key(receipt_key)
         .with_unreadable(unreadable);
     node.check_programs_with(retune_shell::spawn_checker);
+    if let Some(predecessor) = attach_witness(&mut store, &settings, node.boot()) {
+        node.inherit_disk_from(predecessor);
+    }
     let shell = Shell {
         node,
         links,
@@ -82,6 +86,20 @@ fn open_store(settings: &Settings) -> retune_store::Result<(Store, Found)> {
             opened => return opened,
         }
     }
+}
+
+/// Returns the boot of the last process, if the store provably has all that it synced.
+fn attach_witness(store: &mut Store, settings: &Settings, boot: u64) -> Option<u64> {
+    let folder = PathBuf::from(format!("/dev/shm/retune-witnesses-{}", rustix::process::geteuid().as_raw()));
+    let witness = Witness::open(&folder, &settings.dir, boot).inspect_err(|error| {
+        let folder = folder.display();
+        tracing::warn!(
+            "cannot use {folder}: {error}; after its next restart this node will have to catch up"
+        );
+    });
+    let predecessor = store.attach_witness(witness.ok()?);
+    crate::spawn("witnesses", move || Witness::remove_orphans(&folder));
+    predecessor
 }
 
 /// Each block on disk, with the length of its body.

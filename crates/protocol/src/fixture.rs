@@ -8,7 +8,9 @@ use retune_graph::{
     Builder, Definition, Edge, Elem, Fault, Firing, Graph, Op, Position, Program, Shape, StageId,
 };
 
-use crate::model::view::{Adopted, Dealing, Member, PlanEntry, Profile, Run, RunId, SourceEntry, View};
+use crate::model::view::{
+    Adopted, Dealing, Member, PlanEntry, Profile, Run, RunId, Separation, SourceEntry, View,
+};
 use crate::{Epoch, Incarnation, Secret, ViewVersion};
 
 pub const RUN: RunId = RunId(1);
@@ -74,5 +76,15 @@ pub fn view_with_sources(sources: usize, frames: u64) -> View {
     let mut view = View { run: view().run, ..View::default() };
     *view.sources.edit(ViewVersion(1)) = vec![source; sources];
     view.marks.edit(ViewVersion(1)).limit = Position(frames * FRAME);
+    view
+}
+
+/// A view with no run, and with a node on the host that each letter of `hosts` names.
+pub(crate) fn view_of_hosts(hosts: &str, separation: Separation) -> View {
+    let member =
+        |host: char| Member::new(Profile { host: host.into(), ..Profile::default() }, 0, ViewVersion(1));
+    let mut view = View::default();
+    view.roster.edit(ViewVersion(1)).0 = hosts.chars().map(member).collect();
+    (0..hosts.len() as u32).for_each(|node| view.set_separation(NodeId(node), separation, ViewVersion(1)));
     view
 }

@@ -120,6 +120,7 @@ fn view() -> View {
     View {
         lineage: section(json!({"cluster": 301, "terms": [[302, 303]]})),
         roster: section(roster()),
+        spread: section(json!({"nodes": ["Waived", "Required", "Verified"], "last_required": 301})),
         run: section(run("queue")),
         amendments: section(json!({
             "log": [

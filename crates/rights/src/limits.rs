@@ -172,7 +172,8 @@ pub const MAX_SUBSCRIPTIONS_BYTES: usize = 48 * KIB;
 pub const MAX_LEDGER_BYTES: usize = 48 * KIB;
 /// Subscriptions to the history of the tables.
 pub const MAX_HISTORY_SUBSCRIPTIONS: usize = 16;
-/// The lineage, the marks and the history's subscriptions: a list of nodes, a fault, a few names, and some numbers.
+/// The lineage, the spread, the marks and the history's subscriptions: two lists of nodes, a fault, a few names,
+/// and some numbers.
 pub const MAX_OTHER_BYTES: usize = 24 * KIB;
 
 const _: () = assert!(MAX_AMENDMENTS_BYTES <= MAX_PACKED_PROGRAM_BYTES - 3 * MAX_PLAN_BYTES);

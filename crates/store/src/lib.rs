@@ -38,6 +38,7 @@ mod space;
 mod store;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::io;
 use std::path::PathBuf;
@@ -48,6 +49,7 @@ pub use lock::Lock;
 pub use memo::Memo;
 pub use recover::Found;
 pub use store::{Reader, Store};
+pub use witness::Witness;
 
 pub const MAX_LABEL: usize = 128;
 

@@ -9,6 +9,7 @@ use crate::journal::{Entry, FIRST_EXTENT, Head, Leaf};
 use crate::payload::Place;
 use crate::retry::Retry;
 use crate::space::Extent;
+use crate::witness::JournalEnd;
 use crate::{Error, Label, Result};
 
 /// What a store held when it was opened.
@@ -26,6 +27,8 @@ pub struct Recovered {
     /// `None` for a new store, and for one of which nothing can be read.
     pub head: Option<Head>,
     pub places: BTreeMap<Label, Place>,
+    /// How far the journal is whole. It means nothing if the store is damaged.
+    pub end: JournalEnd,
     pub damaged: bool,
 }
 
@@ -38,7 +41,12 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     // A journal's pages are synced before its head is written, so no power cut leaves them past the end.
     let truncated = heads.iter().any(|head| !inside(&head.extents));
     let Some((head, leaves)) = newest_journal(disk, heads, retry)? else {
-        return Ok(Recovered { head: None, places: BTreeMap::new(), damaged: end > FIRST_EXTENT.end });
+        return Ok(Recovered {
+            head: None,
+            places: BTreeMap::new(),
+            end: JournalEnd::default(),
+            damaged: end > FIRST_EXTENT.end,
+        });
     };
     let unproven = leaves.last().map_or(0, |leaf| leaf.group).max(head.first_group);
     let has_holes = leaves.iter().filter(|leaf| leaf.index < unproven).count() as u64 != unproven - 1;
@@ -49,10 +57,13 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
         Ok(inside(&place.extents) && retry.read_if_intact(|| place.read(disk))?.is_some())
     };
     let mut places = BTreeMap::new();
+    let mut whole_leaves =
+        1 + (1..).zip(&leaves).take_while(|(index, leaf)| leaf.index == *index).count() as u64;
     for leaf in leaves {
         for entry in leaf.entries {
             match entry {
                 Entry::Written(label, place) if leaf.index >= unproven && !is_intact(&place)? => {
+                    whole_leaves = whole_leaves.min(leaf.index);
                     // If this was synced and then harmed, the pages of the record that it replaced were let go.
                     if let Some(replaced) = places.get(&label)
                         && !is_intact(replaced)?
@@ -77,7 +88,8 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
         }
     }
     drop_overlaps(&head, &mut places);
-    Ok(Recovered { damaged: lost_leaves || places.len() < listed, head: Some(head), places })
+    let end = JournalEnd { nonce: head.nonce, leaves: whole_leaves };
+    Ok(Recovered { damaged: lost_leaves || places.len() < listed, end, head: Some(head), places })
 }
 
 /// A file that has outgrown its first extent once had a head, so finding none is retried like a wrong checksum.

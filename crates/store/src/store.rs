@@ -15,6 +15,7 @@ use crate::lock::{Lock, sync_folder};
 use crate::payload::{Paged, Place, pages_for};
 use crate::recover::{Found, Recovered, recover};
 use crate::space::{Extent, Space, pages};
+use crate::witness::{JournalEnd, Witness};
 use crate::{Error, Label, MAX_LABEL, Record, Result};
 
 /// The journal has a leaf for this many pages in use, so that a busy store seldom has to begin a new one.
@@ -41,6 +42,9 @@ pub struct Store {
     head: Head,
     /// The next leaf of the journal, or `None` if its tail is in doubt.
     next_leaf: Option<u64>,
+    /// How far the journal is synced. `None` if it was found damaged, until a new one has been begun.
+    synced_end: Option<JournalEnd>,
+    witness: Option<Witness>,
     /// Records that were freed since the last sync, and their pages, which the journal on disk still claims.
     freed: Vec<(Label, Vec<Extent>)>,
     /// Whether a later leaf shows that the last records were synced. Until then they could pass for torn ones.
@@ -95,7 +99,7 @@ impl Store {
     }
 
     pub(crate) fn on(disk: Arc<dyn Disk>, allowance: u64) -> Result<(Store, Found)> {
-        let Recovered { head, places, damaged } = recover(&*disk)?;
+        let Recovered { head, places, end, damaged } = recover(&*disk)?;
         let head = head.unwrap_or(Head { generation: 0, nonce: 0, first_group: 1, extents: Vec::new() });
         let live: Vec<_> = places.values().flat_map(|place| place.extents.clone()).collect();
         let labels = places.iter().map(|(label, place)| (label.clone(), place.len)).collect();
@@ -110,6 +114,8 @@ impl Store {
             headroom: Headroom { is_favoured: |_| false, pages: 0, used: 0 },
             head,
             next_leaf: None,
+            synced_end: (!damaged).then_some(end),
+            witness: None,
             freed: Vec::new(),
             shunned: VecDeque::new(),
             high_water: 0,
@@ -117,6 +123,15 @@ impl Store {
             _lock: None,
         };
         Ok((store, Found { labels, damaged, set_aside: None }))
+    }
+
+    /// Has every sync noted in `witness` from now on. Call it before the first write.
+    ///
+    /// Returns the number of the last process that did so, if the store is proven to have all that it synced.
+    pub fn attach_witness(&mut self, witness: Witness) -> Option<u64> {
+        let (witness, end) = (self.witness.insert(witness), self.synced_end?);
+        witness.record(end);
+        witness.proven_writer(end)
     }
 
     pub fn reader(&self) -> Reader {
@@ -380,6 +395,8 @@ impl Store {
 
     fn synced(&mut self, next_leaf: u64) {
         self.next_leaf = Some(next_leaf);
+        let end = *self.synced_end.insert(JournalEnd { nonce: self.head.nonce, leaves: next_leaf });
+        self.witness.iter_mut().for_each(|witness| witness.record(end));
         mem::take(&mut self.freed).into_iter().for_each(|(label, extents)| self.release(&label, extents));
     }
 

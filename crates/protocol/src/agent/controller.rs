@@ -146,10 +146,10 @@ impl Agent {
     }
 
     /// Introduces a node, ahead of its heartbeat.
-    pub fn join(&mut self, profile: Profile, boot: u64) {
+    pub fn join(&mut self, profile: Profile, boot: u64, predecessor: Option<u64>) {
         self.controller.is_node = true;
         let (have, remembered) = (self.view().head(), self.head);
-        self.send(Link::Controller, Message::Join { profile, boot, have, remembered });
+        self.send(Link::Controller, Message::Join { profile, boot, predecessor, have, remembered });
     }
 
     pub fn heartbeat(&mut self, message: Message, next_in: Duration) {

@@ -4,6 +4,7 @@ use retune_compiler::NodeId;
 
 use super::Controller;
 use super::membership::doubts::{is_all_input_freed, last_holders};
+use super::membership::hosts::unverified_nodes;
 use super::membership::leaving::scarce;
 use super::progress::tables::earliest_update;
 use super::waiting::{delay_of, waiting_for};
@@ -38,9 +39,13 @@ impl Controller {
         let shares = self.ingest.dealt_shares();
         let members = view.roster.iter().filter(|(_, member)| member.standing == Standing::Member);
         let last_holders = last_holders(self.observed());
+        let unverified = unverified_nodes(self.observed());
         let nodes = members.map(|(node, member)| {
             let status = self.node_status(node, member, shares.get(&node).copied().unwrap_or(0.0));
-            NodeStatus { stale: status.stale || last_holders.contains(&node), ..status }
+            NodeStatus {
+                stale: status.stale || last_holders.contains(&node) || unverified.contains(&node),
+                ..status
+            }
         });
         let mut nodes: Vec<NodeStatus> = nodes.collect();
         // The last two nodes are never marked down, so the one that is left still counts on the other's copies.

@@ -2,6 +2,7 @@
 
 pub(crate) mod awaited;
 pub mod block;
+pub(crate) mod coverage;
 pub mod deals;
 pub(crate) mod footprint;
 pub mod frames;

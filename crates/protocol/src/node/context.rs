@@ -18,6 +18,8 @@ pub(super) struct Context {
     pub profile: Profile,
     /// A random number, by which the roster tells this process from earlier ones of the same name.
     pub boot: u64,
+    /// The boot of an earlier process, if the disk is proven to have all that it synced.
+    pub predecessor: Option<u64>,
     pub clients: Clients,
     /// Limits the answers that other members have yet to read.
     pub answer_budget: SendBudget,
@@ -34,6 +36,7 @@ impl Context {
     pub fn new(mut agent: Agent, profile: Profile) -> Context {
         Context {
             boot: agent.rng.roll(),
+            predecessor: None,
             agent,
             clients: Clients::new(profile.memory_bytes),
             answer_budget: SendBudget::new(profile.memory_bytes),

@@ -16,7 +16,7 @@ impl Node {
                 && self.cx.agent.now >= self.next_join)
         {
             self.next_join = self.cx.agent.now + ms(1000);
-            self.cx.agent.join(self.cx.profile.clone(), self.cx.boot);
+            self.cx.agent.join(self.cx.profile.clone(), self.cx.boot, self.cx.predecessor);
         }
         let report =
             Box::new(if self.cx.receipt().is_some() { self.report() } else { NodeReport::default() });

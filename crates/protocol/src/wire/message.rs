@@ -188,6 +188,8 @@ pub enum Message {
     Join {
         profile: Profile,
         boot: u64,
+        /// The boot of an earlier process, if the disk is proven to have all that it synced.
+        predecessor: Option<u64>,
         have: Head,
         remembered: Head,
     },

@@ -30,9 +30,13 @@ pub struct NodeReport {
     pub snapshots: Vec<Position>,
     /// Every block that it had before it learned of this roster version has a second copy under that roster.
     pub repaired: ViewVersion,
+    /// Whether that has long been held up only by blocks whose second copy is on the same host.
+    pub needs_waiver: bool,
     pub blocks: u64,
     /// The last frame of which it holds any input.
     pub newest_frame: u64,
+    /// The frame after the last for which this process has voted as a juror, in this run.
+    pub voted_until: u64,
     /// The end of the foremost unit with state that it has done.
     pub state_reached: Position,
     pub single_copies: u64,
@@ -150,6 +154,8 @@ pub struct SourceReport {
     pub is_busy: bool,
     /// The first frame that it has not begun to send.
     pub next_frame: u64,
+    /// A node that has long had its oldest block, for which no other host has stored a copy.
+    pub needs_waiver_for: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ impl World {
         {
             self.note(format_args!("FAULT n{node} loses its disk"));
             self.disks[node].image.missing_from(&instead).for_each(|label| self.observer.destroyed(label));
-            self.disks[node].image = instead;
+            (self.disks[node].image, self.disks[node].witness) = (instead, None);
             self.disks[node].apply_defects();
             self.mischief.destroyed.insert(node, self.processes.len());
             self.tally.disks_destroyed += 1;

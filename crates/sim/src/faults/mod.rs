@@ -6,6 +6,7 @@ mod draw;
 mod forget;
 mod garble;
 mod lie;
+mod machine;
 mod replay;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,8 @@ pub use self::draw::draw;
 pub use self::forget::Absence;
 pub(crate) use self::garble::garble;
 pub(crate) use self::lie::falsify;
+pub use self::machine::Outage;
+pub(crate) use self::machine::{check_spread, machine_of_node};
 pub use self::replay::replayed_sender;
 pub(crate) use self::replay::{replay, replay_later};
 use crate::chance::ms;
@@ -61,6 +64,17 @@ pub enum Fault {
     },
     /// Of every node and controller.
     PowerCut(Duration),
+    /// The machine that the target runs on fails, with all its nodes and clients. With no duration it never returns.
+    LoseMachine {
+        of: Target,
+        outage: Outage,
+        duration: Option<Duration>,
+    },
+    /// The node restarts on another machine, with its disk.
+    MoveNode {
+        node: usize,
+        machine: usize,
+    },
     Pause(Target, Duration),
     /// Its tasks take this many times as long.
     SlowNode(usize, u32, Duration),
@@ -186,6 +200,8 @@ pub struct Mischief {
     unprepared: BTreeMap<usize, Time>,
     lying: BTreeMap<Pid, Time>,
     lying_about_trials: BTreeMap<Pid, (Fault, Time)>,
+    /// The machine of each node that has moved.
+    moved: BTreeMap<usize, usize>,
     trusting: Option<usize>,
     flipped: Vec<Label>,
     /// For each node whose disk has lost something, the first process number that can know of it.
@@ -325,6 +341,8 @@ impl World {
                 }
             }
             Fault::PowerCut(duration) => self.restart_all(|_| true, false, duration),
+            Fault::LoseMachine { of, outage, duration } => machine::lose_machine(self, of, outage, duration)?,
+            Fault::MoveNode { node, machine } => machine::move_node(self, node % self.disks.len(), machine),
             Fault::Pause(target, duration) => {
                 let pid = self.find(target)?;
                 self.processes[pid].paused_until = self.lasts(duration).max(self.processes[pid].paused_until);

@@ -262,6 +262,14 @@ impl Observer {
         self.synced.get(&(label.run, label.key)).map_or(&[], Vec::as_slice)
     }
 
+    /// The nodes that have ever synced the acknowledged tokens of a block. There are none unless those are still needed.
+    pub fn holders_if_needed(&self, label: Label) -> BTreeSet<usize> {
+        let record = self.run(label.run);
+        let Some((feed, tokens)) = record.needed(label) else { return BTreeSet::new() };
+        let len = (tokens.end - tokens.start) as usize * record.token_bytes(feed);
+        self.history(label).iter().filter(|(_, bytes)| bytes.len() >= len).map(|&(node, _)| node).collect()
+    }
+
     /// A new incarnation may skip what it is told exists, so the last of that too must have been on two nodes.
     pub fn found(&mut self, run: usize, feed: usize, extent: u64) {
         let record = &self.runs[run];

@@ -241,6 +241,7 @@ impl World {
             self.network.dark.insert(host);
         }
         if let Host::Node(node) = host {
+            self.disks[node].witness.take_if(|_| !has_power);
             self.crash_disk(node);
         }
     }

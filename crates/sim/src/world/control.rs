@@ -11,6 +11,7 @@ use retune_protocol::{Time, ViewVersion};
 use super::trace::BriefView;
 use super::{Event, Host, World};
 use crate::chance::ms;
+use crate::faults::check_spread;
 use crate::observer::{Promise, check_leads, check_proposal};
 use crate::process::{Input, Pid, start_fillers};
 use crate::scenario::Step;
@@ -141,7 +142,7 @@ impl World {
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > ViewVersion(0) { view.$section = new.$section; })* };
         }
-        take!(roster run amendments plans placements tables sources marks);
+        take!(roster spread run amendments plans placements tables sources marks);
 
         if is_checked {
             self.observer.fills_committed(view);
@@ -162,6 +163,9 @@ impl World {
         let ((was_proposed, was_last), (proposed, last)) = (epochs(&old), epochs(&plans));
         self.check_tables();
         check_leads(self);
+        if is_checked && self.control.records.view.roster.changed == commit.version {
+            check_spread(self);
+        }
         if proposed > was_proposed {
             check_proposal(self);
         }

@@ -35,6 +35,8 @@ pub struct Disk {
     pub image: Image,
     /// An earlier image, which a node may come back with.
     pub backup: Image,
+    /// The boot of the last process, while the machine's memory proves that the image has all which that synced.
+    pub witness: Option<u64>,
     /// What is wrong with it for good.
     pub defects: Vec<Defect>,
     pub full_until: Time,

@@ -81,19 +81,25 @@ enum Packet {
     HangUp,
 }
 
-impl Side {
-    fn has(self, host: Host) -> bool {
-        let bit = match host {
+impl Host {
+    /// Its bit in the mask of [`Side::Half`].
+    pub fn mask(self) -> u64 {
+        1 << match self {
             Host::Node(index) => index % 40,
             Host::Controller(index) => 40 + index,
             Host::ControlStore => 43,
             Host::Client(pid) => 44 + pid % 20,
-        };
+        }
+    }
+}
+
+impl Side {
+    fn has(self, host: Host) -> bool {
         match self {
             Side::All => true,
             Side::Only(only) => host == only,
             Side::NodesFrom(first) => matches!(host, Host::Node(index) if index >= first),
-            Side::Half(mask, value) => (mask >> bit & 1 == 1) == value,
+            Side::Half(mask, value) => (mask & host.mask() != 0) == value,
         }
     }
 }

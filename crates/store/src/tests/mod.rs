@@ -1,6 +1,7 @@
 mod faults;
 mod files;
 mod frail_disk;
+mod witness;
 
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};

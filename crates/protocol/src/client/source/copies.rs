@@ -1,4 +1,5 @@
 //! Gets each block synced on two nodes: the holders that its frame was dealt to, or a spare if one of them is late.
+//! The two must be on different hosts, unless the view [waives](crate::view::Separation) that.
 //!
 //! A block is first only *offered*. It is sent when the node grants it, so a slow or paused node ties up nothing of
 //! the source's link, and an offer that a spare has made needless costs no traffic.
@@ -18,7 +19,7 @@ use crate::estimate::Lateness;
 use crate::machine::ms;
 use crate::model::block::{Key, Label, Refusal};
 use crate::model::view::{CANDIDATES, Dealing, Jury, View};
-use crate::settings::{MAX_OFFERS, TRANSFER_TIMEOUT};
+use crate::settings::{MAX_OFFERS, OTHER_HOST_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote};
 
 /// With no neighbour to compare it with, a block counts as trailing one after this long. A node that has been silent
@@ -87,12 +88,20 @@ struct Block {
     offered: Time,
     /// Since when one of its copies, or a younger block, has been stored.
     overtaken: Option<Time>,
+    /// Since when it has had a copy that is stored.
+    first_stored: Time,
 }
 
 #[derive(Clone, Copy)]
 struct Copy {
     node: NodeId,
     state: State,
+}
+
+impl Copy {
+    fn is_stored(&self) -> bool {
+        matches!(self.state, State::Stored(_))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -161,6 +170,7 @@ impl Copies {
                 refusers: Vec::new(),
                 offered: Time::ZERO,
                 overtaken: None,
+                first_stored: Time::ZERO,
             },
         );
     }
@@ -191,6 +201,13 @@ impl Copies {
     pub fn lacks_original(&self, now: Time) -> bool {
         let since = self.blocks.first_key_value().and_then(|(_, block)| block.no_copy_since);
         since.is_some_and(|since| now > since + TRANSFER_TIMEOUT)
+    }
+
+    /// A node that stored the oldest block long ago, if that block still lacks a second copy that counts.
+    pub fn stranded_on(&self, now: Time) -> Option<NodeId> {
+        let (_, block) = self.blocks.first_key_value()?;
+        let holder = block.copies.iter().find(|copy| copy.is_stored())?;
+        (now > block.first_stored + OTHER_HOST_TIMEOUT).then_some(holder.node)
     }
 
     /// Gets votes for the blocks of the frames before `limit`.
@@ -228,6 +245,9 @@ impl Copies {
 
     pub fn stored(&mut self, now: Time, node: NodeId, label: Label, receipt: SignedReceipt) {
         let Some((frame, block)) = self.find(label) else { return };
+        if !block.copies.iter().any(Copy::is_stored) {
+            block.first_stored = now;
+        }
         block.copies.retain(|copy| copy.node != node);
         block.copies.push(Copy { node, state: State::Stored(receipt) });
         block.no_copy_since = None;
@@ -258,7 +278,7 @@ impl Copies {
     pub fn lost(&mut self, node: NodeId) {
         self.ballots.lost(node);
         for (&frame, block) in &mut self.blocks {
-            block.copies.retain(|copy| copy.node != node || matches!(copy.state, State::Stored(_)));
+            block.copies.retain(|copy| copy.node != node || copy.is_stored());
             self.dirty.insert(frame);
         }
     }
@@ -269,7 +289,7 @@ impl Copies {
         let mut pings = 0;
         for (&frame, block) in self.blocks.range(..self.next_frame) {
             self.dirty.insert(frame);
-            for copy in block.copies.iter().filter(|copy| !matches!(copy.state, State::Stored(_))) {
+            for copy in block.copies.iter().filter(|copy| !copy.is_stored()) {
                 pings +=
                     usize::from(pings < MAX_PINGS_PER_TICK && agent.watch_since(copy.node, block.offered));
             }
@@ -321,7 +341,7 @@ impl Copies {
         offered < MAX_BLOCKS || (self.offered_bytes < MAX_BYTES && offered < MAX_OFFERS / 2)
     }
 
-    /// Two nodes' receipts for the frame's block that stand, if there are.
+    /// Two receipts for the frame's block that still stand and that count as two copies, if it has them.
     fn receipts(&mut self, agent: &mut Agent, frame: u64) -> Option<[SignedReceipt; 2]> {
         let (roster, copies) = (agent.view().roster.clone(), &mut self.blocks.get_mut(&frame)?.copies);
         let mut holders: SmallVec<[SignedReceipt; CANDIDATES]> = SmallVec::new();
@@ -340,7 +360,8 @@ impl Copies {
             }
             _ => true,
         });
-        if let [first, second, ..] = holders[..] { Some([first, second]) } else { None }
+        let mut pairs = holders.iter().flat_map(|&first| holders.iter().map(move |&second| [first, second]));
+        pairs.find(|[a, b]| agent.view().may_pair(a.receipt.holder.node, b.receipt.holder.node))
     }
 
     /// Offers the block to as many more nodes as it takes for two copies to be stored or to be expected.
@@ -350,25 +371,38 @@ impl Copies {
         if self.newest_stored > frame || (!block.copies.is_empty() && now >= block.offered + STUCK_TIMEOUT) {
             block.overtaken.get_or_insert(now);
         }
-        let is_stored = |copy: &Copy| matches!(copy.state, State::Stored(_));
+
         let is_gone = |node| {
             !agent.view().roster.serves(node)
                 || agent.peers.is_lost(node)
                 || agent.peers.silent_for(now, node) > STUCK_TIMEOUT
         };
-        let under_way = block.copies.iter().filter(|copy| is_stored(copy) || !is_gone(copy.node)).count();
-        let expected =
-            block.copies.iter().filter(|copy| is_stored(copy) || !agent.peers.is_silent(copy.node));
+        let holders_unless = |is_hopeless: &dyn Fn(NodeId) -> bool| -> Nodes {
+            block
+                .copies
+                .iter()
+                .filter(|it| it.is_stored() || !is_hopeless(it.node))
+                .map(|it| it.node)
+                .collect()
+        };
+        let (view, possible) = (agent.view(), holders_unless(&is_gone));
+        let expected = holders_unless(&|node| agent.peers.is_silent(node));
+        let under_way = view.count_copies(&possible);
         // A copy beyond the candidates must later be moved by repair, so it is waited for longer.
         let has_spare = under_way < CANDIDATES;
         let timeout = self.lateness.timeout() + if has_spare { Duration::ZERO } else { STUCK_TIMEOUT };
         let is_late = block.overtaken.is_some_and(|since| now >= since.max(block.offered) + timeout);
-        let needs_spare = (is_late && under_way < MAX_COPIES) || (has_spare && expected.count() < 2);
+        let needs_spare =
+            (is_late && under_way < MAX_COPIES) || (has_spare && view.count_copies(&expected) < 2);
         let wanted = if under_way < 2 { 2 - under_way } else { usize::from(needs_spare) };
         if wanted == 0 {
             return;
         }
 
+        // A further copy is of use only if it completes a pair with the copies that we are counting on.
+        let stored = holders_unless(&|_| true);
+        let unpaired =
+            [possible, expected].into_iter().find(|it| view.count_copies(it) < 2).unwrap_or(stored);
         let is_new = |node: NodeId| block.copies.iter().all(|copy| copy.node != node);
         let others = agent.resolved.view.placements.order(&agent.resolved.view.roster, frame);
         let others = others.take(if under_way < 2 || is_late { usize::MAX } else { 0 });
@@ -378,7 +412,8 @@ impl Copies {
             |node| self.backoff.reason(node).is_some_and(|why| why.covers(agent.view(), frame));
         let has_refused = |node: &NodeId| block.refusers.contains(node);
         for node in all.clone().filter(|node| !has_refused(node)).chain(all.filter(has_refused)) {
-            if is_new(node) && !chosen.contains(&node) && !is_gone(node) && !is_backed_off(node) {
+            let pairs = unpaired.iter().chain(&chosen).all(|&other| view.may_pair(node, other));
+            if is_new(node) && pairs && !is_gone(node) && !is_backed_off(node) {
                 chosen.push(node);
             }
             if chosen.len() == wanted {

@@ -38,7 +38,8 @@ use crate::{Link, Message, Packing, Right, Secret, Time, ViewVersion};
 
 /// A source that a node has fenced waits this long for the view, in order to tell its caller why.
 const FENCE_VIEW_TIMEOUT: Duration = ms(500);
-/// A source that is held up tells so many nodes. An inventory poll may miss one of them, and another may be out of reach.
+/// A source that is held up tells so many nodes, on as many hosts as it can. An inventory poll may miss one host, and
+/// another may be out of reach.
 const WITNESSES: usize = 3;
 
 /// What earlier incarnations left.
@@ -257,6 +258,7 @@ impl Source {
         let (have, mut nodes) = (view.head(), Vec::from_iter(view.roster.alive().filter(is_heard)));
         let first = report.source * WITNESSES % nodes.len().max(1);
         nodes.rotate_left(first);
+        view.roster.interleave_hosts(&mut nodes);
         for node in nodes.into_iter().take(WITNESSES) {
             self.agent.send(
                 Link::Node(node),
@@ -377,6 +379,10 @@ impl Client for Source {
                 || self.predecessor.is_some()
                 || self.writer().is_some_and(Writer::is_sending),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
+            needs_waiver_for: match &self.phase {
+                Phase::Writing(writer) => writer.copies.stranded_on(self.agent.now),
+                _ => None,
+            },
         };
         if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
         {

@@ -1,8 +1,7 @@
 //! How a restarted source learns what its earlier incarnations left, so that it never contradicts them.
 //!
-//! Any two nodes can acknowledge a block, so all nodes but one must answer. A node that is in doubt may have
-//! lost its disk, so it counts as that one, unless every node has answered. Only the operator can waive this, by
-//! writing nodes off. The recovery scan then says that it relied on that, and the controller expels them.
+//! It asks every node, and concludes once their answers have enough [`Coverage`]. Only the operator can let it go on
+//! with less, by writing nodes off. The recovery scan then says that it relied on that, and the controller expels them.
 //!
 //! A damaged block that no other node knows of was never acknowledged. Its bytes are gone, so it is passed over.
 
@@ -12,11 +11,12 @@ use retune_compiler::NodeId;
 
 use crate::agent::Agent;
 use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
+use crate::model::coverage::Coverage;
 use crate::model::resolved_view::ResolvedView;
-use crate::model::view::{RunId, Standing, State};
+use crate::model::view::{RunId, Standing};
 use crate::settings::RETRY_INTERVAL;
 use crate::wire::inventory::{Condition, Page};
-use crate::{Incarnation, Link, Message, Time, ViewVersion};
+use crate::{Incarnation, Link, Message, Nodes, Time, ViewVersion};
 
 #[derive(Default)]
 pub(super) struct RecoveryScan {
@@ -43,7 +43,7 @@ pub(super) struct Finding {
     /// How many of its bytes have not been overruled. Only those count as found.
     pub len: usize,
     pub nodes: Vec<NodeId>,
-    /// How many of them surely have it synced. A replicated block counts for two.
+    /// Two or more if the block is replicated, or is synced on nodes that may pair.
     pub copies: usize,
 }
 
@@ -95,19 +95,17 @@ impl RecoveryScan {
             self.asked.clear();
         }
         // One that is down for its disk still runs. It is asked if it cannot be spared.
-        let can_spare_none = roster.in_doubt().nth(1).is_some();
+        let can_spare_none = !agent.view().can_spare(roster.in_doubt());
         let is_asked = |node| roster.is_alive(node) || (can_spare_none && roster.is_readable(node));
         self.answers.retain(|&node, Answer { receipt, .. }| {
             let is_standing = is_asked(node) && receipt.holder == Holder { node, since: roster[node].since };
             receipt.roster > roster.changed || (receipt.roster == roster.changed && is_standing)
         });
-        let mut missing = BTreeSet::new();
-        for (node, _) in
-            roster.iter().filter(|(_, member)| member.state != State::Down || member.is_awaited())
-        {
+        let mut coverage = Coverage::new(agent.view());
+        for node in Vec::from_iter(coverage.missing()) {
             let is_due = self.asked.get(&node).is_none_or(|&asked| agent.now >= asked + RETRY_INTERVAL);
             match self.next_frame(node) {
-                None if self.answers[&node].receipt.roster <= roster.changed => continue,
+                None if self.answers[&node].receipt.roster <= roster.changed => _ = coverage.record(node),
                 None => agent.need_view(Link::Node(node), self.answers[&node].receipt.roster),
                 Some(_) if !is_asked(node) => {}
                 Some(_) if !is_due => agent.watch(node),
@@ -119,18 +117,19 @@ impl RecoveryScan {
                     );
                 }
             }
-            missing.insert(node);
         }
         // A node that is only slow is waited for, or blocks that it shares might look single and be written again.
-        let are_absent = missing.iter().all(|&node| !roster.is_alive(node) || agent.peers.is_silent(node));
-        let can_spare = are_absent && missing.union(&roster.in_doubt().collect()).count() == 1;
-        let are_written_off = missing.iter().all(|&node| roster[node].standing == Standing::WrittenOff);
+        let are_absent = coverage.missing_alive().all(|node| agent.peers.is_silent(node));
+        let can_spare = are_absent && coverage.is_conclusive();
+        let are_written_off = coverage.missing().all(|node| roster[node].standing == Standing::WrittenOff);
         let lone = (can_spare || are_written_off).then(|| {
             self.drop_overruled(&agent.resolved);
             self.lone_damaged()
         })?;
-        // The absent node could have the other copy of a damaged block.
-        let is_complete = missing.is_empty() || (can_spare && lone.is_empty());
+        // An absent node could have the other copy of a damaged block, unless the two share a host.
+        let has_lone = |answer: &Answer| answer.items.iter().any(|(item, _)| lone.contains(&item.label));
+        let holders = self.answers.iter().filter(|(_, answer)| has_lone(answer)).map(|(&node, _)| node);
+        let is_complete = coverage.has_heard_all() || (can_spare && coverage.proves_unreplicated(holders));
         (is_complete || are_written_off).then(|| Conclusion {
             findings: self.findings(&agent.resolved, &lone),
             roster: roster.changed,
@@ -168,6 +167,7 @@ impl RecoveryScan {
 
     fn findings(&self, resolved: &ResolvedView, lone: &BTreeSet<Label>) -> BTreeMap<u64, Finding> {
         let mut findings: BTreeMap<u64, Finding> = BTreeMap::new();
+        let mut synced_on: BTreeMap<Label, Nodes> = BTreeMap::new();
         for (&node, Answer { items, .. }) in &self.answers {
             let items = items.iter().filter(|(item, _)| !lone.contains(&item.label));
             for &(item @ Item { label, replicated }, condition) in items {
@@ -180,8 +180,13 @@ impl RecoveryScan {
                 if label == finding.label {
                     finding.len = finding.len.max(resolved.standing_bytes(item));
                     finding.nodes.push(node);
-                    finding.copies +=
-                        if replicated == label.len { 2 } else { usize::from(condition == Condition::Synced) };
+                    if replicated == label.len {
+                        finding.copies = 2;
+                    } else if finding.copies < 2 && condition == Condition::Synced {
+                        let nodes = synced_on.entry(label).or_default();
+                        nodes.push(node);
+                        finding.copies = resolved.view.count_copies(nodes);
+                    }
                 }
             }
         }

@@ -66,13 +66,13 @@ impl Ingest {
         else {
             return Ok(false);
         };
-        let holders = inventory_poll.holders(source, end);
+        let (holders, coverage) = (inventory_poll.holders(source, end), inventory_poll.coverage());
         match holders.len() {
             // The inventory poll need not be conclusive, or after two losses no stream could end. What it may miss was
             // written by the very incarnation that asks, since a conclusive one has checked what that inherited.
-            0 => Ok(inventory_poll.has_heard_the_living(&seen.view().roster)),
-            // An earlier incarnation may have left a block on one node, which was never acknowledged.
-            1 => Ok(inventory_poll.uncertain().is_subset(&holders)),
+            0 => Ok(coverage.has_heard_the_living()),
+            // An earlier incarnation may have left a block on one host, which was never acknowledged.
+            _ if seen.view().can_spare(holders.iter().copied()) => Ok(coverage.proves_unreplicated(holders)),
             _ => Err(refusal().into()),
         }
     }
@@ -122,9 +122,7 @@ impl Ingest {
             return Some(false);
         }
         // Nothing beyond the gap was acknowledged, but a reader that began there may have had its output.
-        self.inventory_poll(seen, since)
-            .filter(|it| it.checks(source, found))?
-            .confirms(source, &seen.view().roster)
+        self.inventory_poll(seen, since).filter(|it| it.checks(source, found))?.confirms(source)
     }
 
     /// The same for whether `token` was never acknowledged.
@@ -132,13 +130,12 @@ impl Ingest {
         self.want_probe(seen, source, token, since);
         let inventory_poll =
             self.inventory_poll(seen, since).filter(|it| it.probes(source, token) && it.is_conclusive())?;
-        let holders = inventory_poll.holders(source, token);
+        let (holders, coverage) = (inventory_poll.holders(source, token), inventory_poll.coverage());
         match holders.len() {
             0 => Some(true),
-            1 if inventory_poll.uncertain().is_subset(&holders) || inventory_poll.is_lost(source, token) => {
-                Some(true)
-            }
-            1 if inventory_poll.missing().any(|node| seen.view().roster.is_alive(node)) => None,
+            _ if !seen.view().can_spare(holders.iter().copied()) => Some(false),
+            _ if coverage.proves_unreplicated(holders) || inventory_poll.is_lost(source, token) => Some(true),
+            _ if coverage.missing_alive().next().is_some() => None,
             _ => Some(false),
         }
     }

@@ -1,8 +1,6 @@
 //! The leader's part in an [inventory poll](crate::wire::inventory_poll).
 //!
-//! Acknowledged input is on two nodes, so an inventory poll shows all of it once all nodes but one have answered. A node that
-//! is in doubt may have lost its disk, so it counts as that one, unless every node has answered. A restarted source
-//! goes by the same rule in its recovery scan.
+//! An inventory poll shows all acknowledged input once its answers have enough [`Coverage`].
 //!
 //! One inventory poll runs at a time, and serves all who asked before it began.
 
@@ -19,9 +17,10 @@ use crate::controller::observed::Observed;
 use crate::controller::requests::Outcome;
 use crate::machine::ms;
 use crate::model::block::SourceId;
+use crate::model::coverage::Coverage;
 use crate::model::frames::input_width;
 use crate::model::resolved_view::ResolvedRun;
-use crate::model::view::{Adopted, Roster, Standing};
+use crate::model::view::{Adopted, View};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::request::Reply;
@@ -47,9 +46,9 @@ pub struct InventoryPoll {
     question: Question,
     /// The version of the roster. Any loss of a node's blocks shows there, so answers count only while it stands.
     roster: ViewVersion,
-    /// The nodes that may hold input and have not answered, and when each was last asked.
-    missing: BTreeMap<NodeId, Option<Time>>,
-    in_doubt: BTreeSet<NodeId>,
+    coverage: Coverage,
+    /// When each node was last asked.
+    asked: BTreeMap<NodeId, Time>,
     held: Stretches,
     replicated: Stretches,
     /// The holders of each probed token, and whether their copies are damaged.
@@ -79,16 +78,13 @@ impl Stretches {
 }
 
 impl InventoryPoll {
-    fn new(question: Question, roster: &Roster, roster_version: ViewVersion) -> InventoryPoll {
-        // The operator has accepted the loss of whatever only those that are written off may hold.
-        let counted = roster.iter().filter(|(_, member)| member.standing < Standing::WrittenOff);
-        let asked = counted.clone().filter(|&(node, member)| roster.is_alive(node) || member.is_awaited());
+    fn new(question: Question, view: &View) -> InventoryPoll {
         InventoryPoll {
             probed: question.probed.iter().map(|&token| (token, BTreeMap::new())).collect(),
             question,
-            roster: roster_version,
-            missing: asked.map(|(node, _)| (node, None)).collect(),
-            in_doubt: counted.filter(|(_, member)| member.doubt.is_some()).map(|(node, _)| node).collect(),
+            roster: view.roster.changed,
+            coverage: Coverage::new(view).without_write_offs(),
+            asked: BTreeMap::new(),
             held: Stretches::default(),
             replicated: Stretches::default(),
             omitted: BTreeMap::new(),
@@ -97,7 +93,7 @@ impl InventoryPoll {
     }
 
     fn record(&mut self, node: NodeId, answer: Answer) {
-        if answer.began == self.question.began && self.missing.remove(&node).is_some() {
+        if answer.began == self.question.began && self.coverage.record(node) {
             self.held.add(answer.held);
             self.replicated.add(answer.replicated);
             for (token, is_damaged) in answer.probed {
@@ -110,23 +106,13 @@ impl InventoryPoll {
         }
     }
 
-    pub fn missing(&self) -> impl Iterator<Item = NodeId> {
-        self.missing.keys().copied()
-    }
-
-    /// The nodes that may have had blocks which the answers do not show.
-    pub fn uncertain(&self) -> BTreeSet<NodeId> {
-        self.missing.keys().chain(&self.in_doubt).copied().collect()
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
     }
 
     /// Whether the answers show every acknowledged token that still exists.
     pub fn is_conclusive(&self) -> bool {
-        self.missing.len() <= 1 && (self.missing.is_empty() || self.uncertain().len() == 1)
-    }
-
-    /// Whether all live nodes but one have answered. After two losses, that may be all that can be learned.
-    pub fn has_heard_the_living(&self, roster: &Roster) -> bool {
-        self.missing.keys().filter(|&&node| roster.is_alive(node)).nth(1).is_none()
+        self.coverage.is_conclusive()
     }
 
     /// The first token from `known` on that no node has shown. No later one can have been acknowledged.
@@ -150,21 +136,20 @@ impl InventoryPoll {
 
     /// Whether every node has answered, and none has a sound copy of a token which it probes.
     pub fn is_lost(&self, source: SourceId, token: u64) -> bool {
-        self.missing.is_empty() && self.probed[&(source, token)].values().all(|&is_damaged| is_damaged)
+        self.coverage.has_heard_all() && self.probed[&(source, token)].values().all(|&is_damaged| is_damaged)
     }
 
     pub fn checks(&self, source: SourceId, claim: &Adopted) -> bool {
         self.question.claims.iter().any(|(theirs, checked)| *theirs == source && checked == claim)
     }
 
-    /// Whether a claim that it checks leaves out nothing that can be on two nodes. An honest scan leaves out only the
-    /// blocks of the one node that it missed, or damaged ones. `None` until the live nodes have answered.
-    pub fn confirms(&self, source: SourceId, roster: &Roster) -> Option<bool> {
+    /// Whether a claim that it checks leaves out nothing that can have been replicated. An honest scan leaves out only the
+    /// blocks of the one host that it missed, or damaged ones. `None` until the live nodes have answered.
+    pub fn confirms(&self, source: SourceId) -> Option<bool> {
         let Some(holders) = self.omitted.get(&source) else { return Some(true) };
-        let is_one_node = holders.len() == 1 && self.uncertain().iter().all(|it| holders.contains_key(it));
-        let are_lost = self.missing.is_empty() && holders.values().all(|&is_damaged| is_damaged);
-        let is_confirmed = is_one_node || are_lost;
-        (is_confirmed || !self.missing().any(|node| roster.is_alive(node))).then_some(is_confirmed)
+        let are_lost = self.coverage.has_heard_all() && holders.values().all(|&is_damaged| is_damaged);
+        let is_confirmed = are_lost || self.coverage.proves_unreplicated(holders.keys().copied());
+        (is_confirmed || self.coverage.missing_alive().next().is_none()).then_some(is_confirmed)
     }
 
     /// Whether the source has told a node that it waits for the cluster.
@@ -260,7 +245,7 @@ impl Ingest {
         if seen.now < since + INVENTORY_POLL_TIMEOUT {
             return Ok(None);
         }
-        let missing = self.inventory_polls.newest.iter().flat_map(InventoryPoll::missing);
+        let missing = self.inventory_polls.newest.iter().flat_map(|it| it.coverage.missing());
         let silent = Some(seen.names(missing)).filter(|names| !names.is_empty());
         Err(format!(
             "it is not known how much input was acknowledged, since no word has come from {}; try again when the \
@@ -291,7 +276,7 @@ impl Ingest {
             probed: to_probe.into_iter().collect(),
             claims: claims.collect(),
         };
-        self.inventory_polls.newest = Some(InventoryPoll::new(question, &view.roster, view.roster.changed));
+        self.inventory_polls.newest = Some(InventoryPoll::new(question, view));
     }
 
     /// Begins an inventory poll if one is wanted, and the last has had its answers.
@@ -299,7 +284,7 @@ impl Ingest {
         let (view, inventory_polls) = (&seen.log.draft.view, &mut self.inventory_polls);
         inventory_polls.newest.take_if(|inventory_poll| inventory_poll.roster != view.roster.changed);
         // Or a stream of requests would keep a slow inventory poll from ever ending.
-        let is_free = inventory_polls.newest.as_ref().is_none_or(|it| it.has_heard_the_living(&view.roster));
+        let is_free = inventory_polls.newest.as_ref().is_none_or(|it| it.coverage.has_heard_the_living());
         let is_wanted = std::mem::take(&mut inventory_polls.is_wanted);
         let to_probe = std::mem::take(&mut inventory_polls.to_probe);
         let claims = std::mem::take(&mut inventory_polls.claims);
@@ -313,11 +298,15 @@ impl Ingest {
         let (now, committed) = (seen.now, seen.log.committed.version());
         let newest = self.inventory_polls.newest.as_mut();
         let inventory_poll = newest.filter(|it| it.question.version <= committed)?;
+        if inventory_poll.asked.is_empty() {
+            // The draft may have been edited again, under the same version, since the poll was made.
+            inventory_poll.coverage = Coverage::new(seen.view()).without_write_offs();
+        }
         let mut links = Vec::new();
-        for (&node, asked) in &mut inventory_poll.missing {
-            let is_due = asked.is_none_or(|asked| now >= asked + RETRY_INTERVAL);
+        for node in inventory_poll.coverage.missing() {
+            let is_due = inventory_poll.asked.get(&node).is_none_or(|&asked| now >= asked + RETRY_INTERVAL);
             if let Some(link) = seen.membership.detector().link(node).filter(|_| is_due) {
-                *asked = Some(now);
+                inventory_poll.asked.insert(node, now);
                 links.push(link);
             }
         }
@@ -343,7 +332,7 @@ mod tests {
     use retune_graph::Position;
 
     use super::*;
-    use crate::model::view::{Doubt, Member, Profile, RunId, State};
+    use crate::model::view::{Doubt, Member, Profile, Roster, RunId, Standing, State};
 
     const DOUBT: Option<Doubt> =
         Some(Doubt { version: ViewVersion(2), limit: Position(100), has_restarted: true });
@@ -361,7 +350,9 @@ mod tests {
             probed: vec![(0, 22), (0, 25), (0, 30)],
             claims: Vec::new(),
         };
-        let mut inventory_poll = InventoryPoll::new(question, roster, ViewVersion(1));
+        let mut view = View::default();
+        *view.roster.edit(ViewVersion(1)) = roster.clone();
+        let mut inventory_poll = InventoryPoll::new(question, &view);
         for &node in nodes {
             inventory_poll.record(NodeId(node), Answer { began: ms(5), ..Answer::default() });
         }
@@ -389,7 +380,7 @@ mod tests {
                 let omitted = holders.iter().filter(|it| it.0 == node).map(|it| (0, it.1)).collect();
                 inventory_poll.record(NodeId(node), Answer { began: ms(5), omitted, ..Answer::default() });
             }
-            inventory_poll.confirms(0, roster)
+            inventory_poll.confirms(0)
         };
         let mut roster = four_nodes();
         assert_eq!(confirms(&roster, &[3], &[]), Some(true));
@@ -414,6 +405,6 @@ mod tests {
         }
         assert_eq!([5, 10, 35].map(|known| inventory_poll.extent(0, known)), [5, 30, 35]);
         assert_eq!([22, 25, 30].map(|token| inventory_poll.holders(0, token).len()), [2, 1, 0]);
-        assert_eq!(inventory_poll.uncertain(), [NodeId(2), NodeId(3)].into());
+        assert!(inventory_poll.coverage.missing().eq([NodeId(2), NodeId(3)]));
     }
 }

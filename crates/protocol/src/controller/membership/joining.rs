@@ -20,6 +20,7 @@ pub fn judge_join(
     link: Link,
     profile: Profile,
     boot: u64,
+    predecessor: Option<u64>,
     is_fresh: bool,
 ) -> Option<Joining> {
     let roster = &seen.view().roster;
@@ -42,9 +43,19 @@ pub fn judge_join(
         Some(old) if old.standing == Standing::Expelled => return None,
         _ => {}
     }
-    tracing::info!(node = profile.name, address = profile.address, restarted = old.is_some(), "joined");
-    // It may have come back with an old or empty disk, and there is no telling.
-    let doubt = old.as_ref().filter(|old| old.is_relied_on()).and_then(|_| new_doubt(seen, true));
+    let is_disk_proven = old.as_ref().is_some_and(|old| Some(old.boot) == predecessor);
+    tracing::info!(
+        node = profile.name,
+        address = profile.address,
+        restarted = old.is_some(),
+        is_disk_proven,
+        "joined"
+    );
+    // Without proof it may have come back with an old or empty disk. A proof says nothing of earlier restarts.
+    let may_have_lost_blocks = |old: &&Member| {
+        old.is_relied_on() && (!is_disk_proven || old.doubt.is_some_and(|doubt| doubt.has_restarted))
+    };
+    let doubt = old.as_ref().filter(may_have_lost_blocks).and_then(|_| new_doubt(seen, true));
     let shrunk = match old {
         Some(old) if profile.memory_bytes < old.profile.memory_bytes => seen.log.next(),
         old => old.map_or(ViewVersion(0), |old| old.shrunk),

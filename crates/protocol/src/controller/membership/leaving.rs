@@ -70,7 +70,8 @@ pub fn next_drain_step(seen: Observed, node: NodeId) -> Result<DrainStep, Reques
             // Every block is now on a node in service. But one that got it as a copy may have reported before
             // that, so all are asked once more, under a new roster, whether their blocks are on two such nodes.
             // That roster must change nothing else, or there are new blocks to hand over under it.
-            let has_news = view.roster.0.iter().any(|member| member.changed == view.roster.changed);
+            let has_news = view.spread.changed == view.roster.changed
+                || view.roster.0.iter().any(|member| member.changed == view.roster.changed);
             if seen.membership.handed_over != view.roster.changed || has_news {
                 DrainStep::AskAgain
             } else {
@@ -100,10 +101,12 @@ pub fn standing_once_forgotten(
     Ok(asked.max(member.standing))
 }
 
-/// Whether a `forget` that came at that time should wait, since this node alone is lost and repair is under way.
+/// Whether a `forget` that came at that time should wait, since only this node or its host is lost and repair is under way.
 pub fn may_wait_for_repair(seen: Observed, node: NodeId, arrived: Time) -> bool {
     let roster = &seen.view().roster;
-    roster[node].is_awaited() && roster.in_doubt().eq([node]) && seen.now < arrived + FORGET_TIMEOUT
+    roster[node].is_awaited()
+        && seen.view().can_spare(roster.in_doubt())
+        && seen.now < arrived + FORGET_TIMEOUT
 }
 
 /// An operator may scrap the disk of a node that is forgotten, so it takes the others' word that they have all
@@ -112,7 +115,8 @@ fn check_dispensable(seen: Observed, node: NodeId) -> Result<(), RequestError> {
     let roster = &seen.view().roster;
     let (what, why) = if roster[node].is_awaited() && !is_all_input_freed(seen) {
         let is_unreadable = |&it: &NodeId| seen.report(it).is_some_and(|it| it.unreadable_copies > 0);
-        let why = if let Some(other) = roster.in_doubt().find(|&other| other != node) {
+        let why = if let Some(other) = roster.in_doubt().find(|&other| !seen.view().can_spare([node, other]))
+        {
             format!("{} also went down or restarted", roster.name(other))
         } else if let Some(other) = roster.alive().find(|&other| seen.is_quiet(other)) {
             format!("{} is silent too", roster.name(other))

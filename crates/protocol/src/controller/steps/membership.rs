@@ -8,12 +8,13 @@ use retune_compiler::NodeId;
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_for_node;
 use crate::controller::log::edit;
-use crate::controller::membership::doubts::{new_doubt, settled_doubts};
+use crate::controller::membership::doubts::{narrower_doubt_limit, new_doubt, settled_doubts};
 use crate::controller::membership::failed_disks::failed_disks;
+use crate::controller::membership::hosts::separation_changes;
 use crate::controller::membership::joining::{Joining, judge_join};
 use crate::controller::membership::leaving::{DrainStep, next_drain_step, standing_once_forgotten};
 use crate::controller::observed::observed;
-use crate::model::view::{Member, Profile, Standing, State};
+use crate::model::view::{Member, Profile, Separation, Standing, State};
 use crate::wire::bounds::Checked;
 use crate::wire::report::NodeReport;
 use crate::wire::request::{Request, RequestError};
@@ -32,6 +33,7 @@ impl Controller {
         link: Link,
         profile: Profile,
         boot: u64,
+        predecessor: Option<u64>,
         is_fresh: bool,
     ) -> Option<NodeId> {
         if self.membership.needs_room(&self.view().roster, &profile)
@@ -43,8 +45,15 @@ impl Controller {
             );
             return None;
         }
-        let Joining { node, new_process } = judge_join(self.observed(), link, profile, boot, is_fresh)?;
+        let Joining { node, new_process } =
+            judge_join(self.observed(), link, profile, boot, predecessor, is_fresh)?;
         if let Some(member) = new_process {
+            // A node that has moved may share blocks with the nodes of its new host.
+            let has_moved =
+                self.view().roster.get(node).is_some_and(|old| old.profile.host != member.profile.host);
+            if has_moved && self.view().spread.of(node) != Separation::Waived {
+                self.set_separation(node, Separation::Required);
+            }
             let members = &mut edit!(self, roster).0;
             match members.get_mut(node.0 as usize) {
                 Some(place) => *place = member,
@@ -52,6 +61,8 @@ impl Controller {
             }
             self.unseat(node);
             self.membership.restarted(self.now, node);
+            // This saves a commit, and a run that is submitted at once is under the rule from its first block.
+            self.review_hosts();
         }
         self.membership.connected(self.now, node, link);
         Some(node)
@@ -109,6 +120,21 @@ impl Controller {
         }
         self.name_chairs();
         self.clear_doubts();
+        self.review_hosts();
+    }
+
+    fn review_hosts(&mut self) {
+        for (node, separation) in separation_changes(self.observed()) {
+            self.set_separation(node, separation);
+        }
+    }
+
+    fn set_separation(&mut self, node: NodeId, separation: Separation) {
+        let (version, view) = (self.log.next(), &mut self.log.draft.view);
+        if view.run.is_some() {
+            tracing::info!(node = view.roster.name(node), ?separation, "the rule of two hosts has changed");
+        }
+        view.set_separation(node, separation, version);
     }
 
     fn mark_down(&mut self, node: NodeId) {
@@ -124,6 +150,10 @@ impl Controller {
     }
 
     fn clear_doubts(&mut self) {
+        if let Some(limit) = narrower_doubt_limit(self.observed()) {
+            let doubts = edit!(self, roster).0.iter_mut().filter_map(|member| member.doubt.as_mut());
+            doubts.for_each(|doubt| doubt.limit = doubt.limit.min(limit));
+        }
         for node in settled_doubts(self.observed()) {
             edit!(self, roster)[node].doubt = None;
         }
@@ -252,7 +282,13 @@ mod tests {
         }
 
         fn join(&mut self, link: u64, profile: Profile, boot: u64) {
-            let join = Message::Join { profile, boot, have: Head::default(), remembered: Head::default() };
+            let join = Message::Join {
+                profile,
+                boot,
+                predecessor: None,
+                have: Head::default(),
+                remembered: Head::default(),
+            };
             self.0.receive(Time::ZERO, Link::Caller(link), join, Bytes::new());
             self.commit();
         }
@@ -342,7 +378,7 @@ mod tests {
         let profile = cluster.0.view().roster[N0].profile.clone();
         let have = cluster.0.log.committed.head();
         cluster.join(7, profile.clone(), 2);
-        let join = Message::Join { profile, boot: 1, have, remembered: have };
+        let join = Message::Join { profile, boot: 1, predecessor: None, have, remembered: have };
         cluster.0.receive(Time::ZERO, Link::Caller(8), join.clone(), Bytes::new());
         assert_eq!(cluster.0.view().roster[N0].boot, 2);
 

@@ -63,6 +63,11 @@ impl Adoptions {
         self.0.last().map_or(0, |(_, adopted)| adopted.extent)
     }
 
+    /// The token after all that the newest found, gaps included. No block of an earlier one stands beyond it.
+    pub(crate) fn reach(&self) -> u64 {
+        self.0.last().map_or(0, |(_, adopted)| adopted.reach())
+    }
+
     /// The token after those that the newest found from `start` on, without a gap.
     pub(crate) fn found_until(&self, start: u64) -> u64 {
         self.0.last().map_or(start, |(_, adopted)| adopted.first_missing(start))

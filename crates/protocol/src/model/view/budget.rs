@@ -68,6 +68,7 @@ impl View {
         let View {
             lineage,
             roster,
+            spread,
             run,
             amendments,
             plans,
@@ -100,7 +101,7 @@ impl View {
         }
         at_most(
             "the size of the rest of the view",
-            encoded_bytes(&(lineage, marks, is_stopping, history_subscriptions)),
+            encoded_bytes(&(lineage, spread, marks, is_stopping, history_subscriptions)),
             MAX_OTHER_BYTES,
         )
     }

@@ -2,7 +2,10 @@
 //! another release's entries could be misread without any error.
 
 /// Raise it with any change to how a section is encoded. The first format had no mark.
-const FORMAT: u8 = 9;
+const FORMAT: u8 = 10;
+/// Format 9 only lacks some sections, whose defaults assume nothing. Its release must refuse our stores: it would
+/// acknowledge blocks on one host, and leave the [`Spread`](super::Spread) saying that none were.
+const OLDEST_FORMAT: u8 = 9;
 const KEY: &str = "format";
 
 #[derive(Debug, thiserror::Error)]
@@ -16,9 +19,11 @@ pub(super) fn entry() -> (String, Vec<u8>) {
     (KEY.into(), vec![FORMAT])
 }
 
-/// Fails unless the control store that has these entries is empty, or in this release's format.
+/// Fails unless the control store that has these entries is empty, or in a format that this release reads.
 pub fn check_format(entries: &[(String, Vec<u8>)]) -> Result<(), OtherFormat> {
-    (entries.is_empty() || entries.contains(&entry())).then_some(()).ok_or(OtherFormat)
+    let is_readable =
+        |(key, value): &(String, Vec<u8>)| key == KEY && matches!(value[..], [OLDEST_FORMAT..=FORMAT]);
+    (entries.is_empty() || entries.iter().any(is_readable)).then_some(()).ok_or(OtherFormat)
 }
 
 #[cfg(test)]
@@ -35,5 +40,11 @@ mod tests {
         assert!(check_format(&[]).is_ok() && check_format(&entries).is_ok());
         entries.retain(|(key, _)| key != KEY);
         assert!(check_format(&entries).is_err());
+    }
+
+    #[test]
+    fn the_format_of_the_first_release_is_read_but_no_earlier_or_later_one() {
+        let is_read = |format| check_format(&[(KEY.into(), vec![format])]).is_ok();
+        assert_eq!([8, 9, FORMAT, FORMAT + 1].map(is_read), [false, true, true, false]);
     }
 }

@@ -6,8 +6,6 @@
 //! A juror that has restarted never votes again, so nothing relies on a disk. Nor does anybody take its seat.
 //! A source that is short of jurors begins a new incarnation. Its recovery scan is the handover, since it must repeat all that stands.
 
-use std::collections::BTreeMap;
-
 use retune_compiler::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -43,11 +41,7 @@ impl Jury {
         let mut nodes = Vec::from_iter(roster.alive());
         let first = source * MAX_JURORS % nodes.len().max(1);
         nodes.rotate_left(first);
-        let mut seen = BTreeMap::new();
-        nodes.sort_by_cached_key(|&node| {
-            let neighbours = seen.entry(&roster[node].profile.host).and_modify(|it| *it += 1).or_insert(0);
-            (!roster.serves(node), *neighbours)
-        });
+        roster.interleave_hosts(&mut nodes);
         let of_size =
             |size| Jury { seats: nodes.iter().take(size).map(|&it| (it, true)).collect(), chair: None };
         // Of equals the last is taken. Four wait for more votes than three, and by themselves can spare no more.
@@ -113,7 +107,7 @@ impl Jury {
     }
 
     /// Whether a new one could lose more, and a recovery scan would wait for nobody. The next loss may come when there is no
-    /// controller, or be that of a whole host, after which no recovery scan can end.
+    /// controller, and a renewal needs one.
     pub(crate) fn is_worth_renewing(&self, roster: &Roster, source: SourceId) -> bool {
         roster.in_doubt().next().is_none()
             && roster.alive().nth(MIN_JURORS - 1).is_some()

@@ -15,6 +15,7 @@ mod program;
 mod request_log;
 mod roster;
 mod run;
+mod spread;
 mod table_hash;
 mod term_history;
 
@@ -40,6 +41,7 @@ pub use program::*;
 pub use request_log::*;
 pub use roster::*;
 pub use run::*;
+pub use spread::*;
 pub use term_history::*;
 
 /// A part of the view that is stored and sent only when it changes.
@@ -131,6 +133,7 @@ macro_rules! sections {
 sections! {
     lineage: TermHistory,
     roster: Roster,
+    spread: Spread,
     run: Option<Run>,
     amendments: Amendments,
     plans: Plans,

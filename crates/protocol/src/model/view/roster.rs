@@ -1,5 +1,6 @@
 //! The nodes of a cluster, and how far each is believed.
 
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
 use retune_compiler::NodeId;
@@ -71,7 +72,8 @@ pub struct Doubt {
     pub version: ViewVersion,
     /// It can have had nothing beyond this.
     pub limit: Position,
-    /// Whether another process has taken its place. If not, it still has all that it had, should it come back.
+    /// Whether another process has taken its place, with no proof that the disk is current. If not, it still has all
+    /// that it had, should it come back.
     pub has_restarted: bool,
 }
 
@@ -192,6 +194,15 @@ impl Roster {
 
     pub fn share_a_host(&self, a: NodeId, b: NodeId) -> bool {
         self.get(a).zip(self.get(b)).is_some_and(|(a, b)| a.profile.host == b.profile.host)
+    }
+
+    /// Sorts `nodes` so that those in service come first, and hosts take turns. They keep their order otherwise.
+    pub(crate) fn interleave_hosts(&self, nodes: &mut [NodeId]) {
+        let mut seen = BTreeMap::new();
+        nodes.sort_by_cached_key(|&node| {
+            let neighbours = seen.entry(&self[node].profile.host).and_modify(|it| *it += 1).or_insert(0);
+            (!self.serves(node), *neighbours)
+        });
     }
 
     /// Dates the members that differ from those of `old`.

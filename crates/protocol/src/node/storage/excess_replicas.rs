@@ -166,7 +166,7 @@ impl ExcessReplicas {
             let others = || candidates.iter().copied().filter(|&node| node != receipt.holder.node);
             let holders: Nodes = others().filter(|node| suspect.holders.contains(node)).collect();
             let keepers = best_pair(&agent.view().roster, &holders, &candidates)
-                .filter(|_| !is_preferred(agent, &candidates));
+                .filter(|&[a, b]| agent.view().may_pair(a, b) && !is_preferred(agent, &candidates));
             let is_needed = candidates.contains(&receipt.holder.node)
                 && others().all(|node| suspect.answered.contains(&node));
             match keepers {

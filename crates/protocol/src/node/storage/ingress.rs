@@ -19,6 +19,14 @@ const UNSEEN_INCARNATIONS: u32 = 16;
 /// Blocks that wait for a slow disk are better left at their sources, from where they can go elsewhere.
 const MAX_WRITE_QUEUE: usize = 128 << 20;
 
+/// A recovery scan by an incarnation that the node has yet to hear of. The source often has that view first.
+pub(super) struct EarlyScan {
+    run: RunId,
+    source: SourceId,
+    incarnation: Incarnation,
+    from_frame: u64,
+}
+
 impl Storage {
     /// Whether the view has a use for blocks under this key.
     pub(super) fn is_wanted(&self, cx: &Context, label: Label) -> bool {
@@ -238,6 +246,15 @@ impl Storage {
         }
     }
 
+    /// Tries again the scans that were ahead of our view.
+    pub(super) fn resume_scans(&mut self, cx: &mut Context) {
+        for (from, EarlyScan { run, source, incarnation, from_frame }) in
+            std::mem::take(&mut self.early_scans)
+        {
+            self.scan(cx, from, run, source, incarnation, from_frame);
+        }
+    }
+
     pub(super) fn scan(
         &mut self,
         cx: &mut Context,
@@ -247,10 +264,11 @@ impl Storage {
         incarnation: Incarnation,
         from_frame: u64,
     ) {
-        // An incarnation that the controller never gave out would fence every real one. A real one asks again.
+        // An incarnation that the controller never gave out would fence every real one, so the scan waits for the view.
         let is_known =
             cx.agent.view().sources.get(source).is_some_and(|entry| incarnation <= entry.incarnation);
         let Some(receipt) = cx.receipt().filter(|_| cx.is_current(run) && is_known) else {
+            self.early_scans.insert(from, EarlyScan { run, source, incarnation, from_frame });
             return;
         };
         let fence = self.fences.entry(source).or_default();

@@ -20,6 +20,8 @@ pub(super) struct Juror {
     records: BTreeMap<SourceId, Record>,
     /// Of all records together.
     blocks: usize,
+    /// The frame after the last that has had a vote.
+    voted_until: u64,
 }
 
 /// Of one incarnation.
@@ -51,6 +53,7 @@ impl Juror {
         };
         self.blocks -= record.blocks.len();
         if is_consistent {
+            self.voted_until = self.voted_until.max(frame + 1);
             record.blocks.insert(frame, (label, plain.map(blake3::hash)));
         }
         if record.blocks.len() > MAX_OPEN_BALLOTS as usize {
@@ -58,6 +61,10 @@ impl Juror {
         }
         self.blocks += record.blocks.len();
         is_consistent
+    }
+
+    pub fn voted_until(&self) -> u64 {
+        self.voted_until
     }
 
     /// No node votes for a frame that is freed.

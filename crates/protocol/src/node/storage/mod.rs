@@ -41,6 +41,7 @@ pub use self::excess_replicas::RELEASE_TIMEOUT;
 use self::excess_replicas::{ExcessReplicas, Keeper};
 use self::fetches::Fetches;
 use self::grant_queue::GrantQueue;
+use self::ingress::EarlyScan;
 use self::inventory_poll::Respondent;
 use self::juror::Juror;
 use self::repair::Repair;
@@ -71,6 +72,8 @@ pub(super) struct Storage {
     largest_block_bytes: usize,
     /// The highest incarnation that has scanned us, for each source.
     fences: BTreeMap<SourceId, Incarnation>,
+    /// At most one for each caller.
+    early_scans: BTreeMap<Link, EarlyScan>,
     juror: Juror,
     respondent: Respondent,
     receipt_key: ReceiptKey,
@@ -99,6 +102,7 @@ impl Storage {
             disk_reserve: DiskReserve::default(),
             largest_block_bytes: 0,
             fences: BTreeMap::new(),
+            early_scans: BTreeMap::new(),
             juror: Juror::default(),
             respondent: Respondent::default(),
             receipt_key: ReceiptKey::default(),
@@ -291,6 +295,7 @@ impl Storage {
             let run = cx.agent.resolved.run.as_ref();
             self.largest_block_bytes = run.map_or(0, |run| largest_block_bytes(&run.graph, &view.sources));
             self.free_overruled(cx, if is_new_run { &[] } else { &old.sources });
+            self.resume_scans(cx);
         }
         self.resume_offers(cx, room);
         if is_new_run
@@ -316,6 +321,7 @@ impl Storage {
     pub fn lost_caller(&mut self, link: Link) {
         self.grant_queue.lost(link);
         self.deferred.lost(link);
+        self.early_scans.remove(&link);
         self.fetches.lost(link);
     }
 
@@ -357,11 +363,13 @@ impl Storage {
     pub fn fill_report(&mut self, agent: &Agent, report: &mut NodeReport) {
         let index = &self.block_index;
         (report.repaired, report.single_copies) = self.repair.report(agent, index);
+        report.needs_waiver = self.repair.needs_waiver(agent.now);
         report.blocks = index.held.len() as u64;
         if self.disk.is_out_of_reach() {
             report.single_copies += report.blocks;
         }
         report.newest_frame = index.newest_frame();
+        report.voted_until = self.juror.voted_until();
         report.unreadable_copies = index.quarantine().items().count() as u64;
         report.saved_bytes = index.saved_bytes();
         report.stored_bytes = index.held_bytes;

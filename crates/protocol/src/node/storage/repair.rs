@@ -17,7 +17,7 @@ use crate::machine::ms;
 use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::model::view::State;
 use crate::node::send_budget::SendBudget;
-use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
+use crate::settings::{MAX_ITEMS_PER_TICK, OTHER_HOST_TIMEOUT, RETRY_INTERVAL};
 use crate::token_bucket::TokenBucket;
 use crate::{Link, Message, Nodes, Time, ViewVersion};
 
@@ -48,6 +48,8 @@ pub(super) struct Repair {
     /// Limits the rate of the copies that hold up no output.
     bandwidth: TokenBucket,
     repaired: ViewVersion,
+    /// Since when `repaired` has waited only for blocks whose partners are on our own host.
+    stranded_since: Option<Time>,
 }
 
 impl Default for Repair {
@@ -60,6 +62,7 @@ impl Default for Repair {
             backoff: Backoff::default(),
             bandwidth: TokenBucket::new(BYTES_PER_SECOND, BURST),
             repaired: ViewVersion(0),
+            stranded_since: None,
         }
     }
 }
@@ -104,9 +107,16 @@ fn is_needlessly_near(agent: &Agent, node: NodeId, candidates: &[NodeId]) -> boo
     is_near(node) && !candidates.iter().all(|&it| is_near(it))
 }
 
-/// The same, if we are a candidate. Any other holder only hands its copy over, and any candidate will do for that.
+/// Whether a copy on `node` counts as a second one beside ours.
+fn may_pair(agent: &Agent, node: NodeId) -> bool {
+    agent.me.is_some_and(|me| agent.view().may_pair(me, node))
+}
+
+/// Whether a copy on `node` will not do, because of its host. A holder that is no candidate only hands its copy over,
+/// and any candidate that it may pair with will do for that.
 fn is_too_near(agent: &Agent, node: NodeId, candidates: &[NodeId]) -> bool {
-    agent.me.is_some_and(|me| candidates.contains(&me)) && is_needlessly_near(agent, node, candidates)
+    let is_candidate = agent.me.is_some_and(|me| candidates.contains(&me));
+    !may_pair(agent, node) || (is_candidate && is_needlessly_near(agent, node, candidates))
 }
 
 fn is_safe(agent: &Agent, held: &Held, candidates: &[NodeId]) -> bool {
@@ -119,7 +129,9 @@ fn is_safe(agent: &Agent, held: &Held, candidates: &[NodeId]) -> bool {
 fn can_settle(agent: &Agent, held: &Held, partner: NodeId) -> bool {
     let roster = &agent.view().roster;
     let is_awaited = roster[partner].state == State::Draining && held.arrived < roster[partner].changed;
-    agent.me.is_some_and(|me| roster.serves(me)) && (roster.serves(partner) || is_awaited)
+    agent.me.is_some_and(|me| roster.serves(me))
+        && (roster.serves(partner) || is_awaited)
+        && may_pair(agent, partner)
 }
 
 /// Whether nobody can compute from the block until it is repaired.
@@ -404,9 +416,14 @@ impl Repair {
         // The controller counts the copies of tables and snapshots itself.
         let unreadable =
             block_index.quarantine().items().filter(|item| frame(item.label.key).is_some()).count();
-        if unreadable == 0 && under_repair().all(|held| held.arrived >= roster || is_double(held)) {
+        let older = || under_repair().filter(|held| held.arrived < roster);
+        let are_double = unreadable == 0 && older().all(is_double);
+        let is_stranded =
+            are_double && older().any(|held| held.live_partner(agent).is_some_and(|it| !may_pair(agent, it)));
+        if are_double && !is_stranded {
             self.repaired = roster;
         }
+        self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(agent.now));
         let is_overdue = |held: &&Held| held.item.replicated > 0 || held.arrived < roster;
         let is_single = |held: &&Held| {
             let candidates =
@@ -415,6 +432,11 @@ impl Repair {
         };
         let singles = under_repair().filter(is_overdue).filter(is_single).count();
         (self.repaired, (singles + unreadable) as u64)
+    }
+
+    /// Whether repair has long been held up only by the rule of two hosts, as of the last report.
+    pub fn needs_waiver(&self, now: Time) -> bool {
+        self.stranded_since.is_some_and(|since| now > since + OTHER_HOST_TIMEOUT)
     }
 }
 

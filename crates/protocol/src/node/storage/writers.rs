@@ -141,6 +141,7 @@ impl Storage {
         }
         let newest = receipts[0].receipt.roster.max(receipts[1].receipt.roster);
         if newest <= roster.changed
+            && cx.agent.view().may_pair(holders[0].node, holders[1].node)
             && holders.iter().all(|&it| roster.vouches_for(it) && roster.serves(it.node))
         {
             self.replicated(cx, label, holders);

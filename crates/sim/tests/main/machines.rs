@@ -1,0 +1,142 @@
+//! A machine dies with its nodes and its clients. Standbys take over from its sources, and no operator helps them.
+
+use std::time::Duration;
+
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Outage, Return, Scenario, Tally, Target, open_bug};
+
+use crate::control::steady_stream;
+use crate::holds;
+
+const RESTART_SOURCE: Fault = Fault::RestartSource { feed: 0, contradicts: true, zombie: None };
+
+fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds)
+}
+
+fn lose(of: Target, outage: Outage, lasting: Option<f64>) -> Fault {
+    Fault::LoseMachine { of, outage, duration: lasting.map(seconds) }
+}
+
+fn crash(node: usize, has_power: bool, lasting: f64) -> Fault {
+    Fault::Crash { target: Target::Node(node), has_power, disk: Return::Intact, duration: seconds(lasting) }
+}
+
+/// Runs `nodes` with `neighbours` on each machine, under faults that come so many seconds in. In every other seed the
+/// sources have only the right to feed.
+fn run((nodes, neighbours): (usize, usize), seeds: u64, faults: &[(f64, Fault)]) -> Tally {
+    let faults = Vec::from_iter(faults.iter().map(|&(at, fault)| (When::After(seconds(at)), fault)));
+    holds(0..seeds, |seed| Scenario {
+        neighbours,
+        trusts_sources: seed % 2 == 0,
+        ..steady_stream(seed, nodes, &faults)
+    })
+}
+
+/// The same, for faults that take a machine away in every seed.
+fn survives(layout: (usize, usize), seeds: u64, faults: &[(f64, Fault)]) -> Tally {
+    let tally = run(layout, seeds, faults);
+    assert!(tally.machines_lost >= seeds && tally.forgets == 0);
+    tally
+}
+
+#[test]
+fn the_last_of_two_machines_goes_on_alone() {
+    for outage in [Outage::Crash, Outage::PowerLoss] {
+        let took = survives((4, 2), 8, &[(2.0, lose(Target::Source(0), outage, None))]).longest_takeover;
+        assert!(!took.is_zero() && took < seconds(5.0), "{outage:?}: the standby waited {took:?}");
+    }
+}
+
+#[test]
+fn a_second_machine_may_die_once_the_blocks_of_the_first_have_been_copied() {
+    let faults = [
+        (0.5, Fault::StopReading(0, seconds(14.0))),
+        (2.0, lose(Target::Node(0), Outage::Crash, None)),
+        (12.0, lose(Target::Node(2), Outage::Crash, None)),
+        (12.01, RESTART_SOURCE),
+    ];
+    survives((6, 2), 8, &faults);
+}
+
+#[test]
+fn a_source_that_is_cut_off_with_its_machine_has_nothing_acknowledged_there() {
+    for layout in [(4, 2), (6, 2), (6, 3)] {
+        let cut = lose(Target::Source(0), Outage::CutOff, Some(15.0));
+        let took = survives(layout, 8, &[(2.0, cut)]).longest_takeover;
+
+        assert!(took < seconds(14.0), "the standby waited {took:?} for the machine");
+    }
+}
+
+/// While the other machine can store nothing, blocks are acknowledged on the first alone. Then the first goes away.
+#[test]
+fn a_standby_waits_for_a_machine_that_has_acknowledged_blocks_alone() {
+    let while_away = [(1.0, lose(Target::Node(2), Outage::CutOff, Some(6.0)))];
+    let while_full = [2, 3].map(|node| (1.0, Fault::FullDisk(node, seconds(6.0))));
+    for cause in [&while_away[..], &while_full] {
+        let then = [(6.9, lose(Target::Node(0), Outage::Crash, Some(15.0))), (6.91, RESTART_SOURCE)];
+        let took = survives((4, 2), 8, &[cause, &then].concat()).longest_takeover;
+        assert!(took > seconds(14.0), "no standby had to wait");
+    }
+}
+
+#[test]
+fn a_node_may_move_to_the_machine_that_has_the_other_copies_of_its_blocks() {
+    for dies_at in [3.2, 3.6, 8.0] {
+        let faults = [
+            (0.5, Fault::StopReading(0, seconds(10.0))),
+            (3.0, Fault::MoveNode { node: 2, machine: 0 }),
+            (dies_at, lose(Target::Node(0), Outage::Crash, (dies_at < 8.0).then_some(8.0))),
+            (dies_at + 0.01, RESTART_SOURCE),
+        ];
+        survives((6, 2), 6, &faults);
+    }
+}
+
+/// Node 0 is away for 25 s from the first second, and node 1 restarts as it goes. Returns how long a source has to
+/// wait that restarts so many seconds in.
+fn wait_beside_a_restart(has_power: bool, source_restarts_at: f64) -> Duration {
+    let faults =
+        [(1.0, crash(0, true, 25.0)), (1.0, crash(1, has_power, 0.2)), (source_restarts_at, RESTART_SOURCE)];
+    run((6, 1), 8, &faults).longest_takeover
+}
+
+#[test]
+fn a_source_goes_on_beside_a_dead_node_although_the_process_of_another_has_restarted() {
+    let took = wait_beside_a_restart(true, 1.0);
+    assert!(took < seconds(5.0), "a source waited {took:?}");
+}
+
+#[test]
+fn a_source_goes_on_beside_a_dead_node_once_all_that_came_before_a_reboot_has_been_read() {
+    let took = wait_beside_a_restart(false, 10.0);
+    assert!(took < seconds(5.0), "a source waited {took:?}");
+}
+
+#[test]
+fn a_source_goes_on_beside_a_dead_node_although_it_went_down_in_a_reboot() {
+    let took = wait_beside_a_restart(false, 1.0);
+    open_bug("C34", || assert!(took < seconds(5.0), "a source waited {took:?}"));
+}
+
+#[test]
+fn a_damaged_block_is_passed_over_if_the_only_dead_node_shares_its_machine() {
+    // Only node 1 can store anything, so its new blocks are not acknowledged, and only such blocks can rot.
+    let mut faults = Vec::from_iter((2..6).map(|node| (1.0, Fault::FullDisk(node, seconds(0.9)))));
+    faults.extend([(1.0, crash(0, true, 60.0)), (1.7, crash(1, true, 0.2))]);
+    faults.extend([(1.71, Fault::FlipBits(1)); 6]);
+    faults.push((1.72, RESTART_SOURCE));
+    // It takes ten seconds of failed reads before a block counts as damaged.
+    let took = run((6, 2), 8, &faults).longest_takeover;
+    assert!((seconds(10.0)..seconds(40.0)).contains(&took), "the slowest source waited {took:?}");
+}
+
+#[test]
+fn machines_may_fail_beside_any_other_faults() {
+    let drawn = (0..).map(|seed| Scenario::draw(seed, Some([4, 5, 6, 9][seed as usize / 2 % 4])));
+    let scenarios =
+        Vec::from_iter(drawn.filter(|it| !it.is_calm).take(60).map(Scenario::with_machine_faults));
+    let tally = holds(0..60, |index| scenarios[index as usize].clone());
+    assert!(tally.machines_lost > tally.seeds / 2);
+}

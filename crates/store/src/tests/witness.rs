@@ -1,0 +1,93 @@
+//! A witness vouches for a store only if that has all that the last process synced.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use super::record;
+use crate::{Store, Witness};
+
+struct Machine(tempfile::TempDir);
+
+impl Machine {
+    fn new() -> Machine {
+        Machine(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Returns the store, and the earlier process whose records it is proven to have.
+    fn start(&self, writer: u64) -> (Store, Option<u64>) {
+        let mut store = Store::open(&self.path("store"), 1 << 26).unwrap().0;
+        let proven =
+            store.attach_witness(Witness::open(&self.path("memory"), &self.path("store"), writer).unwrap());
+        (store, proven)
+    }
+}
+
+#[test]
+fn each_process_is_proven_to_the_next_however_much_it_wrote() {
+    let machine = Machine::new();
+    // Forty groups fill several journals.
+    for (writer, groups) in (0u64..).zip([0, 1, 0, 40, 0]) {
+        let (mut store, proven) = machine.start(writer);
+        assert_eq!(proven, writer.checked_sub(1));
+        (0..groups).for_each(|label| store.write(&[record(label, 100, label)]).unwrap());
+        store.free(&record(0, 100, 0).label);
+    }
+}
+
+#[test]
+fn a_store_that_lacks_only_the_last_record_is_not_proven() {
+    let last = record(2, 100, 2);
+    for harm in ["old copy", "emptied", "last payload changed", "reboot"] {
+        let machine = Machine::new();
+        let (mut store, path) = (machine.start(1).0, machine.path("store/blocks"));
+        store.write(&[record(1, 100, 1)]).unwrap();
+        let old = fs::read(&path).unwrap();
+        store.write(std::slice::from_ref(&last)).unwrap();
+        drop(store);
+        match harm {
+            "old copy" => fs::write(&path, old).unwrap(),
+            "emptied" => fs::remove_file(&path).unwrap(),
+            "reboot" => fs::remove_dir_all(machine.path("memory")).unwrap(),
+            _ => {
+                let mut bytes = fs::read(&path).unwrap();
+                let at = bytes.windows(100).position(|it| it == last.payload).unwrap();
+                bytes[at] ^= 1;
+                fs::write(&path, bytes).unwrap();
+            }
+        }
+        assert_eq!(machine.start(2).1, None, "{harm}");
+    }
+}
+
+#[test]
+fn a_process_that_still_runs_vouches_for_no_other() {
+    let machine = Machine::new();
+    let _running = machine.start(1);
+    assert!(Witness::open(&machine.path("memory"), &machine.path("store"), 2).is_err());
+}
+
+#[test]
+fn a_folder_that_others_can_write_to_is_refused() {
+    let machine = Machine::new();
+    machine.start(1);
+    fs::set_permissions(machine.path("memory"), fs::Permissions::from_mode(0o777)).unwrap();
+    assert!(Witness::open(&machine.path("memory"), &machine.path("store"), 2).is_err());
+}
+
+#[test]
+fn a_witness_is_removed_only_once_its_store_has_gone() {
+    let machine = Machine::new();
+    let witnesses_left = || {
+        Witness::remove_orphans(&machine.path("memory"));
+        fs::read_dir(machine.path("memory")).unwrap().count()
+    };
+    machine.start(1);
+    assert_eq!(witnesses_left(), 1);
+    fs::remove_dir_all(machine.path("store")).unwrap();
+    assert_eq!(witnesses_left(), 0);
+}

@@ -1,0 +1,96 @@
+//! Proof that a store has not gone back since the last process wrote to it.
+//!
+//! Nothing in a folder can show that, since an old copy of the folder would contain it too. So after every sync the
+//! store notes the end of its journal in a *witness*: a small file in the kernel's memory, which outlives the process
+//! and is part of no backup. A reboot loses it, and then nothing is proven.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::seal::{seal, unseal};
+use crate::{Lock, Result, checksum};
+
+const NOTE_FILE: &str = "note";
+
+/// A journal, and how many of its leaves are synced with all their records.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct JournalEnd {
+    pub nonce: u64,
+    pub leaves: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    /// The caller's number for the process that writes to the store.
+    writer: u64,
+    end: JournalEnd,
+    store_folder: PathBuf,
+}
+
+impl Note {
+    fn read(path: &Path) -> Option<Note> {
+        postcard::from_bytes(unseal(&fs::read(path).ok()?).ok()?).ok()
+    }
+}
+
+/// The witness of one store. Give it to [`Store::attach_witness`](crate::Store::attach_witness).
+pub struct Witness {
+    file: File,
+    note: Note,
+    /// What the last process left.
+    previous: Option<Note>,
+    _lock: Lock,
+}
+
+impl Witness {
+    /// Opens the witness of the store in `store_folder`, for a process with the random number `writer`.
+    ///
+    /// `folder` must be on a file system in memory, and is made if need be. It must be private to this user, since
+    /// whoever can put an old note back can pass off an old store as current.
+    pub fn open(folder: &Path, store_folder: &Path, writer: u64) -> Result<Witness> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let metadata = fs::symlink_metadata(folder)?;
+        if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
+            return Err(io::Error::other("other users can write to it").into());
+        }
+        let store_folder = fs::canonicalize(store_folder)?;
+        let own_folder = folder.join(format!("{:08x}", checksum(store_folder.as_os_str().as_bytes())));
+        // The store's own lock does not show that the last process has ended, since its folder may have been swapped.
+        let lock = Lock::take(&own_folder)?;
+        let path = own_folder.join(NOTE_FILE);
+        let (previous, note) = (Note::read(&path), Note { writer, end: JournalEnd::default(), store_folder });
+        Ok(Witness { file: File::create(path)?, note, previous, _lock: lock })
+    }
+
+    /// Deletes the witnesses in `folder` whose stores are gone. It may block on another store's disk.
+    pub fn remove_orphans(folder: &Path) {
+        for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
+            if Note::read(&path.join(NOTE_FILE))
+                .is_some_and(|note| matches!(note.store_folder.try_exists(), Ok(false)))
+            {
+                // Another process may have been quicker.
+                let _ = fs::remove_dir_all(path);
+            }
+        }
+    }
+
+    /// The last process, if a journal that is whole up to `found` has all that it synced.
+    pub(crate) fn proven_writer(&self, found: JournalEnd) -> Option<u64> {
+        let Note { writer, end, .. } = self.previous.as_ref()?;
+        (found.nonce == end.nonce && found.leaves >= end.leaves).then_some(*writer)
+    }
+
+    pub(crate) fn record(&mut self, end: JournalEnd) {
+        self.note.end = end;
+        let bytes = postcard::to_stdvec(&self.note);
+        if !bytes.is_ok_and(|bytes| self.file.write_all_at(&seal(&bytes), 0).is_ok()) {
+            // An outdated note would vouch for an old copy of the store.
+            self.file.set_len(0).expect("a file in memory can always be emptied");
+        }
+    }
+}
