@@ -59,14 +59,16 @@ fn the_first_seeds_deliver_nothing_from_nodes_that_a_source_has_gone_on_without(
     // One reader asks for that frame's output only when the holders are back.
     let duration = AWAY + Duration::from_millis(800);
     let late = Fault::Crash { target: Target::Consumer(0), has_power: true, disk: Return::Intact, duration };
-    let tally = holds(0..24, |index| {
-        script(
-            index,
-            16,
-            1000,
-            &[(4990, deaf), (5090, late), (5100, forget_both(index, true)), (5101, OTHER_BYTES)],
-        )
-    });
+    let after = |first: &[(u64, Fault)]| {
+        holds(0..24, |index| {
+            let then = [(5090, late), (5100, forget_both(index, true)), (5101, OTHER_BYTES)];
+            script(index, 16, 1000, &[first, &then].concat())
+        })
+    };
+    after(&[(4990, deaf)]);
+    // A source that is deaf so early gets no votes. Slow disks let it send the frame, and miss only the receipts.
+    let slow_disks = (0..5).map(|node| (4900, Fault::StuckDisk(node, Duration::from_millis(160))));
+    let tally = after(&Vec::from_iter(slow_disks.chain([(5055, deaf)])));
     assert!(tally.expulsions > 0, "no source went on without the holders");
 }
 
