@@ -30,6 +30,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 
 - [One content for ever](one-content-for-ever.md): how a restarted source is kept from contradicting what was acknowledged.
 - [Forgotten nodes](forgotten-nodes.md): why forgetting a node does not let a source write without it, and what the waiver risks.
+- [Going on without a whole host](lost-hosts.md): a committed rule demands two hosts, so a restarted source can do without one.
 - [The block store](block-store.md): direct I/O from recycled buffers, with one sync for each group of blocks.
 - [Headroom on a full disk](headroom.md): restored copies leave room for snapshots and the oldest input, or the floor could never rise.
 - [A failed read frees nothing](read-errors.md): an unreadable block is kept and read again, because the fault may pass.
@@ -41,6 +42,10 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [What a source costs](source-cost.md): Gaussian load, cheaper encryption, and threads.
 - [Who sends the second copy](forwarding.md): the source does, since forwarding lost on real links.
 - [The gateway](gateway.md): one process decides once what arrived, and its decision is input.
+- [A gateway that does not guess](gateway-that-does-not-guess.md): one array clock, salvage, and what the adversary found that the model had missed. It replaces the rules of the entry above.
+- [Decoding and salvage](gateway-decoding.md): what a packet must say of itself, and where the gateway's lines went.
+- [Released input](released-input.md): bytes that can no longer be compared are never acknowledged.
+- [Files and labels](files-and-labels.md): which DADA keys are heeded or refused, a guest's labels, and reading transposed arrays.
 
 ## Changing a running cluster
 
@@ -54,6 +59,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Adding stages to a running program](amending-a-program.md): a guest is a whole program that taps the host, in a graph that only grows.
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
+- [The history as a subscription](history-subscriptions.md): a follower of the tables holds versions as a reader holds input.
 - [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.
 - [Dealing late](dealing.md): each frame goes to the node that would finish it first, and receivers grant its blocks. It replaces the remedies of the next entries.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
@@ -63,6 +69,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 
 ## Processes
 
+- [Reshaping the protocol crate](reshaping.md): parts that own their state, and a digest that proved behaviour unchanged.
 - [The control store](control-store.md): election, fencing and the version are one compare-and-swap, with no leases.
 - [An old disk under etcd](etcd-rejoin.md): a member that is behind always rejoins as a learner, since nothing tells it from one that went back.
 - [Stopping a stage that spins](cancellation.md): only long loops poll, through a call that saves every register.
@@ -77,6 +84,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 ## How we know
 
 - [The simulator](simulator.md): production state machines under seeded faults, and the bugs that it found.
+- [Stored data](stored-data.md): folders that a release made are opened by every later build.
 - [The protocol's constants](constants.md): how many there are, and what detects a slow node.
 - [Frequent weights](frequent-weights.md): a new table every 10 s, on nodes with little to spare.
 - [The harness](harness.md): a load that is never the bottleneck, and faults from outside.

@@ -10,20 +10,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | df967767, 01c86fb0, 7d7bde65 | [a_restart_within_the_wait_makes_no_heap_of_two](../../crates/formats/tests/main/spead/ends.rs) | Pauses, reused numbers and overlaps now show a restart. The rest has the same packets as a sound heap |
-| [A31](A31-stray-freed-before-it-was-compared.md) | A source's other bytes were acknowledged, where a stray had been freed before it was compared | e2a8c8fd | [other_bytes_are_refused_although_the_stray_has_been_freed](../../crates/protocol/src/client/source/writer.rs) | A whole stray is now judged by its checksum. For the rest nothing is left to compare |
-| [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | bde5f724, b224f76e, bbdcd213, 694949c8 | [test_a_standby_that_is_paused_until_the_buffer_is_crowded_supplies_what_only_it_has_heard](../../tests/gateway/test_gateway_pooling.py) | A link between gateways, and a wait of a minute. No fix is possible beyond that, since buffers are finite |
-| [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | 878c31a7, dff3b04f, 0b9e2977, 694949c8 | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/gateway/test_gateways.py) | A jump is followed only if the cluster cannot hold it. For that case no fix is possible |
-| [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | acc08eed, df967767 | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/gateway/test_gateway_packets.py) | Two cases of three are mended, and the third where each packet has the timestamp. Without that, four forms gave wrong samples |
-| [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions with no fault, and still does if it is paused for long | f5455ae5, 04be5491 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/tables/test_followers.py) | The nodes keep versions for a follower, for a bounded time. With no bound, a watcher could block updates and stops |
-| [B37](B37-last-heaps-of-a-survivor.md) | A gateway that ended dropped the last heaps of a surviving digitiser | 71680797, 3bf34207, 84f565d7 | [the_last_heaps_are_handed_over_if_digitisers_stop_in_turn_after_a_long_stall](../../crates/formats/tests/main/spead/ends.rs) | Three forms of a fix. The last fails only where the pace is measured too low |
-| [B38](B38-strays-at-a-stop.md) | A gateway that is stopped believed stray heaps, and now drops right heaps that look like strays | 058f2b07, 84f565d7 | [a_lone_survivor_that_began_far_ahead_of_the_receiver_loses_nothing_at_a_stop](../../crates/formats/tests/main/spead/ends.rs) | A jump is believed if the silences around it bear it out. To believe every jump made all digitisers late for the next gateway |
-| [B39](B39-number-used-again.md) | A heap whose number had just been used was dropped, and no count showed it | 7d7bde65 | [a_heap_is_kept_although_its_number_has_just_been_used](../../crates/formats/tests/main/spead/ends.rs) | They are now counted. To keep them gave wrong samples, and was undone |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
-| [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress | bde5f724, 1ee18134 | [test_with_no_controller_output_goes_on_without_a_standby_that_is_paused](../../tests/gateway/test_gateway_pooling.py) | A link between gateways. To give up a silent standby lost samples, as any fix of the rest would |
-| [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | No fix was built: its file shows that any would break P27 |
-| [C34](C34-one-crash-and-a-restart.md) | After one crash and another node's restart, a restarted source waits for a person |  | [test_a_source_goes_on_after_one_crash_while_another_node_restarted](../../tests/storage/test_doubt.py) | No fix was built: its file shows that none can be complete, and weighs four ways to narrow it |
+| [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
+| [C34](C34-one-crash-and-a-restart.md) | After one crash and another host's reboot, a restarted source waits for a person | 2b6f07bf | [a_source_goes_on_beside_a_dead_node_although_it_went_down_in_a_reboot](../../crates/sim/tests/main/machines.rs) | Mended within a host, for restarts of a process, and for sources that restart later. Its file shows that no fix can be complete |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry | 654e2a0f, e9ac94eb | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | Two causes are mended. Asking the reader before an answer is made again helped only in the simulator, and was left out |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
@@ -73,7 +63,16 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A26](A26-reopened-source.md) | A reopened Python source said that nothing was acknowledged | ff835b1e | [test_a_reopened_source_knows_what_is_acknowledged](../../tests/clients/test_python_edges.py) | None |
 | [A27](A27-dada-endian-and-sideband.md) | A DADA header's `ENDIAN` and a negative `BW` were ignored | 3dee0b86 | [values_in_another_byte_order_are_refused](../../crates/formats/tests/main/dada.rs) | Such files must be rewritten |
 | [A28](A28-digest-of-a-slice.md) | Small files of a slice were taken for one another | 3dee0b86 | [small_files_of_a_slice_of_a_large_token_are_told_apart](../../crates/client/src/samples.rs) | A large file of whole tokens is read once more if its slice has under 64 MiB |
-| [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797, df967767 | [a_heap_that_paused_is_not_completed_by_a_sender_that_has_started_again](../../crates/formats/tests/main/spead.rs) | A part of B29 is open again |
+| [A29](A29-heap-of-two-lives.md) | A heap that was kept through a pause was completed with another heap's packets | 71680797, df967767 | [test_a_digitiser_that_restarts_inside_a_heap_makes_no_heap_of_two](../../tests/gateway/test_gateway_packets.py) | A part of B29 is open again |
+| [A30](A30-restart-in-a-gateways-pause.md) | A gateway that was paused while a digitiser restarted made one heap of two | ada5258a, 037b72fa | [test_a_digitiser_that_restarts_inside_a_heap_makes_no_heap_of_two](../../tests/gateway/test_gateway_packets.py) | A sender whose heaps take several packets must repeat its item pointers in each |
+| [A31](A31-stray-freed-before-it-was-compared.md) | A source's other bytes were acknowledged for input that had been released | 086a728f | [test_other_bytes_for_released_tokens_are_not_acknowledged](../../tests/ingest/test_released.py) | `feed --at` refuses an honest repeat of released samples too |
+| [A32](A32-antenna-named-once.md) | An antenna that was named only once had its samples stored under antenna 0 | b4f48413 | [a_lost_heap_may_have_named_another_antenna](../../crates/formats/tests/main/spead/naming.rs) | Such a sender is salvaged from its first lost heap on |
+| [A33](A33-descriptors-ignored.md) | Samples were misread although their descriptors said what they were | b4f48413 | [a_type_is_taken_only_if_its_bytes_mean_what_they_would_without_it](../../crates/formats/tests/main/spead/descriptors.rs) | A new sender with no descriptors is held for 0.1 s |
+| [A34](A34-clock-that-ran-ahead.md) | A digitiser's clock ran ahead for a while, and its samples were stored at the wrong time as real | ada5258a, 037b72fa | [one_clock_of_eight_that_runs_3_s_ahead_for_2_s_gives_no_wrong_sample](../../crates/gateway/tests/main/staged.rs) | The program must state its true `sample_rate` |
+| [A35](A35-dada-keys-ignored.md) | DADA keys that change the samples or their times were ignored | d4c72d00 | [test_foreign_files.py](../../tests/formats/test_foreign_files.py) | Headers that contradict themselves must be corrected |
+| [A36](A36-dada-headers-misread.md) | dspsr and baseband would misread the DADA headers that retune wrote | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | Scripts that read `UTC_START` must add `PICOSECONDS` |
+| [A37](A37-tracker-units.md) | `Tracker` dropped units | d4c72d00 | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
+| [A38](A38-frequency-of-a-guest.md) | A guest's files had its host's frequencies | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | A guest with other defaults needs its host's `-D` settings |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -88,7 +87,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B12](B12-late-requests.md) | A `stop` or `submit` that was given up acted much later | 65e11c86, 7d29fc72 | [a_request_that_was_held_up_until_its_client_gave_up_does_not_act](../../crates/protocol/src/controller/callers/leases.rs) | A request needs a round trip of under about 5 s; protocol |
 | [B13](B13-deaf-gateway.md) | A deaf gateway wrote zeros for ever, while its standby heard everything | fad7ba9a | [test_a_standby_takes_over_from_a_gateway_that_never_heard_its_digitisers](../../tests/gateway/test_gateways.py) | That of B22 |
 | [B14](B14-mistaken-takeover.md) | A mistaken takeover wrote zeros over samples that the other gateway held | fad7ba9a | [test_a_takeover_by_mistake_keeps_what_the_active_gateway_had_heard](../../tests/gateway/test_gateways.py) | That of B22 |
-| [B15](B15-wrong-clock.md) | One digitiser with a wrong clock zeroed all the others | 3fef371a | [test_one_digitiser_with_a_wrong_clock_does_not_cost_the_others_their_samples](../../tests/gateway/test_gateways.py) | With under half of the digitisers left, output waits for up to a minute after an outage |
+| [B15](B15-wrong-clock.md) | One digitiser with a wrong clock zeroed all the others | 3fef371a | [test_one_digitiser_with_a_wrong_clock_does_not_cost_the_others_their_samples](../../tests/gateway/test_wrong_clocks.py) | With under half of the digitisers left, output waits for up to a minute after an outage |
 | [B16](B16-timestamp-wrap.md) | When a 40-bit timestamp wrapped, every later heap was dropped as late | 3fef371a | [test_timestamps_of_40_bits_may_wrap](../../tests/gateway/test_gateways.py) | None |
 | [B17](B17-old-stop-heap.md) | One old stop heap ended the run at the next pause | 3fef371a | [test_an_old_stop_heap_does_not_end_the_stream_at_a_later_hiccup](../../tests/gateway/test_gateways.py) | A stream ends 5 s later if only some senders say stop |
 | [B18](B18-followed-history.md) | `tables --save --follow` stopped when the first slice closed | 4f6d33d8 | [test_a_followed_history_replays_the_run](../../tests/tables/test_history.py) | None |
@@ -97,15 +96,24 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B21](B21-old-etcd-disk.md) | A member of etcd with an old disk voted at once, and an update that had returned was lost | 5668a31f | [test_a_member_that_restarts_while_another_is_away_does_not_vote_away_an_update](../../tests/control/test_old_etcd_disk.py) | Each restart of a member is a rejoin, and waits if another is away; one more port |
 | [B22](B22-gateways-pool-samples.md) | A gateway wrote zeros for heaps that its standby had | fad7ba9a | [test_a_short_pause_that_overflows_the_active_gateways_socket_loses_nothing](../../tests/gateway/test_gateway_pooling.py) | Output waits for the standby at each missed heap; protocol |
 | [B23](B23-flushed-tokens.md) | A doubt could clear, or a drain return, while flushed tokens were on one node | 906ac129 | [flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has](../../crates/protocol/src/node/storage/repair.rs) | A doubt or a drain can wait for one more block |
+| [B24](B24-silent-standby.md) | A standby that is silent for long cannot supply what only it has heard | ada5258a, 037b72fa | [test_a_standby_that_is_paused_salvages_what_only_it_has_heard](../../tests/gateway/test_gateway_pooling.py) | A standby that is silent for longer than `--wait` salvages what it used to supply, so those samples miss the live beams |
+| [B25](B25-a-neighbours-wrong-clock.md) | A silent slice followed a neighbour whose only digitiser had a wrong clock | ada5258a, 037b72fa | [test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room](../../tests/gateway/test_wrong_clocks.py) | Until a majority has been heard, output trails by as much as the first timestamps lay beyond the origin |
 | [B26](B26-crowded-buffer.md) | A gateway whose buffer was nearly full wrote zeros for what its standby held | bde5f724 | [test_a_gateway_with_a_crowded_buffer_writes_no_zeros_for_what_its_standby_holds](../../tests/gateway/test_gateway_pooling.py) | A standby takes over when it is 2 MiB ahead, and not 128 KiB |
 | [B27](B27-gap-at-a-replacement.md) | Replacing a stage left tokens in neither output | f57b2871 | [test_a_guest_takes_over_from_a_stage_that_peeks_without_a_gap](../../tests/guests/test_guest_programs.py) | Such a `remove` ends a little later than was asked |
 | [B28](B28-a-host-that-was-out.md) | Input that came while a host was out stayed on one host, and `status` was all clear | 15d03a86 | [test_input_that_came_while_a_host_was_out_spreads_to_it_before_status_is_clear](../../tests/storage/test_hosts.py) | A host that returns gets a copy of the backlog |
+| [B29](B29-heaps-given-up-early.md) | A gateway threw away heaps that came whole and in time | ada5258a, 037b72fa | [test_a_heap_that_comes_whole_and_in_time_is_kept](../../tests/gateway/test_gateway_packets.py) | A sender whose heaps take several packets must repeat its item pointers in each |
+| [B30](B30-follower-lost-versions.md) | `tables --save --follow` lost versions, with no fault or when it was paused | f60dee58 | [test_a_follower_that_is_paused_throughout_a_stop_gets_all_versions](../../tests/tables/test_followers.py) | A dead follower holds up updates and a plain `stop` |
 | [B31](B31-fill-of-a-source-in-step.md) | With `fill_after`, a source that was in step with a sparse input was replaced by zeros | 71577551 | [test_sources_that_rest_in_step_are_not_filled](../../tests/ingest/test_sparse_inputs.py) | Beside only a sparse source, zeros come a period at a time |
 | [B32](B32-backup-of-a-running-node.md) | A node that was restored from a backup counted blocks that it did not have | 98fda4cf | [test_blocks_that_a_backup_lists_but_lacks_are_not_counted_as_copies](../../tests/storage/test_backup.py) | A node reads its whole backlog before it joins |
-| [B33](B33-ending-in-doubt.md) | A gateway that ended while it doubted a jump dropped the samples beyond it | 57cd416c, 058f2b07 | [test_a_gateway_that_ends_while_it_doubts_a_jump_hands_over_what_it_holds](../../tests/gateway/test_gateway_packets.py) | Such a gateway takes up to a minute longer to stop |
+| [B33](B33-ending-in-doubt.md) | A gateway that ended while it doubted a jump dropped the samples beyond it | 57cd416c, 058f2b07 | [test_a_gateway_that_ends_while_it_doubts_a_jump_loses_nothing](../../tests/gateway/test_gateway_packets.py) | Such a gateway takes up to a minute longer to stop |
 | [B34](B34-last-copies-after-two-losses.md) | `forget` and `status` overlooked the node with the last copies | 3b25c82c, 72f8a27e, b99956d6 | [test_forget_refuses_a_node_whose_partner_is_only_silent](../../tests/storage/test_second_loss.py) | Plain `forget` waits for the repair, or is refused; `status` stays unclear after two losses |
 | [B35](B35-keep-after-a-pause.md) | `--keep` released all that it kept when input resumed after a pause | effb2e17 | [what_was_kept_outlasts_a_pause_and_is_then_released_at_the_usual_pace](../../crates/protocol/src/controller/progress/trail.rs) | A source with gaps of over 250 ms has more kept, within the same half of the disks |
 | [B36](B36-start-beyond-the-end.md) | A `start` beyond the end of an output confirmed all of it | ff835b1e | [test_a_start_beyond_the_end_is_refused_and_confirms_nothing](../../tests/clients/test_python_edges.py) | None |
+| [B37](B37-last-heaps-of-a-survivor.md) | After one of two digitisers had died, a gateway that ended dropped the other's last heaps | ada5258a, 037b72fa | [b37_the_last_heaps_are_stored_if_digitisers_stop_in_turn_after_a_long_stall](../../crates/gateway/tests/main/staged.rs) | None |
+| [B38](B38-strays-at-a-stop.md) | A gateway that was stopped believed stray heaps, and its successor found all digitisers late | ada5258a, 037b72fa | [test_two_strays_before_a_restart_cost_the_others_nothing](../../tests/gateway/test_gateway_packets.py) | Under an unset clock, right heaps that are far ahead go to the salvage file at a signal |
+| [B39](B39-number-used-again.md) | A heap whose number had just been used was dropped, and no count showed it | ada5258a, 037b72fa | [test_a_digitiser_that_restarts_inside_a_heap_makes_no_heap_of_two](../../tests/gateway/test_gateway_packets.py) | None |
+| [B40](B40-heaps-with-no-size.md) | Heaps that did not state their size were all lost | b4f48413 | [test_a_heap_need_not_state_its_size](../../tests/gateway/test_senders.py) | None |
+| [B41](B41-heaps-of-unknown-items.md) | Heaps with none of the expected items vanished, with every count at zero | b4f48413 | [test_heaps_with_none_of_the_expected_items_are_counted_and_salvaged](../../tests/gateway/test_senders.py) | They take room in the salvage file |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/guests/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
@@ -130,6 +138,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C22](C22-many-states.md) | With thousands of states, a switch froze every node | eed7eec0, 5cf865e4 | [test_a_switch_behind_a_small_backlog_does_not_freeze_the_nodes](../../tests/switches/test_many_states.py) | None that was measured |
 | [C23](C23-idle-state.md) | A state that seldom changed was copied for every unit | eed7eec0 | [test_a_state_that_seldom_changes_stays_within_memory](../../tests/memory/test_idle_state.py) | None |
 | [C24](C24-unread-answers-of-members.md) | Under a feedback loop and faults, a node went to four times its memory | aa47f76d | [test_answers_that_a_member_has_yet_to_read_stay_within_memory_and_all_come](../../tests/security/test_deaf_member.py) | Short answers are copied once more; not timed |
+| [C27](C27-pooling-needs-a-controller.md) | With a standby and no controller, one missed heap stopped ingress | ada5258a, 037b72fa | [test_with_no_controller_output_goes_on_without_a_standby_that_is_paused](../../tests/gateway/test_gateway_pooling.py) | Samples no longer travel through the controller, so a standby needs its link |
 | [C28](C28-restart-behind-full-disks.md) | Behind full disks, output stopped if one holder was lost and the other restarted | c572d8d9 | [test_output_flows_after_one_holder_is_lost_and_the_other_restarts](../../tests/storage/test_drained_holders.py) | It relies on the fixes of A20 and A22 |
 | [C30](C30-lagging-source-on-full-disks.md) | With state and too few disks left, a lagging source held ingress | ce552b8c | [test_there_is_room_for_a_lagging_source_up_to_the_next_snapshot](../../tests/storage/test_lagging_source.py) | On a cluster that has shrunk, more blocks stay single |
 | [C31](C31-tiny-values.md) | Tasks with tiny values took a node beyond its memory | 278a3631 | [test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory](../../tests/memory/test_tiny_values.py) | Fewer tiny tasks are admitted ahead; not timed |
@@ -144,7 +153,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C42](C42-no-witness-in-service.md) | A restarted node that is alone in service served nothing, although a drained one was there | 8b5a5794, 3ed6cb22 | [test_output_flows_if_the_only_node_in_service_has_restarted_and_another_is_drained](../../tests/storage/test_drained_holders.py) | None |
 | [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory | 24d8d0ba | [test_a_long_sum_over_few_lanes_is_compiled_within_the_memory](../../tests/memory/test_compiling_memory.py) | A long period over few lanes runs as several loops; not timed |
 | [C44](C44-jury-lost-to-one-fault.md) | One fault could make a source with only the right to feed wait until a node returned | e8f5f8f5 | [a_source_goes_on_while_the_leader_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | More renewals, of about 0.1 s each; format |
-| [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal | e8f5f8f5 | [a_source_goes_on_although_the_ledger_has_forgotten_its_requests](../../crates/protocol/src/client/source/renewal.rs) | None |
+| [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal | e8f5f8f5 | [a_source_goes_on_although_the_request_log_has_forgotten_its_requests](../../crates/protocol/src/client/source/renewal.rs) | None |
 | [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/storage/repair.rs) | Repair may be slower on small nodes; not timed |
 | [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory | 3528da98 | [test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory](../../tests/memory/test_compiling_memory.py) | A very large stage may be refused on a small node, and threads take turns to compile |
 | [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` | aff5a211 | [test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away](../../tests/ingest/test_juries.py) | Such a source waits where it raised an error |
@@ -155,6 +164,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C55](C55-guest-at-the-end-again.md) | With a guest that started at the very end, the reader of a slice and `tables --follow` waited for ever | 633a895d | [test_the_reader_of_a_slice_of_it_finishes](../../tests/guests/test_guest_at_the_end.py) | None |
 | [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87, 1c8d3a53 | [test_no_node_holds_numpy_however_it_was_started](../../tests/memory/test_node_memory.py) | Pip's command starts Python twice |
 | [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f, 10f9fa0f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/ingest/test_sparse_inputs.py) | None |
+| [C61](C61-lost-host-stops-sources.md) | After the loss of one host with several nodes, no source could restart | 2b6f07bf | [test_a_source_goes_on_after_the_loss_of_a_host](../../tests/storage/test_lost_host.py) | A block needs two hosts, by a committed rule. To count hosts without that rule would lose input |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/security/test_watch_right.py) | One more copy of some answers |
@@ -173,9 +183,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D17](D17-unread-replies.md) | Replies that many connections left unread had no common limit | 6101f241, b6a407b9 | [many_clients_that_each_leave_a_little_unread_are_held_to_the_same_limit](../../crates/net/tests/main/quotas.rs) | A slow client can be cut off sooner |
 | [D18](D18-fetches.md) | Requests for whole blocks took a node far beyond its memory | b6a407b9, 62c6906a | [a_member_that_fetches_a_backlog_gets_all_of_it_and_no_faster_than_it_reads](../../crates/protocol/src/node/storage/tests.rs) | Whole blocks are read one at a time for each right |
 | [D19](D19-ballots-of-many-sources.md) | The ballots of many sources took a juror beyond its memory | b6a407b9 | [many_sources_cannot_fill_a_juror_with_ballots_beyond_the_limit](../../crates/protocol/src/node/storage/tests.rs) | With very many blocks open, a source can wait one beat |
-| [D20](D20-huge-notices.md) | Huge notices filled a gateway's memory | 0322dd0a | [a_notice_that_is_larger_than_any_real_one_is_not_kept](../../crates/client/src/gateway/pool/tests.rs) | None |
+| [D20](D20-huge-notices.md) | Huge notices filled a gateway's memory | 0322dd0a | [a_message_that_is_larger_than_any_real_one_is_refused](../../crates/client/src/gateway/link.rs) | None |
 | [D21](D21-crowds-of-connections.md) | A crowd's connections took a node beyond its memory | 6101f241 | [clients_may_have_fewer_seats_than_members](../../crates/net/tests/main/quotas.rs) | A node takes a quarter as many clients with credentials |
-| [D22](D22-surveys.md) | A flood of surveys made nodes fall silent | b6a407b9 | [a_flood_of_surveys_does_not_have_a_long_backlog_searched_without_end](../../crates/protocol/src/node/storage/tests.rs) | Behind a long backlog a source restarts half a second later for each 100,000 blocks |
+| [D22](D22-surveys.md) | A flood of surveys made nodes fall silent | b6a407b9 | [a_flood_of_scans_does_not_have_a_long_backlog_searched_without_end](../../crates/protocol/src/node/storage/tests.rs) | Behind a long backlog a source restarts half a second later for each 100,000 blocks |
 | [D25](D25-lying-reader-keeps-an-old-plan.md) | A lying reader kept an old plan for ever, and put off drains and switches | ae0e7094 | [a_liar_cannot_put_a_drain_off](../../crates/sim/tests/main/slow_plans.rs) | After 20 s an honest reader too can lose the old plan |
 | [E1](E1-slow-check-of-a-guest.md) | Adding a guest that was slow to check stalled its host | b7f1bad4 | [test_adding_a_guest_that_is_slow_to_check_does_not_stall_the_host](../../tests/security/test_hostile_stages.py) | A client that is checking can delay an `add` by 20 s; protocol |
 | [E2](E2-state-evicted-in-a-switch.md) | Large state in tight memory is evicted and replayed | 2f8716be | [a_chain_keeps_its_carry_while_three_plans_fill_the_memory](../../crates/sim/tests/main/state.rs) | A switch can be refused for want of room for the carry; protocol and format |
@@ -203,12 +213,15 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F11](F11-pause-cut-in-two.md) | A pause with a few tokens in its middle shortened the lead | 91bc3e05 | [the_lead_outlasts_a_pause_with_a_few_tokens_in_it](../../crates/protocol/src/controller/progress/trail.rs) | In a trickle the lead keeps the earlier pace for a while |
 | [F12](F12-cargo-run.md) | `cargo run --release -- demo`, the README's first command, did not run | d6e943e4 | [a_bare_cargo_run_means_the_command](../../xtask/src/tidy.rs) | None |
 | [F13](F13-missed-before-a-fault.md) | A best-effort reader of a guest that had failed was not told what it missed | cdeb5f88 | [test_a_late_reader_of_a_guest_that_has_failed_is_told_what_it_missed](../../tests/clients/test_missed.py) | None |
-| [F14](F14-two-nodes-with-one-name.md) | Two live nodes with one name, host and path displaced each other for ever | 9af0d118 | [a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one](../../crates/protocol/src/controller/membership/mod.rs) | None |
+| [F14](F14-two-nodes-with-one-name.md) | Two live nodes with one name, host and path displaced each other for ever | 9af0d118 | [a_process_that_has_been_displaced_does_not_take_its_name_back_from_a_live_one](../../crates/protocol/src/controller/steps/membership.rs) | None |
 | [F15](F15-save-of-an-array.md) | `tables --save` did not name a lost first table that had been given as an array | 633a895d | [test_a_save_names_a_first_table_that_was_given_as_an_array_and_is_gone](../../tests/tables/test_history.py) | None |
 | [F16](F16-history-after-a-removal.md) | A history could not be replayed after the last stage with a table had been removed | 633a895d | [test_a_history_replays_after_an_output_was_removed](../../tests/tables/test_history.py) | Earlier releases refuse a history that has `removed` |
-| [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491, b99956d6 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_left](../../tests/tables/test_followers.py) | A commit when a follower comes or goes |
+| [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491, b99956d6 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_no_subscription](../../tests/tables/test_followers.py) | A commit when a follower comes or goes |
 | [F18](F18-sound-tokens-at-a-fault.md) | A failed guest's reader lacked the sound tokens that share a position with the fault | 3e7d844c | [test_a_reader_gets_the_sound_tokens_that_share_a_position_with_a_fault](../../tests/guests/test_failing_guest.py) | Protocol |
 | [F19](F19-last-report-of-a-gateway.md) | A gateway that was stopped could leave `ingested` behind | c9932fc3 | [test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples](../../tests/gateway/test_gateway_packets.py) | With no controller it takes 5 s longer to stop |
+| [F21](F21-start-unchecked.md) | A `start` that could not be used was accepted | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | None |
+| [F22](F22-sound-files-refused.md) | Sound DADA and `.npy` files were refused | d4c72d00 | [test_foreign_files.py](../../tests/formats/test_foreign_files.py) | None |
+| [F23](F23-slurm-and-systemd.md) | The Slurm script and the steps for systemd failed | d4c72d00 | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | None |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |
