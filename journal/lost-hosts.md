@@ -58,6 +58,9 @@ At first a node dropped a scan by an incarnation that it had not heard of yet, a
 | 3 of 4 | 6 | 1.25 s, 0.58 s | 0.78 s, 0.52 s |
 | 2 of 2 | 8 | 0.69 s, 0.69 s | 1.85 s, 1.69 s |
 
+These seeds have long tails on every message and commit. After a later change shifted their timing, one took 1.45 s, of which 1.3 s passed between two commits before its source could open.
+So the table shows the gain only roughly.
+
 On two hosts the standby must also wait for the waiver, which comes once the other host has missed four heartbeats.
 
 ## A crash beside a restart
@@ -79,3 +82,6 @@ A reboot beside a dead node of another host is still open, as is C29 across host
 The simulator now puts each source and consumer on one of the nodes' machines. One fault kills a machine, takes its power or cuts it off, and starts standbys that send other bytes. Another moves a node to another machine.
 With each new roster, the observer checks that no acknowledged block has been only on nodes that the view says can be spared together.
 The simulator models only the witness's verdict. The file itself has the store's tests, and those with real processes.
+
+A sweep of 2,500 fresh seeds on four to six nodes, in which 2,759 machines failed beside the usual faults, broke no promise.
+Two older tests with fixed seeds stopped meeting their cases. One met its case again once a node's state was set in the commit that lets it join. The other had expelled a node only by chance, and now also has a script that does so by design.
