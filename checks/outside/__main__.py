@@ -22,11 +22,14 @@ import spoil
 import upkeep  # noqa: F401 (it adds its scenes)
 from gateways import ARRAY_SCENES, ArrayJudge, ArrayTrial
 from judge import Judge
+from racks import CHAIN_SCENES, ChainJudge, ChainTrial
 from scenes import SCENES, draw
 from trial import Trial
 
 HERE = Path(__file__).absolute().parent
 ROTA = [*SCENES, "storm", "storm"]
+TRIALS = dict.fromkeys(ARRAY_SCENES, ArrayTrial) | dict.fromkeys(CHAIN_SCENES, ChainTrial)
+JUDGES = dict.fromkeys(ARRAY_SCENES, ArrayJudge) | dict.fromkeys(CHAIN_SCENES, ChainJudge)
 
 
 def play(folder, settings):
@@ -38,7 +41,7 @@ def play(folder, settings):
         os._exit(2)
 
     threading.excepthook = give_up
-    trial = ArrayTrial if settings["scene"] in ARRAY_SCENES else Trial
+    trial = TRIALS.get(settings["scene"], Trial)
     SCENES[settings["scene"]][0](trial(folder, settings))
     os._exit(0)
 
@@ -67,7 +70,7 @@ def judge(folder, failure=None):
     """What a run recorded before it failed still counts. Records are kept unless all is well."""
     events, verdict = record.load(folder), None
     try:
-        verdict = (ArrayJudge if events[0].scene in ARRAY_SCENES else Judge)(events)
+        verdict = JUDGES.get(events[0].scene, Judge)(events)
     except Exception:  # noqa: BLE001
         failure = failure or traceback.format_exc()
     lines = [
@@ -130,10 +133,10 @@ parser.add_argument(
 )
 parser.add_argument("--keep", action="store_true", help="keep the records of good runs too")
 parser.add_argument("--judge", nargs="+", type=Path, metavar="FOLDER", help="only judge these records again")
-# Shows that the judge can fail: it caught all 12 spoiled records. Off because it tests the judge, and not
+# Shows that the judge can fail: it caught every spoiled record. Off because it tests the judge, and not
 # retune. Turn it on after a change to the judge. See journal/promise-check.md.
 parser.add_argument(
-    "--spoil", type=Path, metavar="FOLDER", help="show that this record of `calm` fails when it is spoiled"
+    "--spoil", type=Path, metavar="FOLDER", help="show that this record of `calm` or `salvage` fails when it is spoiled"
 )
 parser.add_argument("--play", nargs=2, help=argparse.SUPPRESS)
 options = parser.parse_args()

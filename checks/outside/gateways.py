@@ -49,19 +49,22 @@ class ArrayTrial(Trial):
         self.readers = self.holders = ["samples", "flags"]
         flags = [f"--subscription={name}={name}" for name in self.readers]
         assert self.order("submit", self.folder / "array.toml", *flags).ok, "the program was refused"
-        right = "keys/feed.toml" if self.settings.credentials else "cluster.toml"
-        feeder = [RETUNE, "-c", self.folder / right]
+        self.start_array(__file__, "keys/feed.toml" if self.settings.credentials else "cluster.toml")
+
+    def start_array(self, script, cluster_file, options=""):
+        """Starts the gateways, and then the readers and the digitisers, which `script` plays."""
+        feeder = [RETUNE, "-c", self.folder / cluster_file]
         (self.folder / "salvage").mkdir()
         for half, pair in enumerate(PAIRS):
             for name in pair:
                 flags = f"--listen {self.machine.address(name)}:{PORT} --slice antenna={4 * half}..{4 * half + 4} --wait {self.settings.wait}"
                 flags += f" --link {self.machine.address(name)}:{PORT}"  # Where a cut can find it.
-                flags += f" --salvage {self.folder / 'salvage'}"
+                flags += f" --salvage {self.folder / 'salvage'} {options}"
                 self.machine.start(name, [*feeder, "gateway", "antennas", *flags.split(), "--report", "1"])
                 self.await_listening(name, 0)
         addresses = [self.machine.address(name) for pair in PAIRS for name in pair]
-        for name, *arguments in ["samples"], ["flags"], ["digitisers", *addresses]:
-            self.machine.start(name, [sys.executable, __file__, self.folder, name, *arguments])
+        for name, *arguments in *zip(self.readers), ["digitisers", *addresses]:
+            self.machine.start(name, [sys.executable, script, self.folder, name, *arguments])
         assert eventually(self.output, 30), "no output at all"
 
     def await_listening(self, name, skipped):
@@ -80,9 +83,16 @@ class ArrayTrial(Trial):
     def record_salvage(self):
         """Stops the gateways, and records which heaps their salvage files hold with the exact bytes."""
         self.catches_up()
-        heaps, gateways = int(self.board["sent0"]) // HEAP, [self.machine.processes[it] for it in sum(PAIRS, [])]
-        for gateway in gateways:
+        heaps = int(self.board["sent0"]) // HEAP
+        for gateway in self.gateways():
             gateway.terminate()
+        self.read_salvage(heaps)
+
+    def gateways(self):
+        return [process for name, process in list(self.machine.processes.items()) if name.startswith("gateway")]
+
+    def read_salvage(self, heaps):
+        gateways = self.gateways()
         self.expect([82], eventually(lambda: all(it.poll() == 0 for it in gateways), 30), "the gateways stop")
         salvage, held = Salvage(self.folder / "salvage"), set()
         for heap in range(heaps + getattr(self.settings, "skew", 0)):
@@ -225,36 +235,46 @@ class ArrayJudge(Judge):
     def checks(self):
         return [self.samples, self.processes]
 
-    def samples(self):
-        samples, flags = (
+    def stream(self):
+        """The stored samples and their flags."""
+        return (
             np.concatenate([e.data for e in self.events["got"] if e.output == name])
             for name in ("samples", "flags")
         )
+
+    def may_be_salvaged(self):
+        """The heaps that need not be in the stream, with their antennas."""
+        unlinked = {heap for e in self.events["unlinked"] for heap in e.heaps}
+        return {(e.heap, e.antenna) for e in self.events["unshared"] if e.heap in unlinked}
+
+    def samples(self):
+        samples, flags = self.stream()
         withheld = {(e.heap, e.antenna) for e in self.events["withheld"]}
         # A run that was cut short has no record of its salvage, and is judged by its stream alone.
         salvage = next(iter(self.events["salvage"]), None)
-        unlinked = {heap for e in self.events["unlinked"] for heap in e.heaps}
-        excused = {(e.heap, e.antenna) for e in self.events["unshared"] if e.heap in unlinked}
+        excused = self.may_be_salvaged()
         excused &= salvage.held if salvage else excused
         for e in self.events["misstamped"]:
             is_real = flags[e.stamp * HEAP // STRETCH :][: HEAP // STRETCH, e.antenna].any()
-            self.rule([80], not is_real, f"heap {e.stamp} came seconds early, and is flagged as real", e)
+            self.rule([80, 102], not is_real, f"heap {e.stamp} came seconds early, and is flagged as real", e)
             if salvage and e.heap < salvage.heaps:
-                self.rule([79], (e.stamp, e.antenna) in salvage.held, f"the early heap {e.stamp} is lost", e)
+                self.rule([79, 100], (e.stamp, e.antenna) in salvage.held, f"the early heap {e.stamp} is lost", e)
         heaps = self.events["heap"][: min(len(samples), len(flags) * STRETCH) // HEAP][: salvage and salvage.heaps]
         for e in heaps:
             real = flags[e.heap * HEAP // STRETCH :][: HEAP // STRETCH].repeat(STRETCH, 0) == 1
             is_right = np.array_equal(samples[e.heap * HEAP :][:HEAP], voltages(e.heap) * real[..., None])
-            self.rule([2, 80], is_right, f"heap {e.heap} is not what its flags say", e)
+            self.rule([2, 80, 101], is_right, f"heap {e.heap} is not what its flags say", e)
             lost = [
                 antenna
                 for antenna in range(ANTENNAS)
                 if (e.heap, antenna) not in withheld and (e.heap, antenna) not in excused and not real[:, antenna].all()
             ]
+            unsaved = [antenna for antenna in lost if not salvage or (e.heap, antenna) not in salvage.held]
+            self.rule([100] * bool(salvage), not unsaved, f"heap {e.heap} of antennas {unsaved} is neither stored nor salvaged", e)
             self.rule(
                 [11, 79, 81],
                 not lost,
-                f"heap {e.heap} of antennas {lost} was sent to a sound gateway, and is zeros",
+                f"heap {e.heap} of antennas {lost} was sent to a sound gateway, and is zeros; not salvaged: {unsaved}",
                 e,
             )
         self.counts |= {"heaps compared": len(heaps) * ANTENNAS, "heaps withheld": len(withheld)}

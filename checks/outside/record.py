@@ -25,6 +25,7 @@ BOARD = [
     "guest",
 ]
 BOARD += ["samples", "flags", "gateway0", "gateway1", "gateway2", "gateway3"]  # See gateways.py.
+BOARD += ["beams", "real", "delayed"]  # See racks.py.
 
 
 def open_board(folder):

@@ -3,7 +3,9 @@
 import copy
 
 import numpy as np
+from gateways import STRETCH
 from judge import Judge
+from racks import ChainJudge
 
 
 def middle(events, kind, **fields):
@@ -63,12 +65,50 @@ SPOILS = {
 }
 
 
+def flip_a_bit(array):
+    flipped = array.copy()
+    flipped.reshape(-1).view(np.uint8)[0] ^= 1
+    return flipped
+
+
+def lose_a_stretch(events):
+    """It becomes zeros and is flagged so, but no salvage file has it."""
+    e = middle(events, "stored")
+    e.samples, e.flags = e.samples.copy(), e.flags.copy()
+    e.samples[:STRETCH, 0] = e.flags[0, 0] = 0
+
+
+def lose_the_last_beams(events):
+    events.remove([e for e in events if e.kind == "got" and e.name == "beams"][-1])
+
+
+CHAIN_SPOILS = {
+    "one wrong bit in a real sample": (80, change("stored", {}, samples=flip_a_bit)),
+    "zeros flagged as real": (80, change("stored", {}, flags=np.ones_like)),
+    "one stretch neither stored nor salvaged": (11, lose_a_stretch),
+    "salvage files that lack an antenna": (
+        11,
+        change("salvage", {}, held=lambda held: {it for it in held if it[1] != 0}),
+    ),
+    "a stream that ends one stretch early": (
+        11,
+        change("stored", {}, samples=lambda it: it[:-STRETCH], flags=lambda it: it[:-1]),
+    ),
+    "one wrong bit in a mended dump": (88, change("stored", {}, mended=flip_a_bit)),
+    "one wrong bit in a beam": (2, change("got", {"name": "beams"}, data=flip_a_bit)),
+    "one wrong bit in `real`": (2, change("got", {"name": "real"}, data=flip_a_bit)),
+    "a gap in the beams": (3, lambda events: events.remove(middle(events, "got", name="beams"))),
+    "beams that end early": (29, lose_the_last_beams),
+}
+
+
 def all_are_caught(events):
-    """It needs a record of the scene `calm`, which has all of these events."""
-    before, caught = Judge(events).broken, []
-    for what, (promise, spoil) in SPOILS.items():
+    """It needs a record of the scene `calm` or `salvage`, which have all of these events."""
+    judge, spoils = (ChainJudge, CHAIN_SPOILS) if events[0].scene == "salvage" else (Judge, SPOILS)
+    before, caught = judge(events).broken, []
+    for what, (promise, spoil) in spoils.items():
         spoiled = [copy.copy(event) for event in events]
         spoil(spoiled)
-        caught.append(len(Judge(spoiled).broken[promise]) > len(before[promise]))
+        caught.append(len(judge(spoiled).broken[promise]) > len(before[promise]))
         print(f"{what}: P{promise} is {'broken, as it should be' if caught[-1] else 'NOT broken'}")
     return all(caught)

@@ -31,14 +31,17 @@ def wait_for(what, holds):
 
 
 class Site:
-    def __init__(self, folder):
-        self.folder, self.children, self.program = folder, [], ""
+    def __init__(self, folder, cluster_file="cluster/cluster.toml"):
+        self.folder, self.cluster_file, self.children, self.program = folder, cluster_file, [], ""
 
     def up(self, options=""):
         self.retune(f"up --dir cluster {options}")
 
     def submit(self, program, options="", nodes=4, disk="512MiB", frame=None, **defines):
         self.up(f"--nodes {nodes} --cores 1 --memory 512MiB --disk {disk}")
+        self.submit_to_running(program, options, frame, **defines)
+
+    def submit_to_running(self, program, options="", frame=None, **defines):
         settings = "".join(f" -D {name}={value}" for name, value in (SMALL | defines).items())
         text = (ROOT / f"programs/{program}.toml").read_text()
         (self.folder / "program.toml").write_text(f"frame = {frame}\n{text}" if frame else text)
@@ -46,7 +49,7 @@ class Site:
         self.retune(f"submit {self.program} {options}")
 
     def start(self, line):
-        words = [RETUNE, "-c", "cluster/cluster.toml", *line.split()]
+        words = [RETUNE, "-c", self.cluster_file, *line.split()]
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.children.append(subprocess.Popen(words, cwd=self.folder, **pipes))
         return self.children[-1]

@@ -46,6 +46,12 @@ class Digitiser:
         self.stream.send_heap(self.items.get_end())
 
 
+def digitisers_for(hearers, packet):
+    """One for each antenna and each address that hears it. `hearers` maps addresses to their antennas."""
+    routes = [(address, a) for a in range(ANTENNAS) for address in hearers if a in hearers[address]]
+    return [Digitiser(address, range(a, a + 1), packet=packet) for address, a in routes]
+
+
 class Gateway:
     def __init__(self, site, options="", port=0, host="127.0.0.1"):
         self.site, self.process = site, site.start(f"gateway antennas --listen {host}:{port} {options}")
@@ -120,8 +126,9 @@ class Array(threading.Thread):
     LOOP = noise(101 * HEAP)
 
     def __init__(self, address, rate=250_000):
+        """`address` may also be a dict, with the antennas that each of several addresses hears."""
         super().__init__(daemon=True)
-        self.digitisers = [Digitiser(address, range(a, a + 1), packet=8192) for a in range(ANTENNAS)]
+        self.digitisers = digitisers_for(address if isinstance(address, dict) else {address: range(ANTENNAS)}, 8192)
         self.rate, self.sent, self.is_stopping = rate, 0, False
         self.start()
 
