@@ -42,6 +42,15 @@ At 10,000 nodes the model was overloaded for 25 s, once in each of two ways, and
 and recovered within a second. With the leader at a twentieth, output stopped, and took 19 s to recover.
 A stream begins with a frame dealt to every node, so the dealer had nothing to do in those two runs, or in the first 20 s of the scripted tests.
 
+With 1,000 node processes on 16 cores ([the scenario](../scenarios/scale/1000-overload.toml), one run), at 100 MB/s:
+
+| for 30 s | longest stall | marked down, in both | delay back under 2 s |
+|---|--:|--:|--:|
+| all nodes share one core | 18 s | 7 | within 2 s of the end |
+| the controllers and etcd share that core too | 12 s | | within 3 s of the end |
+
+Every output was right. Sources were refused while it lasted. Later runs recovered more slowly, as [G1](bugs/G1-overload-of-a-thousand-nodes.md) tells.
+
 ## Stale figures
 
 A starved controller once showed no single copies for 3 s while there were 39. Beats kept arriving, but each had waited in a queue.

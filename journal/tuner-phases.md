@@ -7,7 +7,7 @@ The tuner asks what stands in a plan's way before it chooses. Its control is the
 plans, three of them on the wrong nodes. We ran the phases with every status recorded, and traced each lost second and each wrong blame.
 
 All figures are from 12 nodes of half a core, two runs side by side on 18 cores of a machine whose other cores were busy.
-[The tuner's page](../docs/tuner.md#how-well-it-does) has the results.
+The results are [below](#measured).
 
 ## What held it back
 
@@ -41,6 +41,52 @@ whose links will be scarce and a little to all others, and the ratio is 1.54.
 
 We first let all listed plans take turns in one run. A bad plan left its backlog to the next, so some good plans read zero, which flattered the tuner.
 A plan that is to be judged over all phases now has a run of its own.
+
+## Measured
+
+In the *phases* scenario a third of the links become scarce, then another third of the processors, and then the third that holds the
+state slows down, for a minute each. Its programs are [the search chain with heavy state](../programs/heavy-search.toml) and
+[a branching graph with three rates](../programs/monitor.toml). The load is flat out, every output is checked, and each figure is one run.
+There were 12 nodes of half a core, on a machine whose other cores were busy. All these runs are from before [the fixes](cost-of-fixes.md).
+
+| | target | heavy search | monitor |
+|---|---|---|---|
+| MB/s in the three phases | | 276, 237, 239; 270, 235, 237; 234, 166, 201 | 1,293, 1,196, 1,246; 601, 664, 966; 1,328, 847, 1,080 |
+| Against the best frozen plan, in the worst phase | 1.3 times | 1.8; 1.8; 1.3 | 3.6; 1.8; 2.5 |
+| The same, in the mean of the phases | 1.3 times | 1.45; 1.43; **1.16** | **1.24; 0.74; 1.08** |
+| Against the best plan for each phase | 85% | 94, 89, 88; 92, 89, 87; **80, 63, 74** | 89, 92, **83; 41, 51, 64;** 92, **65, 72** |
+| Switches in each phase | 2 | 1, 1, 1 in every run | 1, 1, 1; 2, 1, 2; 1, 1, 1 |
+
+The two third runs ran side by side, chose much the same plans as the first, and slowed down together. We suspect other work on the machine, but did not trace it.
+
+A steady input is limited by the worst phase, so that row is the one for a sustained rate. But delay is not held under 2 s through a change:
+at 160 MB/s, which is 1.25 times the best frozen plan, the heavy search had a p99 of 2.2 s with a change every 24 s.
+
+The frozen plans are the model's short list of 5,581 and 3,362. They were timed in turn, and only three or four leaders of each program had runs of
+their own. With each plan's better figure for each phase, the heavy search's mean would be 1.24, 1.22 and 0.99.
+
+The other cases had an eighth of a core for each node, on cores that were crowded with other work.
+
+| case | target | real processes | in a model |
+|---|---|---|---|
+| Every link is scarce | predicted within 20% | +1% in three runs | within 10% |
+| One link is capped, and one loses packets | only those are blamed | only the capped one, after 14 to 27 s, in three runs | so it was, for two capped links |
+| A node runs for 5% of every 0.2, 1 or 5 s, at a light load | always named | in every status and in `why`, in nine runs | |
+| The chosen plan against the named layouts | never rated lower | none of 51 cases was | none of 60 random graphs was |
+| Noise, for every shipped program and long integrations | no switch after warm-up | 60 s each at half load: **one in 19 runs,** when other work held a node to 0.19 for 3 s | none in 5 minutes each |
+| Random slow processors and scarce links, for eight programs | 85%, in 2 switches | not run | in all of 128 phases |
+| A new plan cannot carry the load | undone | not seen | undone, also when it is only 6% short |
+
+What limits it:
+
+- **Under overload, the best plan can be out of reach.** If one output has run ahead of another that waits for state, fusing the two would stall the
+  first. The tuner then takes the best plan that keeps them apart. That is the likely cause of the monitor's second run.
+- **A change costs 3 to 6 s** of low output, most of it in seeing the change.
+- **The model leaves out waiting.** Where processors are the limit, "can carry" was mostly up to a fifth too high, and once by half.
+- **Starved processors look like slow links.** When other work overloaded the cluster, up to a ninth of the nodes at a time were blamed for sound links.
+- **Under a quota, a node with little to do seems quick,** so busy ones can be named as slow beside it.
+- **Heavy state follows lasting differences.** On a recording of crowded cores, where nodes are a third slower for many seconds, the heavy
+  search moved its state 4 times in 185 s. The standard and the search chain made no switch there.
 
 ## Still open
 
