@@ -111,7 +111,7 @@ def fall_silent_beside_a_wrong_clock(bed, were_heard, seconds=3):
     lost = missing(bed, first, first + array.rate, slice(1, None))
 
     assert lost < 0.1, f"{lost:.0%} of the seven sound antennas is zeros: {rest.counts}"
-    stop_and_audit(bed, believed_before(first, array), lone, rest)
+    stop_and_audit(bed, array if were_heard else believed_before(first, array), lone, rest)
 
 
 def test_a_slice_that_falls_silent_does_not_follow_a_neighbours_wrong_clock(bed):
@@ -314,10 +314,11 @@ def test_output_goes_on_past_a_lone_jump_while_a_reader_waits_for_a_rare_output(
     array.start()
     go_on(array, 2)
 
-    array.errors[0] = 3072 * HEAP
+    jumped_at, array.errors[0] = array.sent, 3072 * HEAP
 
     assert eventually(lambda: tokens, 60), f"output has stopped: {lone.counts}"
-    stop_and_audit(bed, array, lone, rest)
+    flags = stop_and_audit(bed, array, lone, rest)
+    assert not array.lost(flags)[: jumped_at // CHANNELS, 0].any(), "samples from before the jump are zeros"
 
 
 @pytest.mark.parametrize("heaps_ahead", [128, 1024])
@@ -330,6 +331,8 @@ def test_a_slice_does_not_follow_a_wrong_clock_whose_gateway_is_short_of_room(be
         Call(parts.extend, bed.cluster.read(output))
     array = start_a_wrong_clock(bed, heaps_ahead * HEAP, lone)
     require(eventually(lambda: lone.counts["overflowed"] > 0, 60), "its buffer to fill")
+    full_at = array.sent
+    assert eventually(lambda: mark(bed, "ingested") > full_at, 60), "output waits for the silent slice"
 
     first = array.reroute(array.routes | dict.fromkeys(range(1, ANTENNAS), [rest])) + array.rate
     go_on(array, 2)

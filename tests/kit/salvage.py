@@ -79,6 +79,24 @@ class Salvage:
                 is_held |= _matches(sent, first, samples)
         return is_held
 
+    def strangers(self, sent):
+        """The salvaged runs with a byte that differs from all that was sent for its place, by position and antenna."""
+        nearby, found = defaultdict(list), set()
+        for item in sent:
+            for bucket in _buckets(item.position, len(item.samples)):
+                nearby[item.antenna, bucket].append(item)
+        for (antenna, _), runs in self._runs.items():
+            for first, samples in runs:
+                was_sent, is_explained = np.zeros(samples.shape, bool), samples == ABSENT
+                for bucket in _buckets(first, len(samples)):
+                    for item in nearby[antenna, bucket]:
+                        ours, theirs = _overlap(item, first, len(samples))
+                        was_sent[theirs] = True
+                        is_explained[theirs] |= item.samples[ours] == samples[theirs]
+                if (was_sent & ~is_explained).any():
+                    found.add((first, antenna))
+        return sorted(found)
+
 
 def _buckets(first, length):
     return range(first // BUCKET, (first + length - 1) // BUCKET + 1)
@@ -99,7 +117,7 @@ def _matches(sent, first, samples):
 
 
 def assert_conserved(sent, samples, flags, folder, first=0, unheard=0):
-    """Demands that every sample sent is stored as real or salvaged, and that nothing real is wrong.
+    """Demands that every sample sent is stored as real or salvaged, and that nothing real or salvaged is wrong.
 
     `samples` and `flags` are the stream from position `first` on. Whatever is not flagged as real must be zeros.
     Up to `unheard` items of `sent` may be missing, if the caller has counted so many packets that never arrived.
@@ -122,3 +140,5 @@ def assert_conserved(sent, samples, flags, folder, first=0, unheard=0):
         f"{len(wrong)} wrong samples are flagged as real, from (position, antenna) {wrong[0]} on"
     )
     assert len(lost) <= unheard, f"{len(lost)} of {len(sent)} are neither stored nor salvaged: {lost[:10]}"
+    strangers = salvage.strangers(sent)
+    assert not strangers, f"bytes that were never sent are salvaged, at (position, antenna) {strangers[:10]}"

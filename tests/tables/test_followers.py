@@ -223,6 +223,20 @@ def test_a_guest_that_needs_the_room_is_refused_until_the_follower_has_saved_ret
     assert all(any(bed.folder.glob(f"history/{guest}.*")) for guest in ("g2", "g3"))
 
 
+def test_the_earliest_position_does_not_fall_back_when_a_follower_has_caught_up(bed):
+    """Or of two updates at that position, the older would outlast the newer."""
+    cluster = bed.start(2)
+    follower = pause_a_follower(bed, frame=4096, lanes=4, lead=1)
+    set_three_versions(bed)
+    bed.keep_feeding(SAMPLES, times_a_second=10)
+    Reader(cluster)
+    require(eventually(lambda: mark(bed, "floor") > 50 * len(SAMPLES), 60), "output to flow")
+    before = mark(bed, "earliest_update")
+    follower.send_signal(signal.SIGCONT)
+    time.sleep(2)
+    assert mark(bed, "earliest_update") >= before
+
+
 def test_following_needs_the_right_to_read(bed):
     cluster = bed.start(2, credentials=True)
     (bed.folder / "gain.toml").write_text(GAIN.format(frame=64, lanes=4))
