@@ -99,3 +99,82 @@ impl Takeover {
             || self.blamed >= (2 * GRACE + self.wait) * backoff
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WAIT: Duration = Duration::from_millis(200);
+    /// The active gateway reports, and stores nothing although it could.
+    const STALLED: Observation = Observation {
+        progress: Progress {
+            acknowledged: 0,
+            flagged: u64::MAX,
+            silence: Some(Duration::ZERO),
+            is_absent: false,
+            has_ended: false,
+            can_store: true,
+        },
+        is_active_deaf: false,
+        has_work: true,
+        has_real_samples: true,
+    };
+
+    /// The milliseconds until a takeover. `change` says how each step's observation differs from [`STALLED`].
+    fn delay_of(mut takeover: Takeover, change: impl Fn(&mut Observation, u64)) -> Option<u128> {
+        (0..200).find_map(|step| {
+            let (mut seen, now) = (STALLED, REPORT_INTERVAL * step);
+            change(&mut seen, step.into());
+            takeover.should_take_over(now, seen).then_some(now.as_millis())
+        })
+    }
+
+    fn delay(change: impl Fn(&mut Observation, u64)) -> Option<u128> {
+        delay_of(Takeover::new(WAIT), change)
+    }
+
+    #[test]
+    fn it_takes_over_only_when_the_active_gateway_is_to_blame() {
+        assert_eq!(delay(|it, _| (it.progress.silence, it.progress.can_store) = (None, false)), Some(200));
+        assert_eq!(delay(|_, _| {}), Some(600));
+        assert_eq!(
+            delay(|it, step| (it.progress.silence, it.progress.acknowledged) = (None, step / 3)),
+            None
+        );
+        assert_eq!(delay(|it, _| it.progress.can_store = false), None);
+        assert_eq!(delay(|it, _| it.has_real_samples = false), None);
+        assert_eq!(delay(|it, _| (it.progress.silence, it.has_work) = (None, false)), None);
+    }
+
+    #[test]
+    fn it_takes_over_from_a_deaf_gateway_that_keeps_the_stream_moving() {
+        assert_eq!(delay(|it, step| (it.is_active_deaf, it.progress.acknowledged) = (true, step)), Some(200));
+    }
+
+    #[test]
+    fn one_that_keeps_being_deposed_backs_off_unless_the_other_is_dead() {
+        for (depositions, factor) in [(1, 2), (3, 8)] {
+            let deposed = || {
+                let mut takeover = Takeover::new(WAIT);
+                (0..depositions).for_each(|_| takeover.handle_deposed());
+                takeover
+            };
+            assert_eq!(delay_of(deposed(), |_, _| {}), Some(600 * factor));
+            assert_eq!(delay_of(deposed(), |it, _| it.is_active_deaf = true), Some(200 * factor));
+            assert_eq!(delay_of(deposed(), |it, _| it.progress.silence = None), Some(200));
+        }
+    }
+
+    #[test]
+    fn the_time_for_which_nodes_hung_is_not_held_against_the_active_gateway() {
+        assert_eq!(delay(|it, step| it.progress.can_store = !(8..=20).contains(&step)), Some(1600));
+    }
+
+    #[test]
+    fn a_pause_of_its_own_does_not_count() {
+        let mut takeover = Takeover::new(WAIT);
+        for seconds in [0, 10] {
+            assert!(!takeover.should_take_over(Duration::from_secs(seconds), STALLED));
+        }
+    }
+}

@@ -304,3 +304,37 @@ async fn address_towards(controllers: &[String]) -> IpAddr {
     }
     Ipv4Addr::LOCALHOST.into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LANES: usize = 4;
+
+    /// Only a gateway can make the parts of a body, so these are decoded from plain values, as a forger's would be.
+    fn is_taken(summary: Option<impl Serialize>, supplies: Vec<impl Serialize>) -> bool {
+        let bytes = postcard::to_stdvec(&(summary, supplies, false)).unwrap();
+        postcard::from_bytes::<Body>(&bytes).unwrap().is_bounded(LANES)
+    }
+
+    #[test]
+    fn a_message_that_is_larger_than_any_real_one_is_refused() {
+        let summary = |lanes: usize, real_per_lane: usize, holes: usize| {
+            let range = (0u64, 1u64);
+            let (real, holes) = (vec![vec![range; real_per_lane]; lanes], vec![(0usize, range); holes]);
+            is_taken(Some((0u64, real, holes)), Vec::<()>::new())
+        };
+        assert!(summary(LANES, 1 << 12, 1 << 14));
+        assert!(!summary(LANES + 1, 0, 0));
+        assert!(!summary(LANES, 1 << 13, 0));
+        assert!(!summary(LANES, 0, 1 << 15));
+
+        let supplies = |count: usize, runs: usize, run_bytes: usize| {
+            is_taken(None::<()>, vec![vec![(0usize, 0u64, vec![1u8; run_bytes]); runs]; count])
+        };
+        assert!(supplies(MAX_SUPPLIES, 2, Supply::MAX_BYTES / 2));
+        assert!(!supplies(MAX_SUPPLIES + 1, 1, 1));
+        assert!(!supplies(1, 2, Supply::MAX_BYTES / 2 + 1));
+        assert!(!supplies(1, 1 << 12, 0));
+    }
+}
