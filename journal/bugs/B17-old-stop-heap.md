@@ -16,11 +16,11 @@ Any stop was remembered for ever.
 
 ## Fix
 
-`spead/stops.rs`. A stop counts only from a sender of samples, and is forgotten once samples go on for longer than `--wait`. Unless most senders have said stop, the silence must last 5 s.
+`crates/gateway/src/stops.rs`. A stop counts only from a sender of samples, and is forgotten once samples go on for longer than `--wait`. Unless most senders have said stop, the silence must last 5 s.
 
 ## Tests
 
-`test_an_old_stop_heap_...` in `tests/gateway/test_gateways.py`, `tests/gateway/test_stray_packets.py`, and two tests in `crates/formats/tests/main/spead.rs`.
+`test_an_old_stop_heap_...` in `tests/gateway/test_gateways.py`, `tests/gateway/test_stray_packets.py`, and `crates/gateway/tests/main/stops.rs`.
 
 ## Cost
 
@@ -32,7 +32,7 @@ Nothing.
 
 ## Attacks
 
-Four broke it, and were mended. Each has a test in `crates/formats/tests/main/spead.rs`.
+Four broke it, and were mended. Each has a test in `crates/gateway/tests/main/stops.rs`.
 
 - One digitiser of eight said stop and came back on another port, ten times. The old ports made a majority, and a later break of half a second ended the run. Senders whose stop the stream has outlived are now forgotten.
 - One heap of an earlier stream gave its sender a say, so its stop ended a stream that had not begun. A heap from before the origin no longer counts.
@@ -44,4 +44,4 @@ Four broke it, and were mended. Each has a test in `crates/formats/tests/main/sp
 
 By reading: an earlier stream that lies within the longest gap of ours, and after its origin, cannot be told from ours. Its stop counts.
 
-The test of the fourth fails with that mend undone.
+The test of the fourth fails with that mend undone. The gateway's rebuilding dropped both the mend and the test, and porting the test brought that to light.

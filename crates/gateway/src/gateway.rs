@@ -114,7 +114,10 @@ impl Gateway {
             let end = span.range().end / settings.cell_bytes();
             let stamp =
                 Stamp { arrival, end, is_last_of_heap, is_behind: self.clock.is_behind(arrival, end) };
-            self.ending.hear_samples(arrival, piece.sender);
+            // A sender that is this far behind belongs to another observation, and may not end ours.
+            if self.window.placed().max(self.window.floor()).saturating_sub(end) <= settings.longest_gap {
+                self.ending.hear_samples(arrival, piece.sender);
+            }
             self.clock.vote(span.lane, stamp);
             self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
         }
@@ -134,6 +137,7 @@ impl Gateway {
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
         self.mark.advance(now);
+        window.raise_due(self.mark.due());
         if !matches!(self.role, Role::Active { .. }) {
             window.release(if window.is_crowded() { self.stored.position() } else { self.stored.due() });
         }
@@ -221,7 +225,7 @@ impl Gateway {
         self.takeover.handle_deposed();
     }
 
-    /// The start of `wanted`, if its content is decided. Until it is asked for, late packets still get in.
+    /// The start of `wanted`, if its content is decided. Until it is asked for, stragglers still get in.
     ///
     /// `wanted` begins at the source's position. It ends where a predecessor's samples begin again, or at `u64::MAX`.
     pub fn poll_closed(&mut self, wanted: Range<u64>) -> Option<Closed> {

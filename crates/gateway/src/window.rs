@@ -28,6 +28,8 @@ pub(crate) struct Window {
     placed: u64,
     /// For each lane, the end of the furthest packet that came while its place was open.
     in_time: Vec<u64>,
+    /// Zeros have been due before this position, although an outage may have kept its frames open.
+    due: u64,
     /// While the gateway is active, the positions that it has closed from the frames. They no longer change.
     sent: Option<RangeSet>,
     /// For each lane, the latest bytes that are known to be stored as real.
@@ -48,6 +50,7 @@ impl Window {
             floor: first,
             placed: 0,
             in_time: vec![0; settings.lanes()],
+            due: first,
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
@@ -63,6 +66,10 @@ impl Window {
 
     pub fn placed(&self) -> u64 {
         self.placed
+    }
+
+    pub fn raise_due(&mut self, position: u64) {
+        self.due = self.due.max(position);
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -117,10 +124,12 @@ impl Window {
 
     fn place(&mut self, stamp: Stamp, span: Span) {
         self.placed = self.placed.max(stamp.end);
-        let (late, open) = span.split_at(self.first_open() * self.settings.cell_bytes());
+        let is_doubted = stamp.is_behind && stamp.end > self.in_time[span.lane];
+        // A frame that an outage has kept open takes stragglers, but nothing from a clock that may have slipped back.
+        let overdue_end = if is_doubted && stamp.end < self.due { self.due } else { 0 };
+        let (late, open) = span.split_at(self.first_open().max(overdue_end) * self.settings.cell_bytes());
         let (mut is_repeat, mut new_bytes) = (late.bytes.is_empty() || self.is_repeat(late), 0);
         if !is_repeat {
-            let is_doubted = stamp.is_behind && stamp.end > self.in_time[span.lane];
             self.salvage.save(if is_doubted { Cause::Behind } else { Cause::Late }, late);
         }
         if !open.bytes.is_empty() {

@@ -7,4 +7,5 @@ mod pieces;
 mod process;
 mod slice;
 mod staged;
+mod stops;
 mod world;

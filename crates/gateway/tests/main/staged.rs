@@ -269,6 +269,21 @@ fn late_packets_of_a_clock_that_slipped_back_are_doubted_where_they_would_fill_h
 }
 
 #[test]
+fn a_clock_that_slipped_back_gets_nothing_into_frames_that_an_outage_keeps_open() {
+    let mut world = World::new(Setup { standbys: 1, buffer_packets: 10_000, ..Setup::of(&[8]) });
+    world.run(2 * SECOND).digitisers[0].error = -SECOND;
+    world.run(2 * SECOND).around.controller = None;
+    world.kill(0);
+    assert!(lag(world.run(3 * SECOND)) >= 3 * SECOND, "the frames were closed after all");
+    world.elect_leader();
+    assert!(lag(world.run(2 * SECOND)) < SECOND, "the standby has not taken over");
+    world.silence(0..8, FOR_EVER);
+    let oracle = world.finish();
+    assert!(oracle.broken.is_empty(), "{:?}", oracle.broken);
+    assert_eq!(oracle.stream.values().filter(|it| it.label != it.taken).count(), 0);
+}
+
+#[test]
 fn a_full_buffer_salvages_the_furthest_samples() {
     let mut world = World::new(Setup { buffer_packets: 200, ..Setup::of(&[2]) });
     world.run(SECOND + 2).around.full_until = 4 * SECOND;
