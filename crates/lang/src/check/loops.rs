@@ -20,6 +20,15 @@ const MOST_ASSUMED_TURNS: i128 = 1 << 12;
 
 const RAISE_BUDGET: &str = "if that is meant, raise the limit with `@stage(budget=...)`";
 
+/// Whether loops of varying length have been counted at their greatest length, which spares them paying at run time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LoopBounds {
+    Unused,
+    Used,
+    /// That count passed the budget, but the true one may not. The stage is checked again, and all such loops pay.
+    TooLoose,
+}
+
 impl Checker<'_> {
     pub(super) fn fill_fuel(&mut self) {
         let budget = self.b.constant(Scalar::I64, self.budget.into());
@@ -48,7 +57,13 @@ impl Checker<'_> {
         if most <= 0 {
             return Ok(());
         }
-        let known = (self.b.known(count).is_some() || most <= MOST_ASSUMED_TURNS).then_some(most as u64);
+        let is_exact = self.b.known(count).is_some();
+        let is_assumed =
+            !is_exact && most <= MOST_ASSUMED_TURNS && self.loop_bounds.get() != LoopBounds::TooLoose;
+        if is_assumed {
+            self.loop_bounds.set(LoopBounds::Used);
+        }
+        let known = (is_exact || is_assumed).then_some(most as u64);
         let turn = |this: &mut Self, counter| {
             let offset = this.b.with(Multiply, counter, step);
             let at = Number::real(this.b.apply(Add, &[start, offset]));
@@ -124,6 +139,9 @@ impl Checker<'_> {
         let cost = self.turns.saturating_add(1);
         self.turns = turns_before.saturating_add(cost.saturating_mul(known_turns.unwrap_or(0)));
         if self.turns.max(cost) > self.budget {
+            if self.loop_bounds.get() == LoopBounds::Used {
+                self.loop_bounds.set(LoopBounds::TooLoose);
+            }
             let message = format!("this loop takes a firing past {} turns", self.budget);
             return Err(self.error(message, RAISE_BUDGET));
         }

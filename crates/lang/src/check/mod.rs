@@ -16,6 +16,7 @@ mod signature;
 mod statements;
 mod subset;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use ruff_python_ast::StmtFunctionDef;
 use ruff_text_size::{Ranged, TextRange};
 
 use crate::ir::{ArrayId, Builder, Reg, Step, Var};
+use loops::LoopBounds;
 use names::{Frame, Value};
 
 /// Limits that keep a hostile file from exhausting a node that checks it.
@@ -57,10 +59,14 @@ pub fn define(site: &Site<'_>, file: &str, function: Option<&str>) -> Result<Def
     site.allowance.spend(TIME_PER_SOURCE_BYTE * text.len() as u32);
     stacker::grow(STACK_BYTES, || {
         let module = subset::parse(text).map_err(|error| error.in_file(file, text))?;
-        let mut checker = Checker::new(file, text, site.allowance);
-        module::declare_all(&mut checker, &module).map_err(|error| error.in_file(file, text))?;
-        let function = module::entry(&checker, site, function)?;
-        signature::stage(checker, site, function)
+        let bounds = Cell::new(LoopBounds::Unused);
+        let check = || {
+            let mut checker = Checker::new(file, text, site.allowance, &bounds);
+            module::declare_all(&mut checker, &module).map_err(|error| error.in_file(file, text))?;
+            let function = module::entry(&checker, site, function)?;
+            signature::stage(checker, site, function)
+        };
+        check().or_else(|error| if bounds.get() == LoopBounds::TooLoose { check() } else { Err(error) })
     })
 }
 
@@ -86,6 +92,7 @@ struct Checker<'a> {
     turns: u64,
     /// What is left of the budget for loops whose length is not.
     fuel: Var,
+    loop_bounds: &'a Cell<LoopBounds>,
     /// What is left of the time for arrays that are computed ahead.
     polls_left: usize,
     /// The states of type `bool`, which are kept as `u8`.
@@ -93,7 +100,12 @@ struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    fn new(file: &'a str, text: &'a str, allowance: &'a Allowance) -> Checker<'a> {
+    fn new(
+        file: &'a str,
+        text: &'a str,
+        allowance: &'a Allowance,
+        loop_bounds: &'a Cell<LoopBounds>,
+    ) -> Checker<'a> {
         let mut b = Builder::default();
         let fuel = b.var(crate::ir::Scalar::I64);
         Checker {
@@ -112,6 +124,7 @@ impl<'a> Checker<'a> {
             budget: loops::USUAL_BUDGET,
             turns: 0,
             fuel,
+            loop_bounds,
             polls_left: ahead::MAX_POLLS,
             truths: vec![],
         }
