@@ -162,6 +162,8 @@ fn offsets(graph: &Graph, span: u64) -> (Vec<f64>, Vec<f64>) {
                     Stride::Even => (read.peek as f64, read.peek as f64),
                     Stride::After(first) => (read.peek as f64, first as f64 + read.peek as f64),
                     Stride::Last => (pop, pop),
+                    // Such parts may lie anywhere in their window.
+                    Stride::Parts(parts) if parts.skips() => (-(read.pop as f64), read.pop as f64 + 1.0),
                     Stride::Parts(_) => (0.0, 3.0 * pop + 1.0),
                 };
                 let low = (token_offset(graph, read, &least, -1.0) + delay - max_peek + 1.0) / pop;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use retune_buffer::Buffer;
 use retune_compiler::{Segment, Task};
-use retune_graph::{Batch, Fault, Graph, Kernel, StageId, StreamId, Window, Worker, Write, gather};
+use retune_graph::{Batch, Fault, Graph, Kernel, StageId, StreamId, Stride, Window, Worker, Write, gather};
 
 use crate::given::Given;
 use crate::inlet::Inlet;
@@ -85,14 +85,19 @@ impl<'a> Step<'a> {
         given: Given,
     ) -> Step<'a> {
         let stage = &graph[segment.first()];
-        let state = stage.state.map(|state| match task.carry_in.iter().find(|name| name.stream == state) {
-            None => Buffer::zeroed(graph[state].shape.sliced(&task.slice).bytes()),
-            Some(name) => {
-                let mut buffer = Buffer::new(graph.bytes(name));
-                gather(given.parts, name, &mut buffer);
-                buffer
-            }
-        });
+        let is_skipping = firings.is_empty()
+            && stage.reads.iter().any(|read| matches!(read.stride, Stride::Parts(parts) if parts.skips()));
+        let state =
+            stage.state.and_then(|state| match task.carry_in.iter().find(|name| name.stream == state) {
+                None => Some(Buffer::zeroed(graph[state].shape.sliced(&task.slice).bytes())),
+                // The task passes this total on as it came, so it needs no copy.
+                Some(_) if is_skipping => None,
+                Some(name) => {
+                    let mut buffer = Buffer::new(graph.bytes(name));
+                    gather(given.parts, name, &mut buffer);
+                    Some(buffer)
+                }
+            });
         Step {
             next: firings.start,
             limit: firings.end,

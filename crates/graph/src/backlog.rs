@@ -103,6 +103,7 @@ impl Anchors<'_> {
             Stride::Even => (1.0 - peek, pop - peek),
             Stride::After(first) => (1.0 - peek - first as f64, pop - peek - first as f64),
             Stride::Last => (1.0 - pop, 0.0),
+            Stride::Parts(parts) if parts.skips() => (-pop, pop),
             Stride::Parts(parts) => (-3.0 * pop / parts.count() as f64, pop / parts.count() as f64),
         };
         let (least, mut most) = (least + read.delay as f64, most + read.delay as f64);

@@ -142,7 +142,7 @@ pub enum Stride {
     Even,
     /// Each moves on by `pop` items, and sees only the last of them. Nothing keeps the others for it.
     Last,
-    /// Each sees one part. The parts of one window have `pop` items between them.
+    /// Each sees one part. The parts of one window move on by `pop` items between them.
     Parts(Parts),
     /// Like `Even`, but the first so many items are passed over. This is how a guest taps a stream.
     After(u64),

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use retune_buffer::Buffer;
 use retune_compiler::{Bounds, Compiled, Task, TaskId};
-use retune_graph::{Name, Part, Position, StreamId, assemble};
+use retune_graph::{Graph, Name, Part, Position, StreamId, assemble};
 
 use super::Stretch;
 
@@ -199,6 +199,14 @@ impl<'a> Agenda<'a> {
 
     fn admit(&mut self, id: TaskId) {
         let task = self.plan.task(id, &self.bounds).expect("no sequential unit starts below the floor");
+        let graph = &*self.plan.graph;
+        let is_unwanted = !task.makes.is_empty() && task.makes.iter().all(|name| is_skipped(graph, name));
+        // A reader with longer units could need what lies on both sides of these tokens, as one range.
+        let is_in_step = || self.plan.plan.pieces.windows(2).all(|pair| pair[0].span == pair[1].span);
+        if is_unwanted && is_in_step() && !self.plan.is_sequential(id.piece) {
+            self.done.insert(id, Done { end: task.positions.end, makes: vec![], carry: vec![] });
+            return;
+        }
         let makers = task.needs.iter().flat_map(|need| self.plan.makers(need)).map(|(maker, _)| maker);
         let previous = id
             .unit
@@ -221,6 +229,15 @@ impl<'a> Agenda<'a> {
         }
         self.waiting.insert(id, Waiting { task, makers: makers.into_iter().collect(), unfinished });
     }
+}
+
+/// Whether every reader passes over these tokens. A cluster never computes them, since nobody asks for them.
+fn is_skipped(graph: &Graph, name: &Name) -> bool {
+    let reads = graph[name.stream].readers.iter().flat_map(|&reader| &graph[reader].reads);
+    graph.outputs.iter().all(|output| output.stream != name.stream)
+        && reads.filter(|read| read.stream == name.stream).all(|read| {
+            read.first_item(read.firings_given(name.tokens.start)) >= name.tokens.end + read.delay
+        })
 }
 
 fn whole(name: Name, parts: &[Part]) -> Part {

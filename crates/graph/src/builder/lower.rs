@@ -45,6 +45,7 @@ fn parts(graph: &Graph, stage: &Stage) -> Option<Parts> {
 }
 
 fn split(graph: &Graph, stage: &Stage, whole: &Declared, fold: &dyn Fold, parts: Parts) -> Vec<Declared> {
+    let parts = parts.skipping(fold.skipped());
     let (mut stages, mut edge) = (Vec::new(), whole.edges[0].clone());
     let mut port = ReadPort { pop: parts.window(), peek: parts.max_len(), stride: Stride::Parts(parts) };
     let mut add = |role: &str, definition: Definition, port: ReadPort| {
