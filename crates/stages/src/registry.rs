@@ -16,6 +16,7 @@ const KINDS: &[(&str, Kind)] = &[
     ("detect", chain::detect),
     ("baseline", chain::baseline),
     ("peak", chain::peak),
+    ("correlate", chain::correlate),
     ("accumulate", recursive::accumulate),
     ("add", |site| Combine::Add.define(site)),
     ("cast", map::cast),

@@ -18,8 +18,8 @@ use crate::random::{Trial, check_random_plans, for_seeds};
 use crate::subgraphs::{noise, run};
 
 /// These fix their own axes, and `chain.rs` tests them. `random.rs` tests `scramble`.
-const OTHER_KINDS: [&str; 7] =
-    ["channelize", "correct", "beamform", "detect", "baseline", "peak", "scramble"];
+const OTHER_KINDS: [&str; 8] =
+    ["channelize", "correct", "beamform", "detect", "baseline", "peak", "correlate", "scramble"];
 const WRITTEN: &str = "written";
 
 const SHORT: [usize; 4] = [2, 3, 4, 4];

@@ -1,4 +1,4 @@
-//! The telescope chain: channelize, correct, beamform and detect, and the search's baseline and peak.
+//! The telescope chain: channelize, correct, beamform and detect, the search's baseline and peak, and correlate.
 //!
 //! Each stage's file holds its plain definition, which `docs/arithmetic.md` puts into words. The `kernels`
 //! module reaches the same bits faster.
@@ -7,6 +7,7 @@ mod baseline;
 mod beamform;
 mod channelize;
 mod correct;
+mod correlate;
 mod defaults;
 mod detect;
 mod encoding;
@@ -19,6 +20,7 @@ pub use baseline::baseline;
 pub use beamform::beamform;
 pub use channelize::channelize;
 pub use correct::correct;
+pub use correlate::correlate;
 pub use detect::detect;
 pub use kernels::{KernelCosts, Variant};
 pub use peak::peak;

@@ -4,7 +4,7 @@
 //! antennas as a vector has lanes, filters them, does their `fft` and stores 8-bit `voltages`. Then the
 //! `beamformer` takes one channel at a time through a matrix `product` with the `weights`, and detects the
 //! `beams`. Cores share both phases as `tiles`. Shorter stretches of the chain are the same code with other ends.
-//! `journal/kernels.md` has the measurements behind each choice.
+//! `journal/kernels.md` has the measurements behind each choice. The `correlator` is a kernel by itself.
 
 mod beamformer;
 mod beams;
@@ -13,6 +13,7 @@ mod by_bytes;
 mod by_halves;
 #[cfg(target_arch = "x86_64")]
 mod by_pairs;
+mod correlator;
 mod costs;
 mod factor;
 mod fft;

@@ -5,6 +5,7 @@ use std::any::Any;
 use retune_graph::{Chain, Op, Recipe, Shape, Stage};
 
 use super::beams::Detection;
+use super::correlator::Correlator;
 use super::costs::KernelCosts;
 use super::multipliers::Multiplies;
 use super::pipeline::Pipeline;
@@ -13,6 +14,7 @@ use crate::chain::baseline::Baseline;
 use crate::chain::beamform::Beamform;
 use crate::chain::channelize::Channelize;
 use crate::chain::correct::Correct;
+use crate::chain::correlate::Correlate;
 use crate::chain::detect::{Detect, PartialPowers, Products, is_wide};
 use crate::chain::feeds::pols;
 use crate::chain::peak::Peak;
@@ -21,6 +23,10 @@ pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Opti
     let first = &chain.graph[*chain.stages.first()?];
     let read = chain.graph[first.reads.first()?.stream].shape.sliced(chain.slice);
     let op = &*first.op;
+    if let Some(&op) = downcast::<Correlate>(op) {
+        let op = Correlate { channels: read.axes[1].len, ..op };
+        return Some(Box::new(Correlator { simd, costs, op }));
+    }
     let light = match (downcast::<Detect>(op), downcast::<Peak>(op)) {
         (Some(detect), _) if detect.products == Products::Power => {
             Light::Detect { integrate: detect.integrate }

@@ -91,7 +91,7 @@ impl Case {
         Case::of(search(sizes).graph, stages, firings, [input, tables], whole, rng)
     }
 
-    /// The same for any program whose first four stages are the chain's.
+    /// The same for any program whose stages are in a row.
     pub fn of(
         graph: Graph,
         stages: Range<usize>,
@@ -100,8 +100,9 @@ impl Case {
         whole: bool,
         rng: &mut ChaCha8Rng,
     ) -> Case {
-        let len_of =
-            |axis| graph.streams.iter().find_map(|it| Some(it.shape.axes[it.shape.axis(axis)?].len)).unwrap();
+        let len_of = |axis| {
+            graph.streams.iter().find_map(|it| Some(it.shape.axes[it.shape.axis(axis)?].len)).unwrap_or(0)
+        };
         let stages: Vec<StageId> = stages.map(StageId).collect();
         let mut slice = Slice::default();
         for (axis, len) in ["antenna", "channel", "beam"].map(|axis| (axis, len_of(axis))) {
@@ -111,10 +112,8 @@ impl Case {
             }
         }
 
-        let tokens = stages.iter().rev().fold(firings.clone(), |firings, &id| {
-            let Read { pop, peek, .. } = graph[id].reads[0];
-            firings.start * pop..(firings.end - 1) * pop + peek
-        });
+        let tokens =
+            stages.iter().rev().fold(firings.clone(), |firings, &id| graph[id].reads[0].items(&firings));
         // The input is wider and longer than the batch needs, as the parts of a window may be.
         let stream = graph[stages[0]].reads[0].stream;
         let name = Name {
@@ -162,9 +161,10 @@ impl Case {
 
     fn window(&self) -> Name {
         let Name { stream, ref tokens, .. } = self.input.name;
-        let pop: u64 = self.stages.iter().map(|&id| self.graph[id].reads[0].pop).product();
+        let reads = self.stages.iter().rev().map(|&id| &self.graph[id].reads[0]);
+        let first = reads.fold(self.firings.start, |firing, read| read.first_item(firing));
         let region = self.graph[stream].shape.region(&self.slice);
-        Name { stream, tokens: self.firings.start * pop..tokens.end - 1, region }
+        Name { stream, tokens: first..tokens.end - 1, region }
     }
 
     pub fn plain(&self) -> Results {
@@ -173,15 +173,19 @@ impl Case {
         let (mut tables, mut state) = (self.tables.iter(), Buffer::copy_of(&self.state));
         for stage in self.stages.iter().map(|&id| &self.graph[id]) {
             let (read, written) = (self.shape(stage.reads[0].stream), self.shape(stage.writes[0].stream));
-            let Read { pop, peek, .. } = stage.reads[0];
             let table = stage.tables.iter().map(|&id| {
                 (self.graph[id].shape.sliced(&self.slice), Buffer::copy_of(tables.next().unwrap()))
             });
             let table = Vec::from_iter(table);
-            let windows = stream.windows(peek as usize * read.bytes()).step_by(pop as usize * read.bytes());
-            let mut output = Buffer::new(windows.len() * written.bytes());
-            first /= pop;
-            for ((index, bytes), output) in (first..).zip(windows).zip(output.chunks_mut(written.bytes())) {
+            let port = &stage.reads[0];
+            let start =
+                if let Stride::Parts(parts) = port.stride { parts.complete(first) } else { first / port.pop };
+            let firings = start..port.firings_given(first + (stream.len() / read.bytes()) as u64);
+            let mut output = Buffer::new(firings.clone().count() * written.bytes());
+            for (index, output) in firings.zip(output.chunks_mut(written.bytes())) {
+                let (items, offset) =
+                    (port.items(&(index..index + 1)), |item| (item - first) as usize * read.bytes());
+                let bytes = &stream[offset(items.start)..offset(items.end)];
                 let firing = Firing {
                     index,
                     reads: &[Tokens { shape: &read, bytes }],
@@ -192,7 +196,7 @@ impl Case {
                 };
                 stage.op.fire(firing).unwrap();
             }
-            stream = output;
+            (first, stream) = (start, output);
         }
         (stream.to_vec(), state.to_vec())
     }

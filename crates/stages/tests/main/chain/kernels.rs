@@ -116,7 +116,7 @@ fn an_abandoned_batch_stops_at_once() {
 }
 
 /// Shares all work among three threads, however little it is.
-struct ThreeCores;
+pub struct ThreeCores;
 
 impl Worker for ThreeCores {
     fn is_abandoned(&self) -> bool {

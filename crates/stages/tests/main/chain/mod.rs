@@ -1,6 +1,7 @@
 //! The telescope chain: its definitions, and the kernels that must match them.
 
 mod case;
+mod correlate;
 mod definitions;
 mod kernels;
 mod limits;

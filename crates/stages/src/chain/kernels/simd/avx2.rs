@@ -25,6 +25,7 @@ impl<const VNNI: bool> Bits256<VNNI> {
 impl<const VNNI: bool> Simd for Bits256<VNNI> {
     const LANES: usize = 8;
     const MANY_REGISTERS: bool = false;
+    const HAS_VNNI: bool = VNNI;
     const FLOAT_COST: f64 = 2.0;
     const DOT_COST: f64 = if VNNI { 2.3 } else { 3.9 };
 
@@ -96,6 +97,15 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     fn byte_down(self, words: __m256i) -> __m256i {
         // SAFETY: as above.
         unsafe { _mm256_srli_epi32::<8>(words) }
+    }
+
+    #[inline(always)]
+    fn zip(self, [a, b]: [__m256i; 2]) -> [__m256i; 2] {
+        // SAFETY: as above.
+        unsafe {
+            let (low, high) = (_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
+            [_mm256_permute2x128_si256::<0x20>(low, high), _mm256_permute2x128_si256::<0x31>(low, high)]
+        }
     }
 
     #[inline(always)]

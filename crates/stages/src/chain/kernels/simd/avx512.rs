@@ -23,6 +23,7 @@ impl Avx512 {
 impl Simd for Avx512 {
     const LANES: usize = 16;
     const MANY_REGISTERS: bool = true;
+    const HAS_VNNI: bool = true;
     const FLOAT_COST: f64 = 1.0;
     const DOT_COST: f64 = 1.0;
 
@@ -90,6 +91,16 @@ impl Simd for Avx512 {
     fn byte_down(self, words: __m512i) -> __m512i {
         // SAFETY: as above.
         unsafe { _mm512_srli_epi32::<8>(words) }
+    }
+
+    #[inline(always)]
+    fn zip(self, [a, b]: [__m512i; 2]) -> [__m512i; 2] {
+        // SAFETY: as above.
+        unsafe {
+            let low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+            let high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
+            [_mm512_permutex2var_epi32(a, low, b), _mm512_permutex2var_epi32(a, high, b)]
+        }
     }
 
     #[inline(always)]

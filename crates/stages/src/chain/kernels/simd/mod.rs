@@ -30,6 +30,8 @@ pub trait Simd: Copy + Send + Sync + 'static {
     const LANES: usize;
     /// Whether there are 32 vector registers, rather than 16.
     const MANY_REGISTERS: bool;
+    /// Whether [`Simd::dot`] multiplies bytes, rather than halves.
+    const HAS_VNNI: bool;
     /// How many times longer than with AVX-512 filtering and FFT take, roughly.
     const FLOAT_COST: f64;
     /// The same for beamforming.
@@ -74,6 +76,8 @@ pub trait Simd: Copy + Send + Sync + 'static {
     /// Moves each word by a byte, towards its high end or its low end.
     fn byte_up(self, words: Self::Words) -> Self::Words;
     fn byte_down(self, words: Self::Words) -> Self::Words;
+    /// The words of both vectors, taken in turn.
+    fn zip(self, pair: [Self::Words; 2]) -> [Self::Words; 2];
     /// Adds to each word of `sums` the dot product of the pieces of a word of `v` and a word of `w`.
     /// With VNNI the pieces are bytes, unsigned in `v` and signed in `w`. Otherwise they are signed halves.
     fn dot(self, sums: Self::Words, v: Self::Words, w: Self::Words) -> Self::Words;

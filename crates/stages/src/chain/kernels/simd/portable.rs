@@ -30,6 +30,7 @@ macro_rules! lanewise {
 impl Simd for Portable {
     const LANES: usize = LANES;
     const MANY_REGISTERS: bool = cfg!(target_arch = "aarch64");
+    const HAS_VNNI: bool = false;
     // The x86 baseline has no fused multiply-add, so each one is a call.
     const FLOAT_COST: f64 = if cfg!(target_arch = "x86_64") { 140.0 } else { 4.0 };
     const DOT_COST: f64 = 12.0;
@@ -71,6 +72,11 @@ impl Simd for Portable {
     #[inline(always)]
     fn floats_of_nibbles(self, signed: &[i8; LANES]) -> [Floats; 2] {
         [0, 4].map(|shift| signed.map(|byte| f32::from(byte << shift >> 4)))
+    }
+
+    #[inline(always)]
+    fn zip(self, pair: [Words; 2]) -> [Words; 2] {
+        cast::<[i32; 2 * LANES], _>(from_fn(|at| pair[at % 2].to_array()[at / 2]))
     }
 
     #[inline(always)]
