@@ -4,6 +4,7 @@ Build or load a `Program`. Run it on arrays with `Program.run`, or submit it to 
 own are functions marked with `stage`; `retune.language` has what they may use.
 """
 
+from retune.calibration import calibrate, solve_gains
 from retune.cluster import Cluster, Guest, LocalCluster
 from retune.errors import Blocked, ClusterError, Error, OutcomeUnknown, ProgramError, StageFault, Unreachable
 from retune.labels import Labels
@@ -33,5 +34,7 @@ __all__ = [
     "Stream",
     "Token",
     "Unreachable",
+    "calibrate",
+    "solve_gains",
     "stage",
 ]

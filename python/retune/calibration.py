@@ -1,0 +1,118 @@
+"""Finds each antenna's gain from a bright source, and corrects a running array for it."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from retune.cluster import Cluster
+from retune.errors import ClusterError
+from retune.program import Program
+from retune.tokens import Array, Token
+
+_MAX_ITERATIONS = 200
+_TOLERANCE = 1e-6
+_WEAKEST = 0.2
+"""An antenna is left out if the source stands out from its noise less than this much of what is usual."""
+
+
+def calibrate(
+    cluster: Cluster,
+    token: Token | str,
+    *,
+    integrate: int,
+    every: int | None = None,
+    response: ArrayLike = 1,
+    name: str = "calibration",
+    input: str = "antennas",
+    table: str = "gains",
+    **channelize: Any,
+) -> tuple[Array, int]:
+    """Correlates a running array's input in a guest, solves for its gains, and sets its live table of gains.
+
+    Returns the gains and the position from which they apply. It waits for `every` spectra of new input.
+
+    Args:
+        token: The type of the input, such as "ci8[antenna=512]".
+        integrate: As for the stage `correlate`, and so is `every`.
+        response: As for `solve_gains`.
+        name: The guest's name. A run has each name once.
+        channelize: The arguments of the running program's `channelize`, such as `channels` and `taps`.
+    """
+    # With a filter bank of its own, the guest does not depend on the gains in force, and leaves the host's
+    # stages fused.
+    guest = Program()
+    voltages = guest.stage("correct", guest.stage("channelize", guest.input(input, token), **channelize))
+    every = integrate if every is None else every
+    guest.output("visibilities", guest.stage("correlate", voltages, integrate=integrate, every=every))
+    response = _for_each_channel(response, guest.tables["correct.gains"].shape)
+
+    [output] = cluster.add(guest, name, best_effort=True).outputs
+    try:
+        visibilities = next(cluster.read(output, best_effort=True), None)
+        if visibilities is None:
+            raise ClusterError(f"the input ended before {every} more spectra, so the gains are unchanged")
+    finally:
+        cluster.remove(name, discard_unread=True)
+    gains = solve_gains(visibilities[-1], response)
+    return gains, cluster.set_table(table, gains)
+
+
+def solve_gains(visibilities: ArrayLike, response: ArrayLike = 1) -> Array:
+    """The table for `correct` that makes all antennas alike, as complex64 [antennas, channels].
+
+    One source must outshine all others. In each channel the median gain has modulus 1, and the first working
+    antenna keeps its phase. An antenna that hardly sees the source gets 0.
+
+    Args:
+        visibilities: One output of `correlate`, as integers [channels, baselines, 2], taken with gains of 1.
+        response: What perfect antennas would receive from the source, as complex [antennas] or
+            [antennas, channels]. The default is a source that reaches all of them in phase.
+    """
+    sums = np.asarray(visibilities)
+    antennas = int(np.sqrt(2 * sums.shape[1])) if sums.ndim == 3 else 0
+    if antennas < 3 or sums.shape[1:] != (antennas * (antennas + 1) // 2, 2):
+        raise ValueError(f"expected [channels, baselines, 2] for three antennas or more, not {sums.shape}")
+    expected = _for_each_channel(response, (antennas, len(sums)))
+
+    gains, lower = np.zeros(expected.shape, np.complex64), np.tril_indices(antennas)
+    for channel, baselines in enumerate(sums):
+        matrix = np.zeros((antennas, antennas), complex)
+        matrix[lower] = baselines[:, 0] + 1j * baselines[:, 1]
+        seen = _source_voltages(matrix + np.tril(matrix, -1).conj().T)
+        if (works := seen != 0).any():
+            gain = expected[works, channel] / seen[works]
+            gains[works, channel] = gain / np.median(np.abs(gain)) * np.exp(-1j * np.angle(gain[0]))
+    if not gains.any():
+        raise ValueError("no two antennas have any signal in common")
+    return gains
+
+
+def _for_each_channel(response: ArrayLike, shape: tuple[int, ...]) -> Array:
+    values = np.asarray(response, complex)
+    if values.shape != shape[: values.ndim] or not (np.isfinite(values).all() and values.all()):
+        raise ValueError(f"`response` must be finite, nowhere zero, and of shape {shape[:1]} or {shape}")
+    return np.broadcast_to(values[:, None] if values.ndim == 1 else values, shape)
+
+
+def _source_voltages(matrix: Array) -> Array:
+    """How the brightest source reaches each antenna, up to a factor, from one channel's correlation matrix.
+
+    That is the leading eigenvector, found by power iteration. The measured diagonal is mostly receiver noise,
+    so each round replaces it with what the source alone would give.
+    """
+    levels = np.sqrt(matrix.diagonal().real.clip(min=1))
+    coherence = matrix / np.outer(levels, levels)
+    np.fill_diagonal(coherence, 0)
+    vector = coherence[:, np.linalg.norm(coherence, axis=0).argmax()].copy()
+    if not vector.any():
+        return np.zeros(len(matrix), complex)
+    for _ in range(_MAX_ITERATIONS):
+        product = coherence @ vector
+        eigenvalue = np.linalg.norm(product)
+        previous, vector = vector, product / eigenvalue
+        np.fill_diagonal(coherence, eigenvalue * np.abs(vector) ** 2)
+        if np.linalg.norm(vector - previous) < _TOLERANCE:
+            break
+    strength = np.abs(vector)
+    return np.where(strength < _WEAKEST * np.median(strength[strength > 0]), 0, vector * levels)

@@ -1,0 +1,88 @@
+"""Calibration finds gains that it was never told, and restores a running array's beam."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import retune
+
+KESTREL = Path(__file__).parents[2] / "programs" / "kestrel.toml"
+ANTENNAS, CHANNELS, BEAMS, BEAM, INTEGRATE = 24, 16, 8, 5, 64
+RESPONSE = np.exp(1j * np.pi * np.arange(ANTENNAS) * (2 * BEAM / BEAMS - 1))
+
+
+def noise(rng, *shape):
+    return rng.normal(size=shape) + 1j * rng.normal(size=shape)
+
+
+def pairs(values, dtype):
+    return np.stack([values.real, values.imag], axis=-1).round().astype(dtype)
+
+
+def skies(samples):
+    """One star in noise: through perfect receivers, and through ones whose gains vary across the band."""
+    rng = np.random.default_rng(1)
+    perfect = 5 * noise(rng, samples, 1) * RESPONSE + 12 * noise(rng, samples, ANTENNAS)
+    first = rng.uniform(0.6, 1.3, ANTENNAS) * np.exp(2j * np.pi * rng.random(ANTENNAS))
+    echo = 0.4 * np.exp(2j * np.pi * rng.random(ANTENNAS))
+    return pairs(perfect, np.int8), pairs(first * (perfect + echo * np.roll(perfect, 1, axis=0)), np.int8)
+
+
+def test_the_solver_undoes_gains_despite_uneven_noise_and_leaves_out_broken_antennas():
+    rng = np.random.default_rng(0)
+    unknown = rng.uniform(0.5, 2, (ANTENNAS, 3)) * np.exp(2j * np.pi * rng.random((ANTENNAS, 3)))
+    receivers = rng.uniform(5, 20, ANTENNAS)
+    # Antenna 0 is dead, and antenna 1 gives only noise.
+    unknown[:2], receivers[0] = 0, 0
+    seen = unknown * RESPONSE[:, None]
+    matrices = np.einsum("ac,bc->cab", seen, seen.conj()) + np.diag(receivers)
+
+    gains = retune.solve_gains(pairs(1e6 * matrices[:, *np.tril_indices(ANTENNAS)], np.int32), RESPONSE)
+
+    assert not gains[:2].any()
+    np.testing.assert_allclose((gains * unknown)[2:] / (gains * unknown)[2], 1, atol=1e-4)
+    np.testing.assert_allclose(np.median(np.abs(gains[2:]), axis=0), 1, atol=1e-6)
+
+
+def test_the_solver_refuses_what_it_cannot_use():
+    with pytest.raises(ValueError, match="expected .channels, baselines, 2."):
+        retune.solve_gains(np.ones((4, 7, 2)))
+    with pytest.raises(ValueError, match="`response` must be"):
+        retune.solve_gains(np.ones((4, 6, 2)), np.ones(4))
+    with pytest.raises(ValueError, match="no two antennas"):
+        retune.solve_gains(np.zeros((4, 6, 2)))
+
+
+def test_a_running_beam_reaches_its_ideal_power(cluster):
+    sizes = {"channels": CHANNELS, "taps": 4}
+    program = retune.Program.load(KESTREL, antennas=ANTENNAS, beams=BEAMS, integrate=INTEGRATE, **sizes)
+    perfect, actual = skies(1 << 17)
+    cluster.submit(program)
+    with ThreadPoolExecutor() as pool:
+        try:
+            reading, source = pool.submit(cluster.read("beams").all), cluster.source("antennas")
+            arguments = {"integrate": 4096, "every": 100_000, "response": RESPONSE, **sizes}
+            solving = pool.submit(retune.calibrate, cluster, program.inputs["antennas"], **arguments)
+            while not solving.done():
+                source.send(actual, timeout=120)
+                source.flush(timeout=120)
+            _, position = solving.result()
+            while source.position < position + 2 * len(actual):
+                source.send(actual, timeout=120)
+            source.close()
+            beams = reading.result(timeout=120)
+        finally:
+            cluster.stop(discard_unread=True)
+
+    def star(beams):
+        """Its power in each channel, over the noise in the other beams, since the gains' scale is free."""
+        power = beams.mean(axis=0, dtype=float)
+        return power[BEAM] / np.delete(power, BEAM, axis=0).mean(axis=0)
+
+    ideal, change = star(program.run(antennas=perfect)["beams"]), position // (CHANNELS * INTEGRATE)
+    assert (star(beams[:change]) < 0.5 * ideal).all()
+    reached = star(beams[change + 1 :]) / ideal
+    print(f"the beam reaches {reached.min():.3f} to {reached.max():.3f} of its ideal power")
+    assert reached.min() > 0.95
