@@ -33,4 +33,5 @@ Nothing else was built. To count hosts without changing what acknowledges a bloc
 
 ## Attacks
 
-None yet by anybody but its author.
+An independent tester found [C62](C62-waiver-with-no-offer-left.md), and no loss or wrong answer. With real processes they tried old and moved folders, a released store with both copies on one host,
+full and hung hosts, and `fill`, `--close`, `forget` and `stop` without a host. In the simulator they aimed faults at the start and the end of waivers, in 600 seeds.

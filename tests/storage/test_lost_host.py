@@ -7,7 +7,7 @@ source must wait for it instead.
 import time
 
 import pytest
-from durability_kit import await_all_clear, await_state, kill, restart, start
+from durability_kit import await_all_clear, await_state, disk_fault, kill, restart, start
 from testbed import Call, Reader, eventually, noise, require
 
 import retune
@@ -17,8 +17,9 @@ TOKENS = noise(300 * FRAME, LANES)
 FIRST, SECOND = 20 * FRAME, 280 * FRAME
 
 
-def begin(bed, hosts, *, credentials=False):
-    start(bed, list(hosts), credentials=credentials).submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+def begin(bed, hosts, *, credentials=False, faulty_disks=False):
+    start(bed, list(hosts), credentials=credentials, faulty_disks=faulty_disks)
+    bed.cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
     return retune.Cluster(bed.folder / "feed.toml") if credentials else bed.cluster
 
 
@@ -114,3 +115,16 @@ def test_on_a_single_host_a_source_goes_on_without_one_node_but_not_without_two(
     assert not feed.ends_within(3), "the source did not wait for two nodes that may share a block"
     restart(bed, "n0")
     assert_stream_is_completed(bed, feed, Reader(cluster, expected=TOKENS))
+
+
+def test_input_goes_on_under_a_waiver_while_all_disks_of_the_other_host_hang(bed):
+    """Host b has enough nodes for all the offers that a block may have. Its nodes are marked down only after 30 s."""
+    cluster, b = begin(bed, "aabbb", faulty_disks=True), ["n2", "n3", "n4"]
+    source = cluster.source("x")
+    await_all_clear(bed)
+    for name in b:
+        disk_fault(bed, name, "hung").touch()
+    source.send(TOKENS[:FRAME])
+    source.flush()
+    require(bed.disk_shim.hits() > 0, "a sync to hang")
+    assert bed.nodes_that_are("down") == [], "the block waited until the hung nodes were marked down"

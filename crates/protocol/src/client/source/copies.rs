@@ -29,7 +29,8 @@ const STUCK_TIMEOUT: Duration = ms(700);
 const REFUSAL_TIMEOUT: Duration = ms(250);
 /// A block remembers so many of the nodes that have refused it.
 const MAX_REFUSERS: usize = 16;
-/// However late they all are, a block is on offer to no more nodes than this, since every copy takes room.
+/// However late they all are, a block is on offer to no more nodes than this, since every copy takes room. The one
+/// exception is a second copy on the host that has stored it.
 const MAX_COPIES: usize = CANDIDATES + 1;
 /// No block is offered while both of these are exceeded. Were seconds of a full link granted at once, the oldest
 /// block would be no sooner than the youngest.
@@ -392,15 +393,24 @@ impl Copies {
         let has_spare = under_way < CANDIDATES;
         let timeout = self.lateness.timeout() + if has_spare { Duration::ZERO } else { STUCK_TIMEOUT };
         let is_late = block.overtaken.is_some_and(|since| now >= since.max(block.offered) + timeout);
-        let needs_spare =
-            (is_late && under_way < MAX_COPIES) || (has_spare && view.count_copies(&expected) < 2);
+        let needs_spare = is_late || (has_spare && view.count_copies(&expected) < 2);
         let wanted = if under_way < 2 { 2 - under_way } else { usize::from(needs_spare) };
         if wanted == 0 {
             return;
         }
 
+        // Until the rule of two hosts is waived, every offer goes to the other hosts, and they may use up the limit. The
+        // waiver would then have no effect, so the host with the only stored copy may always be offered a second.
+        let (stored, is_at_limit) = (holders_unless(&|_| true), under_way >= MAX_COPIES);
+        let copies_beside =
+            |holder| possible.iter().filter(|&&it| view.roster.share_a_host(it, holder)).count();
+        let lone_holder = stored.first().copied().filter(|&holder| is_at_limit && copies_beside(holder) == 1);
+        if is_at_limit && lone_holder.is_none() {
+            return;
+        }
+        let is_allowed = |node| lone_holder.is_none_or(|holder| view.roster.share_a_host(node, holder));
+
         // A further copy is of use only if it completes a pair with the copies that we are counting on.
-        let stored = holders_unless(&|_| true);
         let unpaired =
             [possible, expected].into_iter().find(|it| view.count_copies(it) < 2).unwrap_or(stored);
         let is_new = |node: NodeId| block.copies.iter().all(|copy| copy.node != node);
@@ -413,7 +423,7 @@ impl Copies {
         let has_refused = |node: &NodeId| block.refusers.contains(node);
         for node in all.clone().filter(|node| !has_refused(node)).chain(all.filter(has_refused)) {
             let pairs = unpaired.iter().chain(&chosen).all(|&other| view.may_pair(node, other));
-            if is_new(node) && pairs && !is_gone(node) && !is_backed_off(node) {
+            if is_new(node) && is_allowed(node) && pairs && !is_gone(node) && !is_backed_off(node) {
                 chosen.push(node);
             }
             if chosen.len() == wanted {
