@@ -135,6 +135,8 @@ impl Gateway {
             let gateway = waiting(&client, open).await.into_diagnostic()?;
             let mut interrupt = signal(SignalKind::interrupt()).into_diagnostic()?;
             let mut terminate = signal(SignalKind::terminate()).into_diagnostic()?;
+            let hangup = (!is_ignored(SignalKind::hangup())).then(|| signal(SignalKind::hangup()));
+            let hangup = hangup.transpose().into_diagnostic()?;
             let announce = |role| {
                 let (name, first, gaps) = match role {
                     Role::Active { first, gaps } => ("active", first, gaps),
@@ -154,15 +156,32 @@ impl Gateway {
                 }
                 std::future::pending::<Infallible>().await
             };
+            // A terminal that closes may send SIGHUP twice, so that never counts as a second signal.
+            let hang_up = async {
+                if let Some(mut hangup) = hangup {
+                    hangup.recv().await;
+                    monitor.stop();
+                }
+                std::future::pending::<Infallible>().await
+            };
             let outcome = tokio::select! {
                 outcome = gateway.run(announce) => outcome,
                 never = keep_reporting(&monitor, self.report) => match never {},
                 never = stop => match never {},
+                never = hang_up => match never {},
             };
             report(&monitor.counts());
             outcome.map(drop).into_diagnostic()
         })
     }
+}
+
+/// Whether the process was started with a signal ignored, as `nohup` does with SIGHUP. A handler would undo that.
+fn is_ignored(kind: SignalKind) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask =
+        status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (kind.as_raw_value() - 1) & 1 == 1)
 }
 
 async fn keep_reporting(monitor: &Monitor, every: Duration) -> Infallible {
