@@ -81,6 +81,11 @@ impl EarlyQueue {
         self.packets.remove(&key).inspect(|it| self.sample_bytes -= it.bytes.len())
     }
 
+    pub fn remove_lane(&mut self, lane: usize) -> Vec<EarlyPacket> {
+        let keys = Vec::from_iter(self.packets.iter().filter(|(_, it)| it.lane == lane).map(|(key, _)| *key));
+        keys.into_iter().filter_map(|key| self.remove(key)).collect()
+    }
+
     pub fn pop_furthest(&mut self) -> Option<EarlyPacket> {
         self.remove(*self.packets.keys().next_back()?)
     }

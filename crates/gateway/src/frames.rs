@@ -64,6 +64,14 @@ impl Frames {
         self.by_number.remove(&number);
     }
 
+    /// Forgets what has arrived of a lane from byte `start` on.
+    pub fn truncate_lane(&mut self, lane: usize, start: u64) {
+        for frame in self.by_number.values_mut() {
+            let arrived = std::mem::take(&mut frame.arrived[lane]);
+            arrived.within(0..start).for_each(|kept| frame.arrived[lane].insert(kept));
+        }
+    }
+
     pub fn share(&self, number: u64) -> Option<Arc<Buffer>> {
         self.by_number.get(&number).map(|it| it.buffer.clone())
     }

@@ -124,6 +124,11 @@ impl Gateway {
         Ok(())
     }
 
+    /// Takes back the pieces of the heaps that begin at `antenna`, as far as they have not been sent on.
+    pub fn handle_misread(&mut self, antenna: usize) {
+        self.window.salvage_misread((antenna - self.settings.antennas.start) / self.settings.heap_antennas);
+    }
+
     /// Notes that a sender has said that its stream stops.
     pub fn handle_stop_heap(&mut self, arrival: Duration, sender: SocketAddr) {
         self.ending.hear_stop(arrival, sender);

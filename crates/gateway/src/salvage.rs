@@ -28,6 +28,8 @@ pub enum Cause {
     Unconfirmed,
     /// The gateway still held them at its end.
     Stopped,
+    /// Their sender turned out to have another layout. They count only among `salvaged_samples`.
+    Misread,
 }
 
 /// Samples for the salvage file. They may be longer than a packet, but are no longer than a heap or a frame.
@@ -97,7 +99,9 @@ impl Salvage {
     pub fn push(&mut self, salvaged: Salvaged) {
         let counts = &mut self.counts;
         counts.salvaged_samples += salvaged.bytes.len().div_ceil(self.settings.sample_bytes) as u64;
-        *match salvaged.cause {
+        let cause = salvaged.cause;
+        self.queue.push_back(salvaged);
+        *match cause {
             Cause::Late | Cause::Behind => &mut counts.late,
             Cause::Early => &mut counts.early,
             Cause::Conflicting => &mut counts.conflicting,
@@ -105,8 +109,8 @@ impl Salvage {
             Cause::Overflowed => &mut counts.overflowed,
             Cause::Unconfirmed => &mut counts.unconfirmed,
             Cause::Stopped => &mut counts.stopped,
+            Cause::Misread => return,
         } += 1;
-        self.queue.push_back(salvaged);
     }
 
     pub fn pop(&mut self) -> Option<Salvaged> {

@@ -221,6 +221,19 @@ impl Window {
         true
     }
 
+    /// Salvages all of a lane that has not been closed.
+    pub fn salvage_misread(&mut self, lane: usize) {
+        let open = self.settings.bytes_of(&(self.first_open()..self.settings.frame_end(self.placed)));
+        for span in self.frames.spans(lane, open.clone()) {
+            self.held_bytes -= span.bytes.len() as u64;
+            self.salvage.save(Cause::Misread, span);
+        }
+        self.frames.truncate_lane(lane, open.start);
+        for packet in self.early.remove_lane(lane) {
+            self.salvage.save(Cause::Misread, packet.span());
+        }
+    }
+
     pub fn salvage_all(&mut self) {
         while self.evict(Cause::Stopped, 0) {}
     }

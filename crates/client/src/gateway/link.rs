@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
+use retune_formats::spead::Verdict;
 use retune_gateway::{Gateway as Machine, Summary, Supply};
 use retune_net::{Event, Limits, Listener, Right, Switchboard};
 use retune_protocol::Message;
@@ -30,7 +31,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A link on which nothing has come for this long does not work.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SUPPLIES: usize = 8;
-/// This leaves room for a summary, and for the places of many small supplies.
+/// This leaves room for a summary and verdicts, and for the places of many small supplies.
 const MAX_BODY_BYTES: usize = 2 * MAX_SUPPLIES * Supply::MAX_BYTES;
 const MAX_CALLERS: usize = 64;
 
@@ -69,6 +70,8 @@ struct Body {
     supplies: Vec<Supply>,
     /// Whether the supplies that it answers were of no use, as when the buffer is full.
     is_sated: bool,
+    /// Every message has all of them, so no summary is answered by a gateway that lacks its maker's verdicts.
+    verdicts: Vec<Verdict>,
 }
 
 struct Call {
@@ -90,10 +93,12 @@ impl Body {
         self.summary.as_ref().is_none_or(|it| it.is_bounded(lanes))
             && self.supplies.len() <= MAX_SUPPLIES
             && self.supplies.iter().all(Supply::is_bounded)
+            && self.verdicts.len() <= Verdict::MAX_COUNT
+            && self.verdicts.iter().all(Verdict::is_bounded)
     }
 
     /// Gives this to the machine, and returns the answer.
-    fn answer(mut self, machine: &mut Machine) -> Body {
+    fn answer(mut self, machine: &mut Machine, verdicts: Vec<Verdict>) -> Body {
         let supplied = machine.counts().supplied_samples;
         self.supplies.iter().for_each(|supply| machine.handle_supply(supply));
         let is_sated = !self.supplies.is_empty() && machine.counts().supplied_samples == supplied;
@@ -103,7 +108,7 @@ impl Body {
             let count = if self.is_sated { 0 } else { MAX_SUPPLIES };
             supplies.extend(std::iter::from_fn(|| machine.poll_supply(summary)).take(count));
         }
-        Body { summary: machine.summary(), supplies, is_sated }
+        Body { summary: machine.summary(), supplies, is_sated, verdicts }
     }
 }
 
@@ -230,7 +235,11 @@ impl Links {
                 call.due = now + CALL_INTERVAL;
             } else {
                 let summary = shared.lock().machine.summary();
-                self.send(Link::Dialled(id), id, &Body { summary, ..Body::default() });
+                self.send(
+                    Link::Dialled(id),
+                    id,
+                    &Body { summary, verdicts: shared.verdicts(), ..Body::default() },
+                );
             }
         }
     }
@@ -247,7 +256,9 @@ impl Links {
 
     fn heard(&mut self, link: Link, from: u64, body: Body, shared: &Shared) {
         let (now, was_supplied) = (Instant::now(), !body.supplies.is_empty());
-        let answer = shared.change(|machine, _| body.answer(machine));
+        shared.learn(&body.verdicts);
+        let verdicts = shared.verdicts();
+        let answer = shared.change(|machine, _| body.answer(machine, verdicts));
         if let Some(call) = self.calls.get_mut(&from) {
             (call.heard_at, call.has_warned) = (now, false);
             if let Link::Dialled(_) = link {
@@ -313,7 +324,7 @@ mod tests {
 
     /// Only a gateway can make the parts of a body, so these are decoded from plain values, as a forger's would be.
     fn is_taken(summary: Option<impl Serialize>, supplies: Vec<impl Serialize>) -> bool {
-        let bytes = postcard::to_stdvec(&(summary, supplies, false)).unwrap();
+        let bytes = postcard::to_stdvec(&(summary, supplies, false, Vec::<Verdict>::new())).unwrap();
         postcard::from_bytes::<Body>(&bytes).unwrap().is_bounded(LANES)
     }
 

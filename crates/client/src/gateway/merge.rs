@@ -32,7 +32,7 @@ pub struct SalvageMerge {
     /// That of the next token to be filled.
     position: u64,
     merged_bytes: u64,
-    /// The packets that are not merged because the gateway doubted their timestamps.
+    /// The packets that are not merged because the gateway doubted their timestamps or layout.
     pub doubted_packets: u64,
     /// The packets that the gateway could not decode, whatever their time.
     pub undecoded_packets: u64,

@@ -23,10 +23,11 @@ mod shared;
 mod socket;
 mod subnet;
 mod unusable;
+mod verdict_file;
 
 use std::net::{IpAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use retune_formats::spead::Decoder;
 use retune_formats::spead::salvage::stream_tag;
@@ -47,6 +48,7 @@ pub use self::shared::Monitor;
 use self::shared::Shared;
 pub use self::socket::bind;
 pub use self::subnet::Subnet;
+use self::verdict_file::VerdictFile;
 use crate::{Client, Error, Result, find_input};
 
 /// What a gateway is doing.
@@ -66,6 +68,7 @@ pub struct Gateway {
     reporter: Reporter,
     links: Links,
     listener: Listener,
+    verdict_file: Arc<VerdictFile>,
     role: Role,
     /// The sources that it opened at its start, if it was active then.
     inlets: Option<Inlets>,
@@ -80,6 +83,7 @@ impl Gateway {
         options: GatewayOptions,
     ) -> Result<Gateway> {
         let (epoch, address) = (Instant::now(), socket.local_addr().map_err(Error::Listen)?);
+        let unix_epoch = UNIX_EPOCH.elapsed().unwrap_or_default();
         let (run, graph) = client.run().await?;
         let client = client.for_run(run);
         let ((samples, token), flags) =
@@ -88,8 +92,14 @@ impl Gateway {
         if settings.sample_rate.is_none() {
             tracing::warn!("the program has no parameter `sample_rate`, so a wrong clock cannot be detected");
         }
+        let path = salvager::new_path(options.salvage.as_deref(), input, &settings)?;
+        let decoding = options.decoder(token);
+        let (verdict_file, verdicts) = VerdictFile::open(&path, input, &settings, &decoding.layout);
+        let mut decoder = Decoder::with_epoch(decoding, unix_epoch);
+        // Any descriptors that are in the socket already are newer than these.
+        decoder.handle_verdicts(Duration::ZERO, &verdicts);
         let salvager = Salvager::start(SalvageOptions {
-            path: salvager::new_path(options.salvage.as_deref(), input, &settings)?,
+            path,
             max_file_bytes: options.max_salvage_bytes,
             max_queued_bytes: options.queue_bytes(),
             destination: address,
@@ -107,21 +117,21 @@ impl Gateway {
         let (gap, stretch) = (inlets.as_ref().map(|it| it.samples.source.position()), post.settings.stretch);
         let first = gap.map_or(first, |it| it - it % stretch);
         let shared_antennas = if address.ip().is_multicast() { token.axes[0].len } else { 0 };
-        let shared = Arc::new(Shared::new(post.settings.clone(), first, salvager, shared_antennas, epoch));
+        let shared =
+            Arc::new(Shared::new(post.settings.clone(), first, decoder, salvager, shared_antennas, epoch));
         if let Some(inlets) = &inlets {
             post.activate(inlets, &shared);
         }
         reporter.report(&shared, true).await?;
 
-        let decoder = Decoder::new(options.decoder(token));
         // Another process may join a multicast group on another interface, and then its packets come to us too.
         let has_credentials = post.client.access.security.has_credentials();
         let admits = move |sender: IpAddr| {
             (has_credentials || sender.to_canonical().is_loopback())
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
         };
-        let listener = Listener::start(socket, decoder, admits, shared.clone());
-        Ok(Gateway { post, shared, reporter, links, listener, role, inlets })
+        let listener = Listener::start(socket, admits, shared.clone());
+        Ok(Gateway { post, shared, reporter, links, listener, verdict_file, role, inlets })
     }
 
     /// What it began as.
@@ -136,16 +146,19 @@ impl Gateway {
     /// Returns when the senders or the [`Monitor`] have ended it. However it ends, all that it heard is acknowledged
     /// or salvaged by then, or else the error says so. `changed` is told of each new role.
     pub async fn run(self, changed: impl FnMut(Role)) -> Result<Counts> {
-        let Gateway { post, shared, reporter, mut links, mut listener, inlets, .. } = self;
+        let Gateway { post, shared, reporter, mut links, mut listener, verdict_file, inlets, .. } = self;
         let outcome = tokio::select! {
             outcome = follow_phases(&post, &shared, &reporter, inlets, changed) => outcome,
             error = reporter.keep_reporting(&shared) => Err(error),
             error = listener.failure() => Err(error),
             () = shared.abandoned.notified() => Err(Error::Abandoned),
             never = links.run(&shared, &reporter) => match never {},
+            never = verdict_file.keep_saving(&shared) => match never {},
         };
         links.take_leave(&shared, &reporter).await;
-        outcome.and(listener.finish()).map(|()| shared.counts())
+        let outcome = outcome.and(listener.finish());
+        verdict_file.save(&shared).await.unwrap_or_else(|error| verdict_file.warn(&error));
+        outcome.map(|()| shared.counts())
     }
 }
 

@@ -137,7 +137,10 @@ impl Salvager {
                 skipped_bytes: (offset % cell_bytes) as u64,
                 antennas: settings.heap_antennas as u64,
                 stream: self.file.options.stream,
-                is_doubted: matches!(salvaged.cause, Cause::Early | Cause::Behind | Cause::Conflicting),
+                is_doubted: matches!(
+                    salvaged.cause,
+                    Cause::Early | Cause::Behind | Cause::Conflicting | Cause::Misread
+                ),
                 bytes,
             };
             self.fragments += 1;

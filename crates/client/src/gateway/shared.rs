@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use retune_formats::spead::{self, Arrival, Handler, Refusal};
+use retune_formats::spead::{self, Arrival, Decoder, Handler, Refusal, Verdict};
 use retune_gateway::{Gateway as Machine, Piece, Settings, Timestamp};
 use tokio::sync::Notify;
 
@@ -20,6 +20,8 @@ const UNKNOWN_SENDER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr
 pub struct Monitor(pub(super) Arc<Shared>);
 
 pub(super) struct Shared {
+    /// Whoever needs both locks takes this one first.
+    decoder: Mutex<Decoder>,
     state: Mutex<State>,
     changed: Notify,
     pub abandoned: Notify,
@@ -34,6 +36,8 @@ pub(super) struct State {
     shared_antennas: usize,
     /// Who last sent each antenna of the slice.
     senders: Vec<SocketAddr>,
+    /// For each antenna, whether a piece has been taken since its pieces were last taken back as misread.
+    has_pieces: Vec<bool>,
     counts: Counts,
     unusable: UnusableSenders,
 }
@@ -59,6 +63,7 @@ impl Shared {
     pub fn new(
         settings: Settings,
         first: u64,
+        decoder: Decoder,
         salvager: Salvager,
         shared_antennas: usize,
         epoch: Instant,
@@ -68,11 +73,18 @@ impl Shared {
             salvager,
             shared_antennas,
             senders: vec![UNKNOWN_SENDER; settings.antennas.len()],
+            has_pieces: vec![false; settings.antennas.len()],
             counts: Counts::default(),
             unusable: UnusableSenders::default(),
             settings,
         };
-        Shared { state: Mutex::new(state), changed: Notify::new(), abandoned: Notify::new(), epoch }
+        Shared {
+            decoder: Mutex::new(decoder),
+            state: Mutex::new(state),
+            changed: Notify::new(),
+            abandoned: Notify::new(),
+            epoch,
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -82,6 +94,28 @@ impl Shared {
     /// It works after a panic too, so that the samples can still be salvaged.
     pub fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn decoder(&self) -> MutexGuard<'_, Decoder> {
+        self.decoder.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn verdicts(&self) -> Vec<Verdict> {
+        self.decoder().verdicts()
+    }
+
+    /// Takes another gateway's verdicts. Then it salvages the samples that any verdict puts in doubt, so that they
+    /// are neither supplied nor stored.
+    pub fn learn(&self, verdicts: &[Verdict]) {
+        let (mut decoder, mut state, now) = (self.decoder(), self.lock(), self.now());
+        decoder.handle_verdicts(now, verdicts);
+        for (index, antenna) in state.settings.antennas.clone().enumerate() {
+            if state.has_pieces[index] && decoder.may_have_misread(state.senders[index], antenna as u64) {
+                state.has_pieces[index] = false;
+                state.machine.handle_misread(antenna);
+            }
+        }
+        state.save_salvage(now);
     }
 
     /// Gives the machine an event, with the present time.
@@ -163,6 +197,7 @@ impl Handler for State {
         match self.machine.handle_piece(piece) {
             Ok(()) => {
                 self.senders[antenna - antennas.start] = sender;
+                self.has_pieces[antenna - antennas.start] = true;
                 if self.machine.is_holding_back(antenna) {
                     self.unusable.note_held_back(Arrival { sender, time }, antenna);
                 }

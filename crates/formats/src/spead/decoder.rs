@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::joiner::{Heap, Joiner};
 use super::packet::{DESCRIPTOR, Number, Packet, STOP, STREAM_CONTROL};
 use super::senders::Senders;
-use super::{Arrival, Datagram, FIRST_ANTENNA, Layout, Refusal, TIMESTAMP, footprint};
+use super::{Arrival, Datagram, FIRST_ANTENNA, Layout, Refusal, TIMESTAMP, Verdict, footprint};
 
 /// The longest that packets are held for descriptors, which the network may have put behind them.
 const MAX_GRACE: Duration = Duration::from_millis(100);
@@ -110,10 +110,15 @@ impl Held {
 
 impl Decoder {
     pub fn new(options: DecoderOptions) -> Decoder {
+        Decoder::with_epoch(options, Duration::ZERO)
+    }
+
+    /// A decoder that exchanges verdicts with others. `epoch` is the Unix time from which its arrivals count.
+    pub fn with_epoch(options: DecoderOptions, epoch: Duration) -> Decoder {
         let joiner = || Joiner::new(options.wait.max(MAX_GRACE), options.share_bytes());
         Decoder {
             now: Duration::ZERO,
-            senders: Senders::new(options.clone()),
+            senders: Senders::new(options.clone(), epoch),
             metadata: joiner(),
             samples: joiner(),
             held: Held::default(),
@@ -156,7 +161,24 @@ impl Decoder {
         while let Some(heap) = self.samples.pop_expired(now) {
             self.abandon(&heap, handler);
         }
-        self.held.firsts.front().map_or(now, |it| it.time.min(now))
+        let decoded_until = self.held.firsts.front().map_or(now, |it| it.time.min(now));
+        self.senders.end_refusals(decoded_until);
+        decoded_until
+    }
+
+    /// What other decoders of the same layout and senders must know, in case they have missed some descriptors.
+    pub fn verdicts(&self) -> Vec<Verdict> {
+        self.senders.verdicts.list()
+    }
+
+    /// Takes the verdicts of another decoder, which came at `now`.
+    pub fn handle_verdicts(&mut self, now: Duration, verdicts: &[Verdict]) {
+        verdicts.iter().for_each(|verdict| self.senders.verdicts.learn(now, verdict));
+    }
+
+    /// Whether the last pieces that a sender gave for an antenna have turned out to be in doubt.
+    pub fn may_have_misread(&self, sender: SocketAddr, antenna: u64) -> bool {
+        self.senders.may_have_misread(sender, antenna)
     }
 
     /// Whether all the descriptors of the packet's heap have now been read. It is `None` if none are known of.
@@ -166,7 +188,7 @@ impl Decoder {
             self.metadata.remove_contradicted(arrival, packet, datagram);
             heap = self.metadata.add(arrival, packet, datagram)?.joined();
         }
-        heap.has(DESCRIPTOR).then(|| self.senders.describe(arrival.sender, &heap))
+        heap.has(DESCRIPTOR).then(|| self.senders.describe(arrival, &heap))
     }
 
     fn release(&mut self, sender: SocketAddr, handler: &mut impl Handler) {

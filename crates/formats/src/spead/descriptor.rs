@@ -5,8 +5,10 @@
 //! See journal/gateway-decoding.md.
 
 use std::fmt;
+use std::time::Duration;
 
 use retune_graph::Shape;
+use serde::{Deserialize, Serialize};
 
 use super::packet::{DESCRIPTOR, Number, Packet, big_endian};
 use super::{FIRST_ANTENNA, Refusal, SAMPLE_ITEMS, TIMESTAMP};
@@ -23,6 +25,9 @@ pub(super) const NUMPY_HEADER: u64 = 0x15;
 const PYSPEAD_FIELD_BYTES: usize = 4;
 const PYSPEAD_AXIS_BYTES: usize = 8;
 
+/// A [`Fault`] cuts the name of a type short at this length.
+const MAX_TYPE_BYTES: usize = 200;
+
 const BYTE: Scalar = Scalar { kind: 'u', bits: 8, is_big_endian: false };
 
 /// How the heaps of a stream hold their samples.
@@ -37,10 +42,29 @@ pub struct Layout {
 /// What a sender has said of its items. Each is `None` until it is described.
 #[derive(Clone, Default)]
 pub(super) struct Description {
-    timestamp: Option<Result<Integer, Refusal>>,
-    antenna: Option<Result<Integer, Refusal>>,
+    timestamp: Option<Result<Integer, Fault>>,
+    antenna: Option<Result<Integer, Fault>>,
     /// The size of a heap's samples, unless it varies.
-    samples: Option<Result<Option<usize>, Refusal>>,
+    samples: Option<Result<Option<usize>, Fault>>,
+    /// When each [`Item`] was last described.
+    heard_at: [Option<Duration>; 3],
+}
+
+/// How a descriptor contradicts the [`Layout`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+#[error("its descriptor of the {} says {found}, where the input needs {expected}", item.name())]
+pub struct Fault {
+    pub(super) item: Item,
+    found: String,
+    expected: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Item {
+    Timestamp,
+    Antenna,
+    Samples,
 }
 
 #[derive(Clone, Copy)]
@@ -65,9 +89,25 @@ struct Scalar {
     is_big_endian: bool,
 }
 
+impl Fault {
+    pub(super) fn is_bounded(&self) -> bool {
+        self.found.len().max(self.expected.len()) <= MAX_TYPE_BYTES
+    }
+}
+
+impl Item {
+    fn name(self) -> &'static str {
+        match self {
+            Item::Timestamp => "timestamp",
+            Item::Antenna => "antenna",
+            Item::Samples => "samples",
+        }
+    }
+}
+
 impl Description {
     /// Takes in a heap's descriptors, and returns whether all of them were in this packet.
-    pub fn update(&mut self, packet: &Packet, layout: &Layout) -> bool {
+    pub fn update(&mut self, time: Duration, packet: &Packet, layout: &Layout) -> bool {
         let mut is_complete = true;
         for value in packet.values(DESCRIPTOR) {
             let descriptor = value.and_then(Packet::parse);
@@ -78,14 +118,29 @@ impl Description {
                 continue;
             };
             let found = ItemType::parse(&descriptor);
-            match id.value {
-                TIMESTAMP => self.timestamp = Some(check_integer("timestamp", found)),
-                FIRST_ANTENNA => self.antenna = Some(check_integer("antenna", found)),
-                id if SAMPLE_ITEMS.contains(&id) => self.samples = Some(check_samples(found, layout)),
-                _ => {}
+            let item = match id.value {
+                TIMESTAMP => Item::Timestamp,
+                FIRST_ANTENNA => Item::Antenna,
+                id if SAMPLE_ITEMS.contains(&id) => Item::Samples,
+                _ => continue,
+            };
+            match item {
+                Item::Timestamp => self.timestamp = Some(check_integer(item, found)),
+                Item::Antenna => self.antenna = Some(check_integer(item, found)),
+                Item::Samples => self.samples = Some(check_samples(found, layout)),
             }
+            self.heard_at[item as usize] = Some(time);
         }
         is_complete
+    }
+
+    pub fn heard_at(&self, item: Item) -> Option<Duration> {
+        self.heard_at[item as usize]
+    }
+
+    pub fn faults(&self) -> impl Iterator<Item = &Fault> {
+        let integers = self.timestamp.iter().chain(&self.antenna).filter_map(|it| it.as_ref().err());
+        integers.chain(self.samples.iter().filter_map(|it| it.as_ref().err()))
     }
 
     pub fn describes_samples(&self) -> bool {
@@ -96,7 +151,7 @@ impl Description {
     pub fn check(&self) -> Result<Option<usize>, Refusal> {
         self.timestamp.clone().transpose()?;
         self.antenna.clone().transpose()?;
-        self.samples.clone().unwrap_or(Ok(None))
+        Ok(self.samples.clone().transpose()?.flatten())
     }
 
     /// The packet's timestamp or antenna, whichever `id` is, if the packet has it.
@@ -112,7 +167,7 @@ impl Description {
     }
 }
 
-fn check_integer(item: &'static str, found: Option<ItemType>) -> Result<Integer, Refusal> {
+fn check_integer(item: Item, found: Option<ItemType>) -> Result<Integer, Fault> {
     match &found {
         Some(ItemType {
             scalar: Scalar { kind: kind @ ('u' | 'i'), bits: bits @ 8..=64, is_big_endian },
@@ -127,7 +182,7 @@ fn check_integer(item: &'static str, found: Option<ItemType>) -> Result<Integer,
 
 /// Takes the input's own axes, or those of a sample run together, or a flat array of its numbers or of bytes.
 /// Time may not be run together with the antennas alone, since heaps of fewer antennas are described just so.
-fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usize>, Refusal> {
+fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usize>, Fault> {
     let mut expected = ItemType::from_numpy(&describe(&layout.sample)).expect("it is a NumPy header");
     let flat_sample = [expected.axes.iter().copied().product()];
     let fits = |it: &&ItemType| match &it.axes[..] {
@@ -141,14 +196,16 @@ fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usiz
         Some(found) => Ok(found.bytes()),
         None => {
             expected.axes.insert(0, None);
-            Err(misdescribed("samples", found, expected))
+            Err(misdescribed(Item::Samples, found, expected))
         }
     }
 }
 
-fn misdescribed(item: &'static str, found: Option<ItemType>, expected: impl ToString) -> Refusal {
+fn misdescribed(item: Item, found: Option<ItemType>, expected: impl ToString) -> Fault {
     let found = found.map_or("a type that is not an array of plain numbers".into(), |it| it.to_string());
-    Refusal::Misdescribed { item, found, expected: expected.to_string() }
+    let [found, expected] =
+        [found, expected.to_string()].map(|it| it[..it.floor_char_boundary(MAX_TYPE_BYTES)].into());
+    Fault { item, found, expected }
 }
 
 /// Replaces a structured type in a NumPy header, such as `[('re','|i1'),('im','|i1')]`, by the type of its fields.

@@ -12,15 +12,17 @@ mod refusal;
 pub mod salvage;
 mod sender;
 mod senders;
+mod verdicts;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use self::decoder::{Decoder, DecoderOptions, Handler, Piece};
-pub use self::descriptor::Layout;
+pub use self::descriptor::{Fault, Layout};
 pub use self::packet::Number;
 pub use self::refusal::Refusal;
 pub use self::sender::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES, Packetizer};
+pub use self::verdicts::Verdict;
 
 // The items of a heap, with the numbers that MeerKAT's digitisers give them.
 const TIMESTAMP: u64 = 0x1600;

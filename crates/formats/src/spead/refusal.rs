@@ -1,5 +1,7 @@
 //! Why a datagram cannot be used, and what its sender's operator can do about it.
 
+use super::Fault;
+
 /// Why a datagram gives no samples to the stream.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -12,8 +14,11 @@ pub enum Refusal {
     /// With the ids of the items that the heap has instead.
     #[error("its heaps have no samples (item 0x3300), but the items [{}]", hexadecimal(.0))]
     UnknownItems(Vec<u64>),
-    #[error("its descriptor of the {item} says {found}, where the input needs {expected}")]
-    Misdescribed { item: &'static str, found: String, expected: String },
+    #[error(transparent)]
+    Misdescribed(#[from] Fault),
+    /// Only another gateway has heard those descriptors.
+    #[error("another or an earlier gateway has found that {0}")]
+    KnownMisdescribed(Fault),
     #[error("its descriptors have not arrived whole")]
     Undescribed,
     /// Its antenna, length or timestamp has no place in the stream, for the reason given.
@@ -39,6 +44,9 @@ impl Refusal {
             }
             Refusal::Misdescribed { .. } => {
                 "send that item as the input needs it, or change the input's type or --heap-antennas"
+            }
+            Refusal::KnownMisdescribed(_) => {
+                "send that item as the input needs it, and send the descriptors again while a gateway listens"
             }
             Refusal::Undescribed => "send the descriptors again, and best every few seconds",
             Refusal::Misfit(_) => {

@@ -41,7 +41,7 @@ pub struct Fragment<'a> {
     pub antennas: u64,
     /// Tells the run and input from all others. See [`stream_tag`].
     pub stream: u64,
-    /// Whether the gateway had reason to think that the timestamp is wrong.
+    /// Whether the gateway had reason to think that the timestamp or the layout is wrong.
     pub is_doubted: bool,
     pub bytes: &'a [u8],
 }

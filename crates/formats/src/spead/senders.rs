@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use super::descriptor::Description;
+use super::descriptor::{Description, Fault};
 use super::naming::Naming;
 use super::packet::Packet;
+use super::verdicts::Verdicts;
 use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal, TIMESTAMP};
 
 const MAX_SENDERS: usize = 1 << 14;
@@ -20,6 +21,7 @@ pub(super) struct Senders {
     /// when it was first heard, and what it said. That stands for the host's senders that have said nothing.
     describers: HashMap<IpAddr, (Arrival, Description)>,
     swept_at: Duration,
+    pub verdicts: Verdicts,
 }
 
 #[derive(Default)]
@@ -31,6 +33,10 @@ pub(super) struct Sender {
     first_heard_at: Duration,
     heard_at: Duration,
     has_sent_samples: bool,
+    /// Whether its last samples that were taken had been described.
+    was_checked: bool,
+    /// Whether it is refused for the descriptors of another socket, which may yet turn out to be that socket's own.
+    has_borrowed_fault: bool,
     /// Whether a packet other than the first of its heap has been stamped, and none has been unstamped since.
     repeats_pointers: bool,
 }
@@ -46,8 +52,15 @@ impl Sender {
 }
 
 impl Senders {
-    pub fn new(options: DecoderOptions) -> Senders {
-        Senders { options, table: HashMap::new(), describers: HashMap::new(), swept_at: Duration::ZERO }
+    pub fn new(options: DecoderOptions, epoch: Duration) -> Senders {
+        let verdicts = Verdicts::new(epoch);
+        Senders {
+            options,
+            table: HashMap::new(),
+            describers: HashMap::new(),
+            swept_at: Duration::ZERO,
+            verdicts,
+        }
     }
 
     /// Notes that a sender was heard. It is `None` if the table has no room for it.
@@ -66,9 +79,11 @@ impl Senders {
     }
 
     /// Takes in the descriptors of a heap, or of its start. Returns whether all of them have been read.
-    pub fn describe(&mut self, address: SocketAddr, heap: &Packet) -> bool {
+    pub fn describe(&mut self, arrival: Arrival, heap: &Packet) -> bool {
+        let address = arrival.sender;
         let Some(sender) = self.table.get_mut(&address) else { return true };
-        sender.has_unread_descriptors = !sender.description.update(heap, &self.options.layout);
+        sender.has_unread_descriptors = !sender.description.update(arrival.time, heap, &self.options.layout);
+        self.verdicts.review(arrival, &sender.description);
         if !sender.has_sent_samples && heap.samples_extent().is_none() {
             let first = Arrival { sender: address, time: sender.first_heard_at };
             self.describers.insert(address.ip(), (first, sender.description.clone()));
@@ -77,6 +92,46 @@ impl Senders {
             sender.naming.inherit(heap);
         }
         !sender.has_unread_descriptors
+    }
+
+    /// Forgets the faulty descriptors of senders whose sound ones only another gateway has heard.
+    pub fn end_refusals(&mut self, decoded_until: Duration) {
+        for address in self.verdicts.end_refusals(decoded_until) {
+            if let Some(sender) = self.table.get_mut(&address).filter(|it| it.description.check().is_err()) {
+                sender.description = Description::default();
+                self.describers.retain(|_, (it, _)| it.sender != address);
+            }
+        }
+    }
+
+    /// Whether a sender is refused now, and may have had the same fault when its samples of `antenna` were taken.
+    pub fn may_have_misread(&self, address: SocketAddr, antenna: u64) -> bool {
+        self.table.get(&address).is_some_and(|sender| {
+            let has_heard_change = sender.was_checked && sender.description.check().is_err();
+            !has_heard_change && self.known_fault(address, Some(antenna), sender.was_checked).is_some()
+        })
+    }
+
+    /// Returns the sender, unless another gateway's verdict refuses it.
+    fn admit(
+        &mut self,
+        address: SocketAddr,
+        antenna: Option<u64>,
+        is_described: bool,
+    ) -> Result<&mut Sender, Refusal> {
+        if let Some(fault) = self.known_fault(address, antenna, is_described) {
+            return Err(Refusal::KnownMisdescribed(fault.clone()));
+        }
+        antenna.into_iter().for_each(|antenna| self.verdicts.remove_antenna(address, antenna));
+        self.table.get_mut(&address).ok_or(Refusal::TooManySenders)
+    }
+
+    /// An undescribed sender is taken for a refused one of the same host and antenna that only others have heard.
+    fn known_fault(&self, address: SocketAddr, antenna: Option<u64>, is_described: bool) -> Option<&Fault> {
+        self.verdicts.fault(address).or_else(|| {
+            let mut siblings = self.verdicts.siblings(address, antenna.filter(|_| !is_described)?);
+            siblings.find(|(sibling, _)| !self.table.contains_key(sibling)).map(|(_, fault)| fault)
+        })
     }
 
     pub fn repeats_pointers(&self, address: SocketAddr) -> bool {
@@ -90,6 +145,9 @@ impl Senders {
         arrival: Arrival,
         packet: &Packet<'a>,
     ) -> Result<Option<Piece<'a>>, Refusal> {
+        let DecoderOptions { layout: Layout { ref sample, covers_array }, requires_descriptors, .. } =
+            self.options;
+        let sample_bytes = sample.bytes();
         let sender = self.table.get_mut(&arrival.sender).ok_or(Refusal::TooManySenders)?;
         let extent = packet.samples_extent();
         if extent.is_some() && !std::mem::replace(&mut sender.has_sent_samples, true) {
@@ -100,13 +158,19 @@ impl Senders {
             (!sender.description.describes_samples()).then(|| self.describers.get(&arrival.sender.ip()));
         let borrowed = borrowed.flatten().filter(|(first, _)| now >= first.time + self.options.grace());
         let description = borrowed.map_or(&sender.description, |(_, it)| it);
+        if borrowed.is_some() {
+            self.verdicts.review(arrival, description);
+        } else if sender.has_borrowed_fault {
+            self.verdicts.set_fault(arrival, description.faults().next().cloned());
+        }
+        sender.has_borrowed_fault = borrowed.is_some() && description.faults().next().is_some();
 
         let antenna = description.number(packet, FIRST_ANTENNA).map(|named| match named {
             Some(named) => {
                 sender.naming.name(packet.heap_number, named.value);
                 Some(named.value)
             }
-            None if self.options.layout.covers_array => Some(0),
+            None if covers_array => Some(0),
             None if packet.may_be_whole() && !packet.has(FIRST_ANTENNA) => sender.naming.inherit(packet),
             None => None,
         });
@@ -116,21 +180,26 @@ impl Senders {
         }
         let Some((start, end)) = extent else { return Ok(None) };
 
-        let described_bytes = description.check()?;
-        if !description.describes_samples()
-            && (sender.has_unread_descriptors || self.options.requires_descriptors)
-        {
+        let (named, is_described) =
+            (antenna.as_ref().ok().copied().flatten(), description.describes_samples());
+        let described_bytes = description.check().inspect_err(|_| {
+            named.into_iter().for_each(|antenna| self.verdicts.add_antenna(arrival.sender, antenna))
+        })?;
+        let timestamp = description.number(packet, TIMESTAMP);
+        let sender =
+            if self.verdicts.is_empty() { sender } else { self.admit(arrival.sender, named, is_described)? };
+        if !is_described && (sender.has_unread_descriptors || requires_descriptors) {
             return Err(Refusal::Undescribed);
         }
-        let timestamp = description.number(packet, TIMESTAMP)?.ok_or(Refusal::Unstamped)?;
+        sender.was_checked = is_described;
+        let timestamp = timestamp?.ok_or(Refusal::Unstamped)?;
         let unnamed = || if packet.has(FIRST_ANTENNA) { Refusal::Unstamped } else { Refusal::Unnamed };
         let antenna = antenna?.ok_or_else(unnamed)?;
         let known_bytes = end.unwrap_or(packet.end()).saturating_sub(start);
         let heap_bytes = end.map(|_| known_bytes).or(described_bytes.map(|it| it.max(known_bytes)));
-        let Layout { sample, covers_array } = &self.options.layout;
-        let samples = (known_bytes / sample.bytes()) as u64;
+        let samples = (known_bytes / sample_bytes) as u64;
         let is_continuous = sender.naming.is_continuous(packet.heap_number, timestamp, samples);
-        if !(is_continuous || *covers_array || packet.has(FIRST_ANTENNA)) {
+        if !(is_continuous || covers_array || packet.has(FIRST_ANTENNA)) {
             return Err(Refusal::Unnamed);
         }
         if let Some((found, described)) = heap_bytes.zip(described_bytes).filter(|(found, it)| found != it) {

@@ -265,3 +265,17 @@ proptest! {
         prop_assert!(found.salvage.iter().all(|it| sent.contains(it)));
     }
 }
+
+#[test]
+fn packets_that_announce_huge_heaps_do_not_push_out_those_that_are_half_there() {
+    let joining = DecoderOptions { joins_heaps: true, buffer_bytes: 1 << 17, ..options() };
+    let huge = Heap { items: vec![(SAMPLES, vec![0; joining.buffer_bytes])], ..Heap::empty(0) };
+    let sent = (0..8).flat_map(|it| {
+        let halves = Heap::new(it, it * HEAP, 0).packets(64, false);
+        let stray =
+            |index| Heap { number: 1000 + 10 * it + index, ..huge.clone() }.packets(64, false).remove(0);
+        [&halves[..1], &[0, 1, 2, 3].map(stray), &halves[1..]].concat()
+    });
+    let found = decode(joining, sent);
+    assert_eq!((found.exact_heaps(), found.refusals.len()), (8.0, 32));
+}

@@ -172,3 +172,17 @@ fn misfits_are_returned_and_take_no_memory_and_have_no_vote() {
     }
     assert_eq!((gateway.memory_bytes(), gateway.report(Duration::ZERO).votes), (0, vec![]));
 }
+
+#[test]
+fn misread_samples_are_salvaged_unless_they_have_been_sent_on() {
+    let mut gateway = active_gateway();
+    for (heap, antenna) in (0..6).map(|it| (it / 3, 4 + 2 * (it % 3))) {
+        gateway.handle_piece(piece(ORIGIN + 12 * heap, antenna, 0, &[1; HEAP_BYTES])).unwrap();
+    }
+    assert_eq!(gateway.poll_closed(0..u64::MAX).unwrap().positions, 0..16);
+    gateway.handle_misread(6);
+    let salvaged = gateway.poll_salvage().unwrap();
+    assert_eq!((salvaged.cause, salvaged.antenna, salvaged.bytes.len()), (Cause::Misread, 6, 8 * CELL_BYTES));
+    assert_eq!(drain(&mut gateway, 16).1, [1, 1, 0, 0, 1, 1].repeat(2));
+    assert_eq!((gateway.poll_salvage(), gateway.counts().held_samples), (None, 0));
+}

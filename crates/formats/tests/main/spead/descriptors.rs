@@ -169,3 +169,26 @@ fn descriptors_apply_to_other_sockets_of_their_host_only_if_their_own_sends_no_s
         assert_eq!(found.exact_heaps(), taken);
     }
 }
+
+#[test]
+fn a_refusal_that_another_decoder_ends_still_holds_for_packets_that_had_arrived() {
+    let milliseconds = Duration::from_millis;
+    let hear = |decoder: &mut Decoder, time, heap: Heap| {
+        let mut found = Found::default();
+        decoder.handle_datagram(arrival(1, time), &heap.whole(), &mut found);
+        decoder.handle_time(milliseconds(time + 100), &mut found);
+        found.exact_heaps()
+    };
+    let ([mut quick, mut slow], heap) = ([options(), options()].map(Decoder::new), || Heap::new(1, 0, 0));
+    assert_eq!(hear(&mut quick, 0, described(heap(), SAMPLES, WRONG)), 0.0);
+    assert_eq!(hear(&mut slow, 0, heap()), 1.0);
+    let refusal = quick.verdicts();
+    slow.handle_verdicts(milliseconds(100), &refusal);
+    assert!(slow.may_have_misread(arrival(1, 0).sender, 0));
+
+    assert_eq!(hear(&mut quick, 500, described(heap(), SAMPLES, RIGHT)), 1.0);
+    slow.handle_verdicts(milliseconds(510), &quick.verdicts());
+    assert_eq!([200, 450, 600].map(|time| hear(&mut slow, time, heap())), [0.0, 0.0, 1.0]);
+    slow.handle_verdicts(milliseconds(700), &refusal);
+    assert_eq!(hear(&mut slow, 800, heap()), 1.0);
+}
