@@ -669,3 +669,68 @@ The others did too, but for the drain among switches and guests (604291), which 
 | 96a15e68 | 604291 to 604294 | crowded | all four: P48, P57 ([C51](bugs/C51-drain-among-switches.md), since fixed). 604293: P4, P64 too, with up to 2.2 s |
 
 **Not done.** `--spoil`, `checks/rights`, the single trials, `doubt` with `how=killed`, and the marked tests of open bugs were not run. Nothing exercised P14, P89, P92 to P94 or P97.
+
+## After the new gateway and the rule for hosts
+
+2027-01-08, by an independent tester. These were debug builds, on five to nine cores of a machine under a load of 40 to 140, with up to nine runs at a time. So the times below are no benchmark.
+**No output was wrong, no acknowledged input was lost, and every sample that reached a gateway was stored or salvaged. Two runs had flagged zeros where a standby had the samples, and one seed found a hang.**
+
+The check gained four scenes. In `rack` and `rack_feed`, spead2 feeds `live.toml` (8 antennas, 64 channels, 50,000 or 200,000 samples a second) through two pairs of gateways, and one of three hosts dies for good with both active gateways.
+`salvage` has late heaps and full buffers, and `machine` kills a host with a plain source. Two records of `salvage` were each spoiled in ten ways, such as one wrong bit or one lost stretch, and the judge caught all of them.
+
+A seed's scene is the one at the seed's remainder in the row's list. *The 33* stands for
+`storm tight laggard lasting bad_disk second_loss full_store deposed etcd_disk deaf_leader leaderless fill hasty rolling slow_link late archive hoard members rights least shrunk jury spill hosts blackout signals clocks dead_start both_copies doubt tuner crowd`.
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| 89111092, before the rule for hosts | 393353 to 393355 | `rack rack_feed machine` | **all three, as expected:** the source or the standbys waited for the dead host ([C61](bugs/C61-lost-host-stops-sources.md)). The two racks ran out of time before their data was judged |
+| | 406867 to 406869; 751953 | `array pooling skewed`; `salvage` | none |
+| 2b6f07bf, just before its last rebase | 322865 to 322872 | `rack rack_feed machine hosts` | none |
+| | 269453 to 269484 | the 33 without `hosts` | none |
+| 1f09990e | 931233 to 931265 | the 33 | none |
+| | 677210 to 677213 | `calm overload guests burst`, one at a time on six cores | none; the longest stall was 0.21 s |
+| | 828152 to 828165; 266186 | `rack rack_feed salvage array pooling skewed machine`, three at a time on three cores; `salvage` | **828152 (`array`) and 828161 (`skewed`): P11, P79, P81** |
+| e19f8659 | 965989 to 965994 | `rack rack_feed salvage array pooling skewed` | none |
+| | 629803 to 629805 | `machine hosts jury` | none |
+| | 889564 | `doubt`, with `how=killed` | **P12, P37** |
+
+### A rack dies
+
+In all ten runs the stream had every sample as real, both outputs equalled the reference, and nobody had to act. The takeover lasts from the kill until both standbys have said that they are active, and was polled every 0.1 s.
+The gap is the longest between two deliveries of beams at any time after the kill.
+
+| seed | credentials | the leader and a member of etcd die too | takeover, s | gap, s |
+|---|---|---|---|---|
+| 322872, 828163, 965994 | member | no | 0.47, 1.30, 0.84 | 0.73, 1.68, 0.91 |
+| 322865, 828157, 828164, 965989 | feed | no | 1.04, 1.04, 0.94, 1.55 | 1.19, 0.83, 3.12, 3.13 |
+| 322868, 828156 | member | yes | 2.97, 4.73 | 3.11, 4.78 |
+| 322869 | feed | yes | 3.06 | 3.29 |
+
+The two gaps of 3.1 s under a live leader were not traced.
+
+`tests/gateway/test_lost_rack.py` is the short form, and takes 17 s on two cores. Its first version lost a gateway's last line in a buffer of its own, which failed two of four traced runs.
+The other two failed before any fault, because no controller answered. Those four clusters shared one scheduling group under a load of 140.
+Under that load the controller also waived the rule of two hosts for 1 to 5 s, although another host was alive.
+
+### Zeros although a standby had the samples
+
+Six heaps in 828152 and one in 828161 were flagged zeros for some antennas, and all were in the salvage files. Each time the active gateway was deaf to those antennas, and `--wait` was 0.2 s.
+`status` took 0.4 to 3.6 s at those moments, so the standby probably answered too late. That outcome is documented, since nobody waits for a standby any more. The check was not eased, and the runs stand as broken.
+Each seed ran once more, with two runs on the three cores, and kept every promise.
+
+A direct trial gave three of eight antennas to the standby alone, and put the cluster and both gateways on one core beside busy loops, for about 9 s each. It counted that share of those antennas' samples that became zeros:
+
+| arrangement | busy loops | 1f09990e | bccd3e95 |
+|---|---|---|---|
+| The sender and both gateways share one scheduling group, on that core | 0, 4, 16, 40 | 0, 13, 2, 1%; and 0, 23, 4, 4% | none |
+| The same group, with the sender on another core | 0, 1, 4, 16 | 0, 0, 1.4, 1.4% | none |
+| Each process has its own group, with the sender on another core | 4, 16, 40 | none | none |
+
+So a gateway with a fair share of even a crowded core lost nothing. Where a gateway or the sender is starved further, the new gateway flags zeros that the old one did not.
+One guess was that the thread that reads packets, which has a higher priority, starves the link. The last arrangement had no zeros with equal priorities either, so it could not show that.
+
+### A hang after one crash and a restart
+
+In 889564 a node was killed and restarted with its sound disk, but joined without proof that the disk was current. So the sources waited as in [C34](bugs/C34-one-crash-and-a-restart.md).
+Each run has mounts of its own, but shares `/dev/shm`, where nodes keep that proof. A node that starts deletes the proofs of all stores that it cannot see, and other clusters were starting on the same machine.
+The seed hung again with the shared `/dev/shm`, and kept every promise with a private one.
