@@ -734,3 +734,4 @@ One guess was that the thread that reads packets, which has a higher priority, s
 In 889564 a node was killed and restarted with its sound disk, but joined without proof that the disk was current. So the sources waited as in [C34](bugs/C34-one-crash-and-a-restart.md).
 Each run has mounts of its own, but shares `/dev/shm`, where nodes keep that proof. A node that starts deletes the proofs of all stores that it cannot see, and other clusters were starting on the same machine.
 The seed hung again with the shared `/dev/shm`, and kept every promise with a private one.
+That is [C63](bugs/C63-witness-deleted-by-a-neighbour.md), which the tester then fixed.

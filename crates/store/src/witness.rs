@@ -30,6 +30,12 @@ struct Note {
     writer: u64,
     end: JournalEnd,
     store_folder: PathBuf,
+    /// Where that path is valid. A process in another container may share the witnesses, but not see the store.
+    mount_namespace: Option<u64>,
+}
+
+fn mount_namespace() -> Option<u64> {
+    fs::metadata("/proc/self/ns/mnt").ok().map(|metadata| metadata.ino())
 }
 
 impl Note {
@@ -63,14 +69,21 @@ impl Witness {
         // The store's own lock does not show that the last process has ended, since its folder may have been swapped.
         let lock = Lock::take(&own_folder)?;
         let path = own_folder.join(NOTE_FILE);
-        let (previous, note) = (Note::read(&path), Note { writer, end: JournalEnd::default(), store_folder });
+        let previous = Note::read(&path);
+        let note =
+            Note { writer, end: JournalEnd::default(), store_folder, mount_namespace: mount_namespace() };
         Ok(Witness { file: File::create(path)?, note, previous, _lock: lock })
     }
 
     /// Deletes the witnesses in `folder` whose stores are gone. It may block on another store's disk.
     pub fn remove_orphans(folder: &Path) {
+        Self::remove_orphans_of(folder, mount_namespace());
+    }
+
+    pub(crate) fn remove_orphans_of(folder: &Path, mount_namespace: Option<u64>) {
         for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
             if Note::read(&path.join(NOTE_FILE))
+                .filter(|note| note.mount_namespace == mount_namespace)
                 .is_some_and(|note| matches!(note.store_folder.try_exists(), Ok(false)))
             {
                 // Another process may have been quicker.

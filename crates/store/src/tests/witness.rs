@@ -91,3 +91,13 @@ fn a_witness_is_removed_only_once_its_store_has_gone() {
     fs::remove_dir_all(machine.path("store")).unwrap();
     assert_eq!(witnesses_left(), 0);
 }
+
+#[test]
+fn a_process_with_other_mounts_keeps_the_witness_of_a_store_that_it_cannot_see() {
+    let machine = Machine::new();
+    machine.start(1);
+    fs::rename(machine.path("store"), machine.path("hidden")).unwrap();
+    Witness::remove_orphans_of(&machine.path("memory"), Some(0));
+    fs::rename(machine.path("hidden"), machine.path("store")).unwrap();
+    assert_eq!(machine.start(2).1, Some(1));
+}
