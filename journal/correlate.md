@@ -34,7 +34,12 @@ So `Parts` can leave out the end of each window. The window's very last token re
 ended among skipped spectra would give one output more than the stage as written. A task with no firing passes its total on uncopied.
 
 A wrong guess: that not asking for the spectra was enough. A local run started every task whether or not anything wanted
-its result, so a filter bank before the correlator still took 2.1 s for 1 GiB with `integrate = 1`. It now drops those tasks.
+its result, so a filter bank before the correlator still took 2.1 s for 1 GiB with `integrate = 1`. It now drops those tasks,
+and takes 0.4 s. On a cluster work is done only on request: three nodes with a filter bank of 512 taps took 8.3 s in all with
+`integrate = every = 28000`, and 0.62 s with `integrate = 64`, the same as with 4 taps.
+
+The stages before the correlator are spared only whole frames. Those figures are for 55 frames to a firing. With the default
+frame, of which that firing covers about two, `integrate = 64` saved only about a quarter.
 
 ## Plans
 
@@ -55,7 +60,8 @@ A long firing of the whole array is far below the kernel's speed. Through `Progr
 | 1,024 channels, 64 of 1,024 | | 2.4, 2.8 | |
 
 For each frame of 64 spectra the task copies the total in, adds to it, and pushes a token of zeros, as every fold's total
-does. Those are three passes over 1 GB. Longer units spread the copy, and longer tiles the addition. The cure is a total that
+does. Those are three passes over 1 GB, and the likely cause, though no profile was taken. With no compiler running it took 9.3 and 16.7 s.
+Longer units spread the copy, and longer tiles the addition. The cure is a total that
 pushes nothing until it is complete, and state that is updated in place. Both change how all folds run.
 
 ## Calibration

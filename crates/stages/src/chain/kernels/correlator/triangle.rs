@@ -14,6 +14,8 @@
 //! The terms after the dot products depend on one antenna each, and the sums start from them. Without VNNI the
 //! parts are widened to 16 bits, a pair of spectra takes two steps, and the sums start from zero.
 
+#![expect(clippy::needless_range_loop)] // Constant ranges are unrolled, which keeps a tile in registers.
+
 use std::slice;
 
 use bytemuck::{Zeroable, bytes_of, cast_slice, pod_read_unaligned};
@@ -121,10 +123,6 @@ impl<'a, S: Simd> Triangle<'a, S> {
 
     /// The antennas from `first_a` on, against the groups from `first_group` on.
     #[inline(always)]
-    #[expect(
-        clippy::needless_range_loop,
-        reason = "constant ranges are unrolled, which keeps the tile in registers"
-    )]
     fn tile<const ROWS: usize, const GROUPS: usize>(
         &self,
         first_a: usize,
