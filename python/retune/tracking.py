@@ -122,6 +122,8 @@ def _in_unit(values: Any, unit: Any) -> NDArray[np.float64]:
         values = np.stack(values.geocentric, axis=-1)
     elif isinstance(values, TimeDelta):
         values = values.to(units.s)
+    elif np.asarray(values).dtype.kind == "m":
+        values = values / np.timedelta64(1, "s") * units.s
     elif unit == units.deg:
         values = Angle(values, unit)
     return np.asarray(units.Quantity(values, unit, dtype=np.float64).value)
@@ -129,7 +131,7 @@ def _in_unit(values: Any, unit: Any) -> NDArray[np.float64]:
 
 def _in_degrees(ra: Any, dec: Any) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     for text in ra if isinstance(ra, list | tuple) else np.ravel(ra):
-        if isinstance(text, str) and re.fullmatch(r"[\d.]+([: ]+[\d.]+)+", text.strip()):
+        if isinstance(text, str) and re.fullmatch(r"[+-]?[\d.]+([: ]+[\d.]+)+", text.strip()):
             raise ValueError(f"the RA {text} may be in hours or degrees; write it like 19h39m24s or 294d51m")
     return _in_unit(ra, units.deg), _in_unit(dec, units.deg)
 

@@ -32,6 +32,8 @@ def tables(seconds=600, at=1000, beams=([285.0, 300.0], -60.0), **changes):
         dict(cables=[0, 1000 * u.ns, 2 * u.us]),
         dict(seconds=10 * u.min),
         dict(seconds=TimeDelta(10 * u.min)),
+        dict(seconds=np.timedelta64(10, "m")),
+        dict(cables=np.array([0, 1, 2], "timedelta64[us]")),
         dict(at=1 * u.ms * u.MHz),
         dict(beams=(Angle(["19h", "20h"]), -np.pi / 3 * u.rad)),
         dict(beams=([Angle("19h"), 300 * u.deg], -60)),
@@ -44,7 +46,15 @@ def test_units_are_converted(changes):
 
 
 @pytest.mark.parametrize(
-    "changes", [dict(cables=3 * u.m), dict(at=2 * u.s), dict(ra="19:39:00")], ids=",".join
+    "changes",
+    [
+        dict(cables=3 * u.m),
+        dict(at=2 * u.s),
+        dict(at=np.timedelta64(2, "s")),
+        dict(ra="19:39:00"),
+        dict(ra="+19:39:00"),
+    ],
+    ids=",".join,
 )
 def test_what_cannot_be_converted_is_refused(changes):
     with pytest.raises(ValueError, match=r"not convertible|hours or degrees"):
