@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 from retune.cluster import Cluster
 from retune.errors import ClusterError
 from retune.program import Program
-from retune.tokens import Array, Token
+from retune.tokens import Array, Token, conform, find, tokens_by_name
 
 _MAX_ITERATIONS = 200
 _TOLERANCE = 1e-6
@@ -46,6 +46,14 @@ def calibrate(
     every = integrate if every is None else every
     guest.output("visibilities", guest.stage("correlate", voltages, integrate=integrate, every=every))
     response = _for_each_channel(response, guest.tables["correct.gains"].shape)
+    # Check the table now, since the guest uses up its name and may take long.
+    _, tables = cluster._client.tables()
+    conform(
+        np.ones(response.shape, np.complex64),
+        find(tokens_by_name(tables), table, "table"),
+        table,
+        stream=False,
+    )
 
     [output] = cluster.add(guest, name, best_effort=True).outputs
     try:
@@ -73,6 +81,8 @@ def solve_gains(visibilities: ArrayLike, response: ArrayLike = 1) -> Array:
     antennas = int(np.sqrt(2 * sums.shape[1])) if sums.ndim == 3 else 0
     if antennas < 3 or sums.shape[1:] != (antennas * (antennas + 1) // 2, 2):
         raise ValueError(f"expected [channels, baselines, 2] for three antennas or more, not {sums.shape}")
+    if not np.isfinite(sums).all():
+        raise ValueError("the visibilities must be finite")
     expected = _for_each_channel(response, (antennas, len(sums)))
 
     gains, lower = np.zeros(expected.shape, np.complex64), np.tril_indices(antennas)

@@ -51,8 +51,28 @@ def test_the_solver_refuses_what_it_cannot_use():
         retune.solve_gains(np.ones((4, 7, 2)))
     with pytest.raises(ValueError, match="`response` must be"):
         retune.solve_gains(np.ones((4, 6, 2)), np.ones(4))
+    with pytest.raises(ValueError, match="visibilities must be finite"):
+        retune.solve_gains(np.full((4, 6, 2), np.nan))
     with pytest.raises(ValueError, match="no two antennas"):
         retune.solve_gains(np.zeros((4, 6, 2)))
+
+
+def test_a_table_that_cannot_take_the_gains_is_refused_before_any_input_arrives(cluster):
+    program = retune.Program.load(
+        KESTREL, antennas=ANTENNAS, beams=BEAMS, integrate=INTEGRATE, channels=CHANNELS, taps=4
+    )
+    cluster.submit(program)
+    usual = {"token": program.inputs["antennas"], "integrate": 256, "channels": CHANNELS, "taps": 4}
+    with ThreadPoolExecutor() as pool:
+        try:
+            for mistake, message in (
+                ({"table": "gain"}, "no table 'gain'"),
+                ({"channels": 32}, "has the shape"),
+            ):
+                with pytest.raises(ValueError, match=message):
+                    pool.submit(retune.calibrate, cluster, **usual | mistake).result(timeout=120)
+        finally:
+            cluster.stop(discard_unread=True)
 
 
 def test_a_running_beam_reaches_its_ideal_power(cluster):
