@@ -32,8 +32,10 @@ A filterbank's `tstart` stays a fraction of 86,400 s on a day with a leap second
 |---|---|
 | Refuse a guest that differs from its host in anything | A guest that selects or mixes a band has another frequency for good reason. |
 | Heed all that a guest states | A guest copied from `kestrel.toml` has a default `sample_rate`. Its times had been right, and would silently go wrong. |
+| Heed a guest's frequency and check its clock, even where they are only defaults | A shipped program, added beside a host with `-D sample_rate`, was refused. Beside one with `-D frequency=300e6` it was labelled 58.6 MHz ([A41](bugs/A41-defaults-of-a-guest.md)). |
 
-So the frequency is the guest's, with a note if it differs, and a contradiction of the run's clock is refused.
+So the frequency is the guest's, with a note if it differs, and a `-D` that contradicts the run's clock is refused.
+Defaults yield to the run, except for a frequency that the host's file does not have, in a guest that agrees on the rate.
 
 ## Transposed arrays
 

@@ -84,6 +84,32 @@ def test_a_guest_has_its_own_frequency_and_its_hosts_clock(site):
         assert your.Your(str(site.folder / f"{output}.fil")).fch1 == megahertz + 31 / 64
 
 
+@pytest.mark.parametrize("rate", [1e6, 39.0625e6], ids=["another_rate", "the_default_rate"])
+def test_a_guests_defaults_yield_to_its_hosts_settings(site, rate):
+    site.submit("kestrel", nodes=2, **OBSERVATION | dict(sample_rate=rate))
+    sizes = "".join(f" -D {name}={value}" for name, value in SMALL.items())
+    copy = '[parameters]\nstart = "2020-01-01T00:00:00Z"\nfrequency = 600e6\n[inputs]\n'
+    copy += 'beams = "f32[beam=8, channel=64]"\n[stages.copy]\nfrom = "beams"\n[outputs]\nout = "copy"'
+    (site.folder / "copy.toml").write_text(copy)
+    guests = {
+        "plain.beams": (f"program.toml{sizes}", 300e6),
+        "rate.beams": (f"program.toml{sizes} -D sample_rate={rate}", 300e6),
+        "band.beams": (f"program.toml{sizes} -D frequency=600e6", 600e6),
+        "copy.out": ("copy.toml", 600e6),
+    }
+
+    cluster = retune.Cluster(site.folder / "cluster/cluster.toml")
+    host = cluster.labels("beams")
+    for output, (guest, frequency) in guests.items():
+        site.retune(f"add {guest} --name {output.split('.')[0]} --at 0")
+        labels = retune.Cluster(site.folder / "cluster/cluster.toml").labels(output)
+        assert (labels.start, labels.interval, labels.frequencies[0]) == (
+            host.start,
+            host.interval,
+            frequency,
+        )
+
+
 def test_transposed_and_big_endian_arrays_are_fed_and_set(site):
     site.submit("kestrel", nodes=2, frame=4096)
     gains = np.random.default_rng(0).random((ANTENNAS, CHANNELS, 2)) @ [0.1, 0.1j]

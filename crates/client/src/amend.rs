@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use retune_formats::Stated;
 use retune_graph::{Graph, Guest, Position};
 use retune_protocol::request::{Addition, Reply, Request};
 use retune_stages::Loaded;
@@ -69,8 +68,7 @@ impl Client {
         };
         // The controller would find the same mistakes, but only after the upload, and could not show their lines.
         join(at.unwrap_or(host.last_arrival()))?;
-        let (read, tap_rate) = self.for_run(run).statements()?.of_first_tap(&taps);
-        let own = Stated::of(&guest.program).map_err(Box::new)?;
+        let (own, read, tap_rate) = self.for_run(run).statements()?.of_guest(&guest.program, &taps)?;
         own.check_guest_of(&read, tap_rate).map_err(Box::new)?;
         let frequencies = own.frequency.zip(read.frequency).filter(|(own, read)| own != read);
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;

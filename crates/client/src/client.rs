@@ -77,12 +77,15 @@ impl Client {
 
     /// What the running program's parameters say of its samples.
     pub fn stated(&self) -> Result<Stated> {
+        Ok(Stated::of(&self.submitted_program()?).map_err(Box::new)?)
+    }
+
+    pub(crate) fn submitted_program(&self) -> Result<retune_graph::Program> {
         let view = self.view();
         if self.run.is_some_and(|meant| view.run_id() != Some(meant)) {
             return Err(Failure::Stopped.into());
         }
-        let program = view.run.as_ref().and_then(|run| run.program.unpack()).ok_or(Failure::NoRun)?;
-        Ok(Stated::of(&program).map_err(Box::new)?)
+        Ok(view.run.as_ref().and_then(|run| run.program.unpack()).ok_or(Failure::NoRun)?)
     }
 
     /// The newest plan in force, as of a moment ago.

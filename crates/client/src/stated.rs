@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use retune_formats::Stated;
-use retune_graph::{Graph, StreamId};
+use retune_graph::{Graph, Program, StreamId};
 use retune_protocol::Failure;
 use retune_protocol::view::Amendment;
 
@@ -14,6 +14,7 @@ use crate::{Client, Result};
 /// What is stated of each stream of a run.
 pub struct Statements {
     graph: Arc<Graph>,
+    program: Program,
     host: Stated,
     guests: BTreeMap<u64, Stated>,
 }
@@ -27,8 +28,14 @@ impl Statements {
         *self.graph.life(stream).guest.and_then(|id| self.guests.get(&id)).unwrap_or(&self.host)
     }
 
+    /// What a guest states, followed by the result of [`Statements::of_first_tap`].
+    pub(crate) fn of_guest(&self, guest: &Program, taps: &[String]) -> Result<(Stated, Stated, f64)> {
+        let (read, tap_rate) = self.of_first_tap(taps);
+        Ok((Stated::of_guest(guest, &self.program, &read, tap_rate).map_err(Box::new)?, read, tap_rate))
+    }
+
     /// What is stated of the first of the streams that a guest reads, and how many tokens that has for each position.
-    pub(crate) fn of_first_tap(&self, taps: &[String]) -> (Stated, f64) {
+    fn of_first_tap(&self, taps: &[String]) -> (Stated, f64) {
         let tapped = self.graph.tappable().find(|(name, _)| taps.first().is_some_and(|tap| tap == name));
         tapped.map_or((self.host, 1.0), |(_, stream)| {
             let rate = self.graph[stream].rate;
@@ -45,12 +52,13 @@ impl Client {
             (resolved.view.clone(), resolved.run.as_ref().map(|run| run.graph.clone()))
         });
         let (run, graph) = view.run_id().zip(graph).ok_or(Failure::NoRun)?;
-        let host = self.for_run(self.run.unwrap_or(run)).stated()?;
-        let mut statements = Statements { graph, host, guests: BTreeMap::new() };
+        let program = self.for_run(self.run.unwrap_or(run)).submitted_program()?;
+        let host = Stated::of(&program).map_err(Box::new)?;
+        let mut statements = Statements { graph, program, host, guests: BTreeMap::new() };
         for entry in &view.amendments.log {
             let Amendment::Add(guest) = &entry.amendment else { continue };
-            let own = Stated::of(&guest.program.unpack().ok_or(Failure::NoRun)?).map_err(Box::new)?;
-            let (read, tap_rate) = statements.of_first_tap(&guest.taps);
+            let program = guest.program.unpack().ok_or(Failure::NoRun)?;
+            let (own, read, tap_rate) = statements.of_guest(&program, &guest.taps)?;
             statements.guests.insert(guest.id, own.as_guest_of(&read, tap_rate));
         }
         Ok(statements)

@@ -77,6 +77,30 @@ impl Stated {
         if is_time { refuse("start", error.to_string()) } else { Ok(()) }
     }
 
+    /// What a guest of the program `host` states, without the defaults that yield to what is stated of its first input.
+    ///
+    /// A guest's file cannot know what a run will observe, so its defaults often describe another observation.
+    pub fn of_guest(
+        guest: &Program,
+        host: &Program,
+        input: &Stated,
+        tap_rate: f64,
+    ) -> Result<Stated, Diagnostic> {
+        let is_set = |name| guest.defines.contains_key(name);
+        let own = Stated::of(guest)?;
+        // A default frequency may be an expression of the rate.
+        let mut hosts_file = Program { defines: guest.defines.clone(), ..host.clone() };
+        hosts_file.defines.retain(|name, _| name == "sample_rate");
+        let has_hosts_default = Stated::of(&hosts_file).is_ok_and(|it| it.frequency == own.frequency);
+        let has_other_rate = Stated { start: None, ..own }.check_guest_of(input, tap_rate).is_err();
+        let is_own_frequency = is_set("frequency") || !(has_hosts_default || has_other_rate);
+        Ok(Stated {
+            sample_rate: own.sample_rate.filter(|_| is_set("sample_rate") || input.sample_rate.is_none()),
+            frequency: own.frequency.filter(|_| is_own_frequency || input.frequency.is_none()),
+            start: own.start.filter(|_| is_set("start") || input.start.is_none()),
+        })
+    }
+
     /// What labels the outputs of a guest that states this, if its first input reads a stream of which `host` holds,
     /// and which has `tap_rate` tokens for each position.
     ///
