@@ -161,7 +161,6 @@ impl<'a, S: Simd> Triangle<'a, S> {
 
 /// Adds all steps to a tile. In the result each sum's real part is beside its imaginary part.
 #[inline(always)]
-#[expect(clippy::needless_range_loop, reason = "the same index picks a row of the tile and a lane")]
 fn multiply<S: Simd, const ROWS: usize, const GROUPS: usize>(
     simd: S,
     starts: [[Both<S>; GROUPS]; ROWS],
