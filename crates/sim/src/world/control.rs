@@ -114,6 +114,7 @@ impl World {
             delay = self.chance.spread(ms(3000));
             return self.agenda.after(delay, Event::Commit(Commit { term: 0, ..commit }));
         }
+        self.tally.longest_commit = self.tally.longest_commit.max(delay);
         self.agenda.after(delay, Event::Commit(commit));
     }
 

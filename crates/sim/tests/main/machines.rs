@@ -22,15 +22,16 @@ fn crash(node: usize, has_power: bool, lasting: f64) -> Fault {
     Fault::Crash { target: Target::Node(node), has_power, disk: Return::Intact, duration: seconds(lasting) }
 }
 
-/// Runs `nodes` with `neighbours` on each machine, under faults that come so many seconds in. In every other seed the
+/// Has `nodes` with `neighbours` on each machine, and faults that come so many seconds in. In every other seed the
 /// sources have only the right to feed.
-fn run((nodes, neighbours): (usize, usize), seeds: u64, faults: &[(f64, Fault)]) -> Tally {
+fn script(seed: u64, (nodes, neighbours): (usize, usize), faults: &[(f64, Fault)]) -> Scenario {
     let faults = Vec::from_iter(faults.iter().map(|&(at, fault)| (When::After(seconds(at)), fault)));
-    holds(0..seeds, |seed| Scenario {
-        neighbours,
-        trusts_sources: seed % 2 == 0,
-        ..steady_stream(seed, nodes, &faults)
-    })
+    Scenario { neighbours, trusts_sources: seed.is_multiple_of(2), ..steady_stream(seed, nodes, &faults) }
+}
+
+/// Runs so many seeds of a script.
+fn run(layout: (usize, usize), seeds: u64, faults: &[(f64, Fault)]) -> Tally {
+    holds(0..seeds, |seed| script(seed, layout, faults))
 }
 
 /// The same, for faults that take a machine away in every seed.
@@ -38,6 +39,28 @@ fn survives(layout: (usize, usize), seeds: u64, faults: &[(f64, Fault)]) -> Tall
     let tally = run(layout, seeds, faults);
     assert!(tally.machines_lost >= seeds && tally.forgets == 0);
     tally
+}
+
+#[test]
+fn a_standby_takes_over_within_a_second_of_the_death_of_its_machine() {
+    for layout in [(6, 2), (9, 3), (12, 4)] {
+        for outage in [Outage::Crash, Outage::PowerLoss] {
+            let faults = [(2.0, lose(Target::Source(0), outage, None))];
+            for (seed, has_short_delays) in (0..6).flat_map(|seed| [(seed, true), (seed, false)]) {
+                let tally = holds(seed..seed + 1, |seed| Scenario {
+                    has_short_delays,
+                    ..script(seed, layout, &faults)
+                });
+                assert!(tally.machines_lost == 1 && tally.forgets == 0);
+                let excused = if has_short_delays { Duration::ZERO } else { tally.longest_commit };
+                let took = tally.longest_takeover;
+                assert!(
+                    !took.is_zero() && took < seconds(1.0) + excused,
+                    "{layout:?}, {outage:?}: it took {took:?}"
+                );
+            }
+        }
+    }
 }
 
 #[test]
