@@ -73,6 +73,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A36](A36-dada-headers-misread.md) | dspsr and baseband would misread the DADA headers that retune wrote | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | Scripts that read `UTC_START` must add `PICOSECONDS` |
 | [A37](A37-tracker-units.md) | `Tracker` dropped units | d4c72d00 | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
 | [A38](A38-frequency-of-a-guest.md) | A guest's files had its host's frequencies | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | A guest with other defaults needs its host's `-D` settings |
+| [A39](A39-clock-that-slipped-back.md) | Samples of a clock that had slipped back were stored at the wrong time | a191d52f, 5477d54c | [a_clock_that_slipped_back_gets_nothing_into_frames_that_an_outage_keeps_open](../../crates/gateway/tests/main/staged.rs) | A digitiser whose packets all trail by over `--wait` is salvaged, and `dump --salvage` leaves it out |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -114,6 +115,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B39](B39-number-used-again.md) | A heap whose number had just been used was dropped, and no count showed it | ada5258a, 037b72fa | [test_a_digitiser_that_restarts_inside_a_heap_makes_no_heap_of_two](../../tests/gateway/test_gateway_packets.py) | None |
 | [B40](B40-heaps-with-no-size.md) | Heaps that did not state their size were all lost | b4f48413 | [test_a_heap_need_not_state_its_size](../../tests/gateway/test_senders.py) | None |
 | [B41](B41-heaps-of-unknown-items.md) | Heaps with none of the expected items vanished, with every count at zero | b4f48413 | [test_heaps_with_none_of_the_expected_items_are_counted_and_salvaged](../../tests/gateway/test_senders.py) | They take room in the salvage file |
+| [B42](B42-salvage-never-resumed.md) | Salvage never resumed after trouble with its file | b3365065 | [test_salvage_goes_on_once_a_full_disk_has_room](../../tests/gateway/test_salvage_file.py) | None |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/guests/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
