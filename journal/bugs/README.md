@@ -167,6 +167,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87, 1c8d3a53 | [test_no_node_holds_numpy_however_it_was_started](../../tests/memory/test_node_memory.py) | Pip's command starts Python twice |
 | [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f, 10f9fa0f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/ingest/test_sparse_inputs.py) | None |
 | [C61](C61-lost-host-stops-sources.md) | After the loss of one host with several nodes, no source could restart | 2b6f07bf | [test_a_source_goes_on_after_the_loss_of_a_host](../../tests/storage/test_lost_host.py) | A block needs two hosts, by a committed rule. To count hosts without that rule would lose input |
+| [C62](C62-waiver-with-no-offer-left.md) | Input waited for a host with a hung disk, although the rule of two hosts had been waived | e19f8659 | [test_input_goes_on_under_a_waiver_while_all_disks_of_the_other_host_hang](../../tests/storage/test_lost_host.py) | The hung host had used up the block's offers. The host that has stored it may now get one more |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/security/test_watch_right.py) | One more copy of some answers |
@@ -224,6 +225,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F21](F21-start-unchecked.md) | A `start` that could not be used was accepted | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | None |
 | [F22](F22-sound-files-refused.md) | Sound DADA and `.npy` files were refused | d4c72d00 | [test_foreign_files.py](../../tests/formats/test_foreign_files.py) | None |
 | [F23](F23-slurm-and-systemd.md) | The Slurm script and the steps for systemd failed | d4c72d00 | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | None |
+| [F24](F24-triangular-loops-refused.md) | `check` refused a written stage for a loop budget that it did not exceed | d02feb8c | [test_loop_budget.py](../../tests/programs/test_loop_budget.py) | Inside a `while` loop, a triangular loop is still charged at its bound |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |
