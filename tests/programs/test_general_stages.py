@@ -9,7 +9,7 @@ import pytest
 from scipy import signal
 
 RETUNE = os.environ["RETUNE"]
-PROGRAMS = Path(__file__).parent.parent / "programs"
+PROGRAMS = Path(__file__).parents[2] / "programs"
 
 rng = np.random.default_rng(7)
 x = rng.normal(size=(60, 3, 4))
