@@ -72,8 +72,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A35](A35-dada-keys-ignored.md) | DADA keys that change the samples or their times were ignored | d4c72d00 | [test_foreign_files.py](../../tests/formats/test_foreign_files.py) | Headers that contradict themselves must be corrected |
 | [A36](A36-dada-headers-misread.md) | dspsr and baseband would misread the DADA headers that retune wrote | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | Scripts that read `UTC_START` must add `PICOSECONDS` |
 | [A37](A37-tracker-units.md) | `Tracker` dropped units | d4c72d00 | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
-| [A38](A38-frequency-of-a-guest.md) | A guest's files had its host's frequencies | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | A guest with other defaults needs its host's `-D` settings |
+| [A38](A38-frequency-of-a-guest.md) | A guest's files had its host's frequencies | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | A guest whose `-D` settings contradict the run is refused |
 | [A39](A39-clock-that-slipped-back.md) | Samples of a clock that had slipped back were stored at the wrong time | a191d52f, 5477d54c | [a_clock_that_slipped_back_gets_nothing_into_frames_that_an_outage_keeps_open](../../crates/gateway/tests/main/staged.rs) | A digitiser whose packets all trail by over `--wait` is salvaged, and `dump --salvage` leaves it out |
+| [A41](A41-defaults-of-a-guest.md) | A guest's defaults overruled its host's settings | d2d15e11 | [test_a_guests_defaults_yield_to_its_hosts_settings](../../tests/formats/test_headers.py) | None |
+| [A42](A42-tracker-timedelta.md) | `Tracker` dropped the unit of a `timedelta64` | 66be21bf | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -168,6 +170,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f, 10f9fa0f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/ingest/test_sparse_inputs.py) | None |
 | [C61](C61-lost-host-stops-sources.md) | After the loss of one host with several nodes, no source could restart | 2b6f07bf | [test_a_source_goes_on_after_the_loss_of_a_host](../../tests/storage/test_lost_host.py) | A block needs two hosts, by a committed rule. To count hosts without that rule would lose input |
 | [C62](C62-waiver-with-no-offer-left.md) | Input waited for a host with a hung disk, although the rule of two hosts had been waived | e19f8659 | [test_input_goes_on_under_a_waiver_while_all_disks_of_the_other_host_hang](../../tests/storage/test_lost_host.py) | The hung host had used up the block's offers. The host that has stored it may now get one more |
+| [C63](C63-witness-deleted-by-a-neighbour.md) | A node deleted the witnesses of nodes with other mounts | 01b9a79e | [a_process_with_other_mounts_keeps_the_witness_of_a_store_that_it_cannot_see](../../crates/store/src/tests/witness.rs) | It took a folder that it could not see to be gone. A witness now names its mount namespace |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/security/test_watch_right.py) | One more copy of some answers |
@@ -226,6 +229,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F22](F22-sound-files-refused.md) | Sound DADA and `.npy` files were refused | d4c72d00 | [test_foreign_files.py](../../tests/formats/test_foreign_files.py) | None |
 | [F23](F23-slurm-and-systemd.md) | The Slurm script and the steps for systemd failed | d4c72d00 | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | None |
 | [F24](F24-triangular-loops-refused.md) | `check` refused a written stage for a loop budget that it did not exceed | d02feb8c | [test_loop_budget.py](../../tests/programs/test_loop_budget.py) | Inside a `while` loop, a triangular loop is still charged at its bound |
+| [F25](F25-calibration-arguments.md) | Calibration refused a wrong table late, and NaN never | 3700ff4f | [test_a_table_that_cannot_take_the_gains_is_refused_before_any_input_arrives](../../tests/python/test_calibration.py) | None |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |
