@@ -13,7 +13,13 @@ dspsr was read but not run. Reading it gave two surprises:
 - `NBIT 32` is not enough for floats. dspsr's `FloatUnpacker` also demands `INSTRUMENT dspsr`, so we write that, and name ourselves in `WRITER`.
 
 `ORDER` is heeded, not just checked, because the `.npy` reader needed a transpose anyway, and because retune's own beams could not be read back otherwise.
-With no `ORDER`, dspsr assumes TFP and baseband TPF, so the token still decides. `BYTES_PER_SECOND` is ignored, as it is by dspsr's parser and by baseband.
+With no `ORDER`, dspsr assumes TFP and baseband TPF, so the token still decides. `BYTES_PER_SECOND` gives no rate, as in dspsr's parser and in baseband.
+
+Always counting `NBEAM` was a wrong guess, since it may be the telescope's number. It is now ignored if the other axes fill the token, unless `ORDER`, `BYTES_PER_SECOND` or
+`RESOLUTION` suggests several beams. The price: a file that does hold several and has none of those keys is misread by a program whose token has one, as in the first release.
+
+Reading only the first word of a value, as PSRDADA does, would turn `2027-01-04 10:00:00` into midnight and `ORDER T F P` into `T`. Demanding the whole value refused remarks.
+So the next word decides: one that looks like a zone, an offset or more axes is refused, and any other begins a remark.
 
 Bytes beyond `FILE_SIZE` are samples in another recorder's file, as dspsr takes them. In our own they were never committed, and may be rubbish after a power cut,
 so they are left out with a note. A file whose length or later headers suggest a wiped second header is refused.

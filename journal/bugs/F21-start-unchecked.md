@@ -10,7 +10,10 @@
 **Fix.** One parser, `parse_time`, serves programs, options, Python and DADA headers. Loading a program checks `start`, `sample_rate` and `frequency`.
 In a stored run, a start that cannot be parsed counts as unknown, so `--start` can supply it.
 
-**Tests.** `tests/formats/test_headers.py`.
+A second tester found that this refused sound input: astropy's `2024:060`, `2024:060:07:08` and `+02024-...`. `Tracker` still used astropy's parser, which takes
+no offset and not DADA's spelling, and `Program.load` took a quantity for a table. The parser now has those forms, `Tracker` calls it, and quantities are converted to hertz.
+
+**Tests.** `tests/formats/test_headers.py` and `tests/formats/test_tracker_units.py`.
 
 **Cost.** None.
 

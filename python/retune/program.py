@@ -82,11 +82,16 @@ class Program:
 
         Args:
             defines: Parameters, as with `-D`. A table takes an array or the path of a `.npy` file.
+                `sample_rate` and `frequency` may be astropy quantities.
         """
         program = cls()
         program._file, program._text = os.path.abspath(path), Path(path).read_text("utf-8-sig")
         for name, value in defines.items():
-            if isinstance(value, np.ndarray):
+            if name in ("sample_rate", "frequency") and hasattr(value, "to_value"):
+                program._defines[name] = _in_hertz(name, value)
+            elif getattr(value, "isscalar", False) and getattr(value, "unit", "") != "":
+                raise ProgramError(f"cannot use the parameter `{name}`: give a plain number, not {value}")
+            elif isinstance(value, np.ndarray):
                 program._tables[name] = value.copy()
             else:
                 program._defines[name] = _plain(value)
@@ -286,6 +291,12 @@ def _toml(document: dict[str, Any]) -> str:
 
 def _stem(kind: str) -> str:
     return Path(kind.rpartition(":")[2]).stem
+
+
+def _in_hertz(name: str, quantity: Any) -> float:
+    if not quantity.isscalar or not hasattr(quantity, "unit") or not quantity.unit.is_equivalent("Hz"):
+        raise ProgramError(f"cannot use the parameter `{name}`: {quantity} is not one frequency")
+    return float(quantity.to_value("Hz"))
 
 
 def _plain(value: Any) -> Any:

@@ -17,6 +17,8 @@ from astropy.time import Time, TimeDelta
 from astropy.utils import iers
 from numpy.typing import ArrayLike, NDArray
 
+from retune import _native
+
 SPEED_OF_LIGHT = 299_792_458.0
 DEGREE = 5
 """Of the polynomials in the table `delays`."""
@@ -37,7 +39,7 @@ class Tracker:
         antennas: Their places, as an `EarthLocation` or as ITRF coordinates in metres, [antennas, 3].
         ra: Of the phase centre, in ICRS degrees.
         dec: Likewise.
-        start: When sample 0 was taken, in UTC, such as "2027-01-04T10:00:00Z", or an astropy `Time`.
+        start: When sample 0 was taken, such as "2027-01-04T10:00:00Z", in any form that a program's `start` takes.
         sample_rate: Tokens of the input in a second.
         frequency: In the middle of the band, in hertz. The band is an upper sideband.
         samples: "complex"; "real"; or "i4", which has two real samples in each token.
@@ -64,6 +66,7 @@ class Tracker:
         middle = places.mean(axis=0)
         self._site = EarthLocation.from_geocentric(*middle, unit=units.m)
         self._baselines = (places - middle) @ _north_east_up(self._site).T
+        start = start if isinstance(start, Time) else _native.utc_text(str(start))
         self._centre, self._start = _in_degrees(ra, dec), Time(start, scale="utc")
         self._cables = _in_unit(cables, units.s)
         sample_rate, frequency = float(_in_unit(sample_rate, units.Hz)), float(_in_unit(frequency, units.Hz))

@@ -15,6 +15,7 @@ mod _native {
     use std::ffi::OsString;
     use std::sync::atomic::Ordering;
 
+    use pyo3::exceptions::PyValueError;
     use pyo3::prelude::*;
 
     #[pymodule_export]
@@ -25,6 +26,14 @@ mod _native {
     fn main(py: Python<'_>, launcher: Vec<OsString>, words: Vec<OsString>) -> u8 {
         retune_local::set_launcher(launcher);
         py.detach(|| retune::main(words))
+    }
+
+    /// Respells any time that a program's `start` may be, in ISO 8601 and UTC.
+    #[pyfunction]
+    fn utc_text(text: &str) -> PyResult<String> {
+        Ok(retune_formats::parse_time(text)
+            .map_err(|error| PyValueError::new_err(error.to_string()))?
+            .to_string())
     }
 
     /// The samples, and the direction of the pulse.

@@ -81,7 +81,16 @@ def test_offset_binary_is_converted(tmp_path, bits):
         dict(ENCODING="GRAY"),
         dict(INSTRUMENT="CASPSR"),
         dict(STATE="PPQQ"),
-        dict(NBEAM=2),
+        dict(ORDER="T F P A"),
+        dict(NBEAM=2, ORDER="TBAPF"),
+        dict(NBEAM=2, BYTES_PER_SECOND=128e6),
+        dict(NBEAM=2, RESOLUTION=128),
+        dict(NBEAM=3, NANT=2),
+        dict(PICOSECONDS="nan"),
+        dict(MJD_START="5.555555555e4"),
+        dict(UTC_START="2027-01-04 at 10:00"),
+        dict(UTC_START="2027-01-04 25:00:00"),
+        *(dict(UTC_START=f"2027-01-04-10:00:00 {rest}") for rest in ["AEST", "pm", "UTC +2", "(local time)"]),
         dict(NBIN=2),
         dict(NDAT=1000),
         dict(OBS_OFFSET=-64),
@@ -97,6 +106,26 @@ def test_offset_binary_is_converted(tmp_path, bits):
 def test_a_key_that_cannot_be_heeded_is_named(tmp_path, keys):
     found, said = read(write_dada(tmp_path / "in.dada", **keys))
     assert found is None and next(iter(keys)) in said
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        dict(PICOSECONDS="0.0"),
+        dict(STATE="Complex"),
+        dict(UTC_START="yyyy-mm-dd-hh:mm:ss"),
+        dict(NBEAM=0),
+        dict(NBEAM=2),
+        dict(NBEAM=2, ORDER="TAPF", BYTES_PER_SECOND=64e6, RESOLUTION=128),
+    ],
+    ids=str,
+)
+def test_a_header_whose_meaning_is_clear_is_read(tmp_path, keys):
+    assert_read(write_dada(tmp_path / "in.dada", **keys))
+
+
+def test_an_order_is_heeded_before_a_remark(tmp_path):
+    assert_read(write_dada(tmp_path / "in.dada", SAMPLES.swapaxes(1, 3), ORDER="TFPA as recorded"))
 
 
 def test_the_meerkat_sample_is_read_as_baseband_reads_it(tmp_path):
@@ -127,6 +156,12 @@ def test_every_spelling_of_the_start_is_heeded_and_tells_observations_apart(site
         dict(UTC_START="1799056800.25"),
         dict(MJD_START="61409.4166695601851852"),
         dict(MJD_START="61409.4166695601851852", UTC_START=None),
+        dict(PICOSECONDS="250000000000.0"),
+        dict(MJD_START="6.14094166695601851852E+04"),
+        dict(MJD_START="614094166695601851852e-16", UTC_START="yyyy-mm-dd-hh:mm:ss"),
+        dict(UTC_START="2027-01-04-10:00:00.25 start of scan 3"),
+        dict(UTC_START="2027-01-04  10:00:00.25 (UTC) first sample"),
+        dict(UTC_START="1799056800.25 Unix time"),
         dict(OFFSET=250_000 * SAMPLES[0].nbytes),
     ]
     for keys in spellings:

@@ -2,6 +2,7 @@
 
 import datetime
 
+import astropy.units as u
 import numpy as np
 import pytest
 import your
@@ -145,6 +146,17 @@ def test_a_start_is_understood_however_python_spells_it():
         assert load(start=start).labels("beams").start == load().labels("beams", start=start).start == wanted
 
 
+def test_a_start_may_be_in_astropys_short_and_long_forms():
+    for text in "2024:060", "2024:060:07:08", "+02024-02-29", "+02024-02-29T07:08:09.500", "2024-02-29 07:08":
+        assert load(start=text).labels("beams").start == load(start=Time(text)).labels("beams").start
+
+
+def test_quantities_are_converted_to_hertz():
+    found = load(sample_rate=1 * u.MHz, frequency=0.3 * u.GHz).labels("beams")
+    wanted = load(**OBSERVATION).labels("beams")
+    assert found.interval == wanted.interval and np.array_equal(found.frequencies, wanted.frequencies)
+
+
 @pytest.mark.parametrize(
     ("name", "value"),
     [
@@ -153,7 +165,12 @@ def test_a_start_is_understood_however_python_spells_it():
             for it in ["today", "61409.5", "20270104", "2027-02-30T10:00:00", "2016-12-31T23:59:60Z"]
         ),
         ("start", "2027-01-04T10:00:00[Europe/Paris]"),
+        ("start", "10:30"),
+        ("start", "2023:366"),
+        ("start", 5 * u.s),
         ("sample_rate", -1e6),
+        ("sample_rate", 1 * u.us),
+        ("frequency", [1, 2] * u.MHz),
     ],
 )
 def test_a_parameter_that_cannot_label_anything_is_refused_at_once(name, value):

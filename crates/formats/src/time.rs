@@ -20,13 +20,20 @@ const LEAP_DAYS: [i64; 27] = [
 /// Parses a date and time in ISO 8601, as astropy prints one, or as DADA does. With no offset it is in UTC.
 pub fn parse_time(text: &str) -> Result<Timestamp, TimeError> {
     let bare = text.trim().trim_end_matches("UTC").trim_end();
+    // The long form of FITS has a sign and five digits for the year, where ISO 8601 has six.
+    let bare = bare.strip_prefix("+0").filter(|rest| rest.find('-') == Some(4)).unwrap_or(bare);
     // jiff would silently take second 60 for second 59.
     if bare.contains(":59:60") || bare.contains("T235960") {
         return Err(TimeError::LeapSecond(text.into()));
     }
     let in_utc = || {
-        let formats = [DADA_FORMAT, "%Y:%j:%H:%M:%S"];
-        let other = |format| DateTime::strptime(format!("{format}%.f"), bare.trim_end_matches('Z')).ok();
+        let dada = format!("{DADA_FORMAT}%.f");
+        let mut formats = vec![dada.as_str(), "%Y:%j:%H:%M:%S%.f"];
+        // Only the widths tell a year and a day from a time of day, such as 10:30.
+        if bare.trim_end_matches('Z').split(':').map(str::len).take(2).eq([4, 3]) {
+            formats.extend(["%Y:%j:%H:%M", "%Y:%j"]);
+        }
+        let other = |format| DateTime::strptime(format, bare.trim_end_matches('Z')).ok();
         // A zone in brackets would be ignored, and eight digits are more likely a number than a date.
         let iso = bare.parse().ok().filter(|_| bare.contains('-') && !bare.contains('['));
         TimeZone::UTC.to_timestamp(iso.or_else(|| formats.into_iter().find_map(other))?).ok()

@@ -10,7 +10,7 @@ use crate::Problem;
 pub(super) const USUAL_BYTES: u64 = 4096;
 const MOST_BYTES: u64 = 1 << 20;
 /// What recorders' templates have in place of a value.
-const PLACEHOLDERS: [&str; 4] = ["", "unset", "unknown", "none"];
+const PLACEHOLDERS: [&str; 4] = ["unset", "unknown", "none", "yyyy-mm-dd-hh:mm:ss"];
 /// DADA counts in MHz and microseconds, so a number that is followed by one of these would be misread.
 const OTHER_UNITS: [&str; 8] = ["Hz", "kHz", "GHz", "s", "sec", "seconds", "ms", "ns"];
 
@@ -51,7 +51,8 @@ impl Header {
     }
 
     pub fn whole_value(&self, key: &str) -> Option<&str> {
-        self.0.get(key).map(String::as_str).filter(|value| !is_among(value, &PLACEHOLDERS))
+        let value = self.0.get(key)?;
+        (!is_among(value.split_whitespace().next()?, &PLACEHOLDERS)).then_some(value)
     }
 
     /// A number. Words may follow it, unless they would change its value.

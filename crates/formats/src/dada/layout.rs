@@ -44,6 +44,9 @@ impl Layout {
         for (letter, key, _) in AXES {
             counts.push((Some(letter), header.get(key)?.unwrap_or(1)));
         }
+        if holds_one_beam(header, &counts, shape) {
+            counts.remove(0);
+        }
         counts.retain(|&(_, len)| len != 1);
         check_sizes(header, &counts, shape)?;
         let is_offset_binary = is_offset_binary(header, shape.elem)?;
@@ -100,9 +103,27 @@ pub(super) fn bits_and_parts(elem: Elem) -> Result<(i64, u64), Problem> {
     }
 }
 
+/// Whether the file holds one beam whatever `NBEAM` says, which some recorders set to the telescope's number.
+///
+/// That is so if the other axes fill the token, and no key suggests a larger sample. `counts` follows `AXES`.
+fn holds_one_beam(header: &Header, counts: &[Lettered], shape: &Shape) -> bool {
+    let number = |key| header.get::<f64>(key).ok().flatten().filter(|&number| number > 0.0);
+    let token_bytes = shape.bytes() as f64;
+    let sizes_agree = match number("BYTES_PER_SECOND").zip(number("TSAMP")) {
+        Some((rate, microseconds)) => (rate * microseconds / 1e6 / token_bytes).round() == 1.0,
+        None => number("RESOLUTION") != Some(counts[0].1 as f64 * token_bytes),
+    };
+    let orders_beams = header.text("ORDER").is_some_and(|order| order.contains(['B', 'b']));
+    product(&counts[1..]) == shape.elements() && sizes_agree && !orders_beams
+}
+
+fn product(counts: &[Lettered]) -> usize {
+    counts.iter().fold(1, |values, axis| axis.1.saturating_mul(values))
+}
+
 fn check_sizes(header: &Header, counts: &[Lettered], shape: &Shape) -> Result<(), Problem> {
     let (nbit, ndim) = (header.get("NBIT")?.unwrap_or(8), header.get("NDIM")?.unwrap_or(1));
-    let values = counts.iter().fold(1, |values, axis| axis.1.saturating_mul(values));
+    let values = product(counts);
     let (our_nbit, our_ndim) = bits_and_parts(shape.elem)?;
     // Some write floats as -32 bits, as FITS does.
     if (if nbit == -32 { 32 } else { nbit }, ndim, values) != (our_nbit, our_ndim, shape.elements()) {
@@ -116,7 +137,7 @@ fn check_sizes(header: &Header, counts: &[Lettered], shape: &Shape) -> Result<()
         return Err(header.refuse("NBIN", "folded profiles are not a stream of samples"));
     }
     match header.text("STATE") {
-        Some(state) if is_among(state, &["Analytic"]) != (ndim == 2) => {
+        Some(state) if is_among(state, &["Analytic", "Complex"]) != (ndim == 2) => {
             Err(header.refuse("STATE", "complex samples, and no others, are Analytic and have NDIM 2"))
         }
         _ => Ok(()),
@@ -141,7 +162,13 @@ fn is_offset_binary(header: &Header, elem: Elem) -> Result<bool, Problem> {
 /// The axes of a block that `ORDER` names, slowest first. An axis of length one has no bearing on the order.
 fn ordered_axes(header: &Header, counts: &[Lettered]) -> Result<Vec<Lettered>, Problem> {
     // The dumps of earlier releases do not state their order.
-    let order = header.whole_value("ORDER").unwrap_or(if header.is_ours() { "TPF" } else { "T" });
+    let order = header.text("ORDER").unwrap_or(if header.is_ours() { "TPF" } else { "T" });
+    // A remark may follow, but `TF P` must not be taken for `TF`.
+    let alphabet = if order.contains(char::is_uppercase) { "TBASPF" } else { "tbaspf" };
+    let next = header.whole_value("ORDER").and_then(|value| value.split_whitespace().nth(1));
+    if next.is_some_and(|word| word.chars().all(|letter| alphabet.contains(letter))) {
+        return Err(header.refuse("ORDER", "write its letters as one word, and put # before a remark"));
+    }
     // Some recorders call an antenna a signal.
     let mut letters = Vec::from_iter(order.to_ascii_uppercase().replace('S', "A").chars());
     let most = |letter| if letter == 'T' { 2 } else { AXES.iter().filter(|axis| axis.0 == letter).count() };

@@ -2,8 +2,8 @@
 
 use jiff::{SignedDuration, Timestamp};
 
-use super::header::Header;
-use crate::time::{Mjd, SECONDS_A_DAY, seconds_in_day};
+use super::header::{Header, is_among};
+use crate::time::{Mjd, SECONDS_A_DAY, TimeError, seconds_in_day};
 use crate::{Problem, Stated, parse_time};
 
 /// Two keys agree on a time if they are this close, in seconds. Recorders work out an MJD in one `f64`.
@@ -61,25 +61,53 @@ fn start(header: &Header) -> Result<Option<Timestamp>, Problem> {
     Err(header.refuse("MJD_START", &why))
 }
 
-/// A date and time, or seconds of Unix time.
+/// The longest row of words that is a time. A remark may follow it.
 fn utc_start(header: &Header) -> Result<Option<Timestamp>, Problem> {
     let Some(text) = header.whole_value("UTC_START") else { return Ok(None) };
+    let words = Vec::from_iter(text.split_whitespace());
+    let before_remark = || {
+        let parse = |len: usize| Some((len, date_or_unix_time(&words[..len].join(" ")).ok()?));
+        // At most a date, a time and a zone.
+        let (len, time) = (1..=words.len().min(3)).rev().find_map(parse)?;
+        // After a date alone, the rest may be its time of day.
+        let is_date = len == 1 && words[0].len() <= "+02027-01-04".len() && words[0].contains(['-', ':']);
+        (!is_date && !may_change_time(&words[len..])).then_some(time)
+    };
+    let time = date_or_unix_time(&words.join(" ")).or_else(|error| before_remark().ok_or(error));
+    time.map(Some).map_err(|error| Problem::Unfit(format!("its UTC_START cannot be used: {error}")))
+}
+
+/// Whether the words after a time begin like an offset, a zone, a time scale or a half of the day.
+fn may_change_time(words: &[&str]) -> bool {
+    let mut bare = words.iter().map(|word| word.trim_matches(|it: char| !it.is_alphanumeric()));
+    bare.find(|word| !is_among(word, &["", "UTC", "UT", "GMT"])).is_some_and(|word| {
+        let is_abbreviation = (2..=4).contains(&word.len()) && word.chars().all(char::is_uppercase);
+        is_abbreviation
+            || word.contains(|it: char| it.is_numeric() || it == '/')
+            || is_among(word, &["am", "pm", "a.m", "p.m", "local"])
+    })
+}
+
+/// A date and time, or seconds of Unix time.
+fn date_or_unix_time(text: &str) -> Result<Timestamp, TimeError> {
     // The range leaves out Julian dates, and dates that are written without hyphens.
     let unix = split_decimal(text).filter(|(seconds, _)| (100_000_000..10_000_000_000).contains(seconds));
     let unix = unix.map(|(seconds, fraction)| {
         Timestamp::UNIX_EPOCH + SignedDuration::from_secs(seconds) + SignedDuration::from_secs_f64(fraction)
     });
-    let time = unix.map_or_else(|| parse_time(text), Ok);
-    time.map(Some).map_err(|error| Problem::Unfit(format!("its UTC_START cannot be used: {error}")))
+    unix.map_or_else(|| parse_time(text), Ok)
 }
 
 /// `PICOSECONDS` counts from the whole second. So if `written` has a fraction too, that must be the same one.
 fn with_picoseconds(header: &Header, written: Timestamp) -> Result<Timestamp, Problem> {
-    let Some(picoseconds) = header.get::<i64>("PICOSECONDS")?.filter(|&it| it != 0) else {
+    let Some(picoseconds) = header.get::<f64>("PICOSECONDS")?.filter(|&it| it != 0.0) else {
         return Ok(written);
     };
+    if !(i64::MIN as f64..i64::MAX as f64).contains(&picoseconds) {
+        return Err(header.refuse("PICOSECONDS", "that is no fraction of a second"));
+    }
     let fraction = i64::from(written.subsec_nanosecond());
-    let rest = SignedDuration::from_nanos(picoseconds.saturating_add(500).div_euclid(1000) - fraction);
+    let rest = SignedDuration::from_nanos((picoseconds / 1e3).round() as i64 - fraction);
     let start =
         written.checked_add(rest).ok().filter(|_| fraction == 0 || rest.as_secs_f64().abs() < TOLERANCE);
     start.ok_or_else(|| {
@@ -101,7 +129,8 @@ impl MjdStart {
         let Some(text) = header.text("MJD_START").filter(|text| text.parse() != Ok(0.0)) else {
             return Ok(None);
         };
-        let readings = split_decimal(text).and_then(|(day, fraction)| {
+        let text = without_exponent(text).unwrap_or_else(|| text.into());
+        let readings = split_decimal(&text).and_then(|(day, fraction)| {
             let time = |length: f64| Mjd { day, seconds: fraction * length }.time();
             Some([time(seconds_in_day(day))?, time(SECONDS_A_DAY)?])
         });
@@ -114,6 +143,16 @@ impl MjdStart {
         let mut errors = self.readings.iter().map(|it| it.duration_since(time).as_secs_f64().abs());
         errors.any(|error| error < self.resolution + TOLERANCE)
     }
+}
+
+/// Rewrites `6.140925e4` as `61409.25`. It moves the point in the text, since an `f64` would lose digits.
+fn without_exponent(text: &str) -> Option<String> {
+    let (mantissa, exponent) = text.split_once(['e', 'E', 'd', 'D'])?;
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let point = u8::try_from(whole.len()).ok()?.checked_add_signed(exponent.parse().ok()?)?.into();
+    let digits = format!("{:0<point$}", [whole, fraction].concat());
+    let (whole, fraction) = digits.split_at_checked(point).filter(|_| !mantissa.is_empty())?;
+    Some(format!("{whole}.{fraction}"))
 }
 
 /// The whole part and the fraction of a decimal number that has more digits than one `f64` holds.
