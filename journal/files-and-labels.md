@@ -15,8 +15,8 @@ dspsr was read but not run. Reading it gave two surprises:
 `ORDER` is heeded, not just checked, because the `.npy` reader needed a transpose anyway, and because retune's own beams could not be read back otherwise.
 With no `ORDER`, dspsr assumes TFP and baseband TPF, so the token still decides. `BYTES_PER_SECOND` gives no rate, as in dspsr's parser and in baseband.
 
-Always counting `NBEAM` was a wrong guess, since it may be the telescope's number. It is now ignored if the other axes fill the token, unless `ORDER`, `BYTES_PER_SECOND` or
-`RESOLUTION` suggests several beams. The price: a file that does hold several and has none of those keys is misread by a program whose token has one, as in the first release.
+`NBEAM` may be the telescope's number of beams, and not the file's. We tried ignoring it where the other axes fill the token (27cba982). But a file that
+really has several beams, and no other key to show it, was then silently misread. So it is always counted, and such a header must be corrected.
 
 Reading only the first word of a value, as PSRDADA does, would turn `2027-01-04 10:00:00` into midnight and `ORDER T F P` into `T`. Demanding the whole value refused remarks.
 So the next word decides: one that looks like a zone, an offset or more axes is refused, and any other begins a remark.

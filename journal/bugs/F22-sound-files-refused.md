@@ -10,7 +10,7 @@ baseband's MeerKAT sample (`ORDER FTP` with one channel), a file longer than its
 **Fix.** Axes of length one do not count in `ORDER`. A header is expected only where there is a sign of one. The `.npy` reader swaps bytes, and transposes in bounded windows.
 
 A second tester found headers that the stricter reader refused and the first release had read: `PICOSECONDS 0.0`, an exponent in `MJD_START`, a remark without `#` after
-`UTC_START` or `ORDER`, `STATE Complex`, the template `yyyy-mm-dd-hh:mm:ss`, and an `NBEAM` that counts the telescope's beams. All are read again.
+`UTC_START` or `ORDER`, `STATE Complex`, and the template `yyyy-mm-dd-hh:mm:ss`. All are read again.
 
 **Tests.** `tests/formats/test_foreign_files.py`.
 

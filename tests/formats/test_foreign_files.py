@@ -82,6 +82,7 @@ def test_offset_binary_is_converted(tmp_path, bits):
         dict(INSTRUMENT="CASPSR"),
         dict(STATE="PPQQ"),
         dict(ORDER="T F P A"),
+        dict(NBEAM=2),
         dict(NBEAM=2, ORDER="TBAPF"),
         dict(NBEAM=2, BYTES_PER_SECOND=128e6),
         dict(NBEAM=2, RESOLUTION=128),
@@ -114,9 +115,6 @@ def test_a_key_that_cannot_be_heeded_is_named(tmp_path, keys):
         dict(PICOSECONDS="0.0"),
         dict(STATE="Complex"),
         dict(UTC_START="yyyy-mm-dd-hh:mm:ss"),
-        dict(NBEAM=0),
-        dict(NBEAM=2),
-        dict(NBEAM=2, ORDER="TAPF", BYTES_PER_SECOND=64e6, RESOLUTION=128),
     ],
     ids=str,
 )

@@ -44,9 +44,6 @@ impl Layout {
         for (letter, key, _) in AXES {
             counts.push((Some(letter), header.get(key)?.unwrap_or(1)));
         }
-        if holds_one_beam(header, &counts, shape) {
-            counts.remove(0);
-        }
         counts.retain(|&(_, len)| len != 1);
         check_sizes(header, &counts, shape)?;
         let is_offset_binary = is_offset_binary(header, shape.elem)?;
@@ -103,27 +100,9 @@ pub(super) fn bits_and_parts(elem: Elem) -> Result<(i64, u64), Problem> {
     }
 }
 
-/// Whether the file holds one beam whatever `NBEAM` says, which some recorders set to the telescope's number.
-///
-/// That is so if the other axes fill the token, and no key suggests a larger sample. `counts` follows `AXES`.
-fn holds_one_beam(header: &Header, counts: &[Lettered], shape: &Shape) -> bool {
-    let number = |key| header.get::<f64>(key).ok().flatten().filter(|&number| number > 0.0);
-    let token_bytes = shape.bytes() as f64;
-    let sizes_agree = match number("BYTES_PER_SECOND").zip(number("TSAMP")) {
-        Some((rate, microseconds)) => (rate * microseconds / 1e6 / token_bytes).round() == 1.0,
-        None => number("RESOLUTION") != Some(counts[0].1 as f64 * token_bytes),
-    };
-    let orders_beams = header.text("ORDER").is_some_and(|order| order.contains(['B', 'b']));
-    product(&counts[1..]) == shape.elements() && sizes_agree && !orders_beams
-}
-
-fn product(counts: &[Lettered]) -> usize {
-    counts.iter().fold(1, |values, axis| axis.1.saturating_mul(values))
-}
-
 fn check_sizes(header: &Header, counts: &[Lettered], shape: &Shape) -> Result<(), Problem> {
     let (nbit, ndim) = (header.get("NBIT")?.unwrap_or(8), header.get("NDIM")?.unwrap_or(1));
-    let values = product(counts);
+    let values = counts.iter().fold(1, |values, axis| axis.1.saturating_mul(values));
     let (our_nbit, our_ndim) = bits_and_parts(shape.elem)?;
     // Some write floats as -32 bits, as FITS does.
     if (if nbit == -32 { 32 } else { nbit }, ndim, values) != (our_nbit, our_ndim, shape.elements()) {
