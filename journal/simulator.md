@@ -154,6 +154,29 @@ Of 120 seeds, these many broke the promise that the bug should break. With no bu
 |--:|--:|--:|--:|--:|--:|--:|--:|
 | 120 | 120 | 45 | 58 | 44 | 39 | 29 | 9 |
 
+### A planted bug that was caught only by luck
+
+After [the rule of two hosts](lost-hosts.md), "let a node return after a source has gone on without it" broke `ExactOutput` in no seed. A few commits later it did in one.
+Five more seeds broke `OneContent`, when a task was given the replaced bytes after the holders' return. That is a true catch, but it ends the run before a reader is seen to be harmed.
+The scripts had to hit, by the clock, the few milliseconds between a block's second sync and its receipt.
+
+`Fault::ForgetNextHolders` waits for that sync instead. It then cuts off the two holders together with the consumers, and restarts the source with other bytes.
+The holders compute the block's output, and the consumers buffer it but take it only after the cut has healed. Nothing but the expulsion makes them discard it.
+
+The table has how many of 24 seeds broke each promise with the bug planted. Every script uses the new fault.
+
+| the consumers | the replaced frame | `ExactOutput` | `OneContent` |
+|---|---|--:|--:|
+| crash, and return after the holders | 5th of 16 | 0 | 4 |
+| are paused | 5th of 16 | 0 | 16 |
+| are cut off with the holders | 5th of 16 | 4 | 16 |
+| only stop reading | the last | 0 | 3 |
+| are paused | the last | 4 | 8 |
+| are cut off with the holders (chosen) | the last | 18 | 2 |
+
+With no bug, 200 seeds of the chosen script pass. In 157 of them, and in 18 of the first 24, the holders ran a task after the cut and were expelled. The test demands that of half its seeds.
+The older scripts stay, since they show what the returned nodes themselves go on to compute.
+
 ## The long sweep
 
 Seeds 0..100000 ran on 9988523, and **none failed.** 64,784 had a fault inside a switch. They made 339,765 switches under 462,953 faults, and 725 million

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use retune_protocol::block::Key;
+use retune_protocol::block::{Key, Label};
 use retune_protocol::status::Status;
 use retune_protocol::view::Standing;
 
 use super::{Fault, Return, Target};
-use crate::process::Errand;
-use crate::world::{Side, World};
+use crate::process::{Errand, Seat};
+use crate::world::{Host, Side, World};
 
 /// How nodes are away.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -16,10 +16,42 @@ pub enum Absence {
     Paused,
     /// They still reach each other, and so go on settling blocks and computing from them.
     CutOff,
+    /// The same, and every consumer is on their side of the cut.
+    CutOffWithConsumers,
     Crashed(Return),
 }
 
+/// The holders of the first block beyond `after` are to go away as soon as there are two.
+#[derive(Clone, Copy)]
+pub(super) struct PendingForget {
+    pub after: Label,
+    pub absence: Absence,
+    pub duration: Duration,
+}
+
 impl World {
+    /// The newest block of input that any disk has.
+    pub(super) fn newest_block(&self) -> Option<Label> {
+        let run = self.control.records.view.run_id()?;
+        let labels = self.disks.iter().flat_map(|disk| disk.image.blocks.keys());
+        labels.filter(|label| label.run == run && matches!(label.key, Key::Input { .. })).max().copied()
+    }
+
+    fn holders_of(&self, label: Label) -> impl Iterator<Item = usize> {
+        (0..self.disks.len()).filter(move |&node| self.disks[node].image.blocks.contains_key(&label))
+    }
+
+    /// Carries out a waiting [`Fault::ForgetNextHolders`]. It follows each sync, so the last receipt cannot have arrived.
+    pub fn forget_holders_if_due(&mut self) {
+        if let Some(PendingForget { after, absence, duration }) = self.mischief.pending_forget
+            && self.newest_block().is_some_and(|it| it > after && self.holders_of(it).count() >= 2)
+        {
+            self.mischief.pending_forget = None;
+            self.inflict(Fault::ForgetHolders { count: 2, absence, accept_loss: true, duration });
+            self.inflict(Fault::RestartSource { feed: 0, contradicts: true, zombie: None });
+        }
+    }
+
     /// Takes away up to `count` holders of the newest block of input.
     pub(super) fn forget_holders(
         &mut self,
@@ -28,13 +60,7 @@ impl World {
         accept_loss: bool,
         duration: Duration,
     ) -> Option<()> {
-        let run = self.control.records.view.run_id()?;
-        let labels = self.disks.iter().flat_map(|disk| disk.image.blocks.keys());
-        let newest =
-            *labels.filter(|label| label.run == run && matches!(label.key, Key::Input { .. })).max()?;
-        let holders =
-            (0..self.disks.len()).filter(|&node| self.disks[node].image.blocks.contains_key(&newest));
-        let holders: Vec<usize> = holders.take(count).collect();
+        let holders: Vec<usize> = self.holders_of(self.newest_block()?).take(count).collect();
         for &node in &holders {
             let (target, until) = (Target::Node(node), self.lasts(duration));
             self.mischief.forgetting.insert(node, (accept_loss, until));
@@ -43,11 +69,16 @@ impl World {
                 Absence::Crashed(disk) => {
                     self.try_inflict(Fault::Crash { target, has_power: true, disk, duration })
                 }
-                Absence::CutOff => None,
+                Absence::CutOff | Absence::CutOffWithConsumers => None,
             };
         }
-        if absence == Absence::CutOff {
-            let mask = holders.iter().fold(0, |mask, node| mask | 1 << (node % 40));
+        if matches!(absence, Absence::CutOff | Absence::CutOffWithConsumers) {
+            let mut hosts = Vec::from_iter(holders.into_iter().map(Host::Node));
+            if absence == Absence::CutOffWithConsumers {
+                let alive = self.processes.iter().filter(|it| it.is_alive);
+                hosts.extend(alive.filter(|it| matches!(it.seat, Seat::Consumer { .. })).map(|it| it.host));
+            }
+            let mask = hosts.iter().fold(0, |mask, host| mask | host.mask());
             self.cut_both_ways(Side::Half(mask, true), Side::Half(mask, false), None, duration);
         }
         Some(())

@@ -19,6 +19,7 @@ use retune_protocol::{Time, ViewVersion};
 pub use self::bad_disk::Defect;
 pub use self::draw::draw;
 pub use self::forget::Absence;
+use self::forget::PendingForget;
 pub(crate) use self::garble::garble;
 pub(crate) use self::lie::falsify;
 pub use self::machine::Outage;
@@ -167,6 +168,9 @@ pub enum Fault {
         accept_loss: bool,
         duration: Duration,
     },
+    /// The same with the loss accepted, at the instant when the next block gets its second copy. The first source
+    /// dies then too, before it has both receipts, and its successor sends other bytes.
+    ForgetNextHolders(Absence, Duration),
     StopReading(usize, Duration),
     /// Once it is drained its disk is emptied.
     Drain(usize, Duration),
@@ -192,6 +196,8 @@ pub struct Mischief {
     unwritable: BTreeSet<usize>,
     /// Nodes that the operator is to forget: whether it accepts the loss of their blocks, and when they return.
     forgetting: BTreeMap<usize, (bool, Time)>,
+    /// A [`Fault::ForgetNextHolders`] that waits for its block.
+    pending_forget: Option<PendingForget>,
     /// By how much each node is slowed, and until when.
     slow: BTreeMap<usize, (u32, Time)>,
     /// The nodes that start with another memory than the scenario's.
@@ -466,6 +472,10 @@ impl World {
             }
             Fault::ForgetHolders { count, absence, accept_loss, duration } => {
                 self.forget_holders(count, absence, accept_loss, duration)?
+            }
+            Fault::ForgetNextHolders(absence, duration) => {
+                self.mischief.pending_forget =
+                    Some(PendingForget { after: self.newest_block()?, absence, duration })
             }
             Fault::StopReading(reading, duration) => {
                 self.lasts(duration);

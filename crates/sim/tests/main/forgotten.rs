@@ -96,6 +96,23 @@ fn the_first_seeds_deliver_nothing_from_nodes_that_a_member_has_gone_on_without(
     assert!(sweep.tally.expulsions > 0, "no source went on without the holders");
 }
 
+/// `cargo xtask plant` runs this one. Unlike the two above, it does not depend on how long a block takes to store.
+#[test]
+fn the_first_seeds_discard_buffered_output_of_input_that_a_source_has_replaced() {
+    // The holders compute the fifth frame's output, and the consumers buffer it. They take it only after the cut
+    // has healed, and by then a new source has stored other bytes on the other nodes.
+    let forget = (4900, Fault::ForgetNextHolders(Absence::CutOffWithConsumers, AWAY));
+    let pauses = (0..3).map(|reading| (4900, Fault::StopReading(reading, AWAY + Duration::from_secs(4))));
+    let faults = Vec::from_iter([forget].into_iter().chain(pauses));
+    // That frame is the last, since a later task that read it would break `OneContent` before any delivery.
+    let scenario = |index| Scenario { trusts_sources: index % 2 == 1, ..script(index, 5, 1000, &faults) };
+    holds(0..24, scenario);
+
+    let tallies = (0..24).map(|index| scenario(index).run(false).expect("the seed has just passed"));
+    let met = tallies.filter(|it| it.tasks_on_given_up_nodes > 0 && it.expulsions > 0).count();
+    assert!(met >= 12, "in only {met} seeds did the holders go on computing and get expelled");
+}
+
 #[test]
 fn a_forgotten_node_may_return_on_an_old_disk() {
     let absence = Absence::Crashed(Return::Stale);
