@@ -24,7 +24,7 @@ The two tests of a clock that slipped back in `crates/gateway/tests/main/staged.
 
 ## Cost
 
-A right digitiser whose packets are all delayed by over `--wait` looks the same. Its samples are only in the salvage file, where spead2 can read them.
+A right digitiser whose packets are all delayed by over `--wait` looks the same, unless it soon catches up. Its samples are only in the salvage file, where spead2 can read them.
 
 ## What was tried and failed
 

@@ -22,7 +22,7 @@ pub(crate) struct Stamp {
     pub is_behind: bool,
 }
 
-pub(crate) struct EarlyPacket {
+pub(crate) struct QueuedPacket {
     pub stamp: Stamp,
     pub verdict: Verdict,
     lane: usize,
@@ -33,12 +33,16 @@ pub(crate) struct EarlyPacket {
 #[derive(Default)]
 pub(crate) struct EarlyQueue {
     /// Sorted by end, and then by a serial number.
-    packets: BTreeMap<(u64, u64), EarlyPacket>,
+    packets: BTreeMap<(u64, u64), QueuedPacket>,
     next_serial: u64,
     sample_bytes: usize,
 }
 
-impl EarlyPacket {
+impl QueuedPacket {
+    pub fn new(verdict: Verdict, stamp: Stamp, Span { lane, start, bytes }: Span) -> QueuedPacket {
+        QueuedPacket { stamp, verdict, lane, start, bytes: bytes.into() }
+    }
+
     pub fn span(&self) -> Span<'_> {
         Span { lane: self.lane, start: self.start, bytes: &self.bytes }
     }
@@ -58,13 +62,10 @@ impl EarlyQueue {
         self.sample_bytes + self.packets.len() * ENTRY_BYTES
     }
 
-    pub fn push(&mut self, verdict: Verdict, stamp: Stamp, Span { lane, start, bytes }: Span) {
-        self.sample_bytes += bytes.len();
+    pub fn push(&mut self, verdict: Verdict, stamp: Stamp, span: Span) {
+        self.sample_bytes += span.bytes.len();
         self.next_serial += 1;
-        self.packets.insert(
-            (stamp.end, self.next_serial),
-            EarlyPacket { stamp, verdict, lane, start, bytes: bytes.into() },
-        );
+        self.packets.insert((stamp.end, self.next_serial), QueuedPacket::new(verdict, stamp, span));
     }
 
     /// Judges the packets again, the nearest first, until `judge` returns `None`. Returns the keys of those that are
@@ -77,16 +78,16 @@ impl EarlyQueue {
         judged.flatten().collect()
     }
 
-    pub fn remove(&mut self, key: (u64, u64)) -> Option<EarlyPacket> {
+    pub fn remove(&mut self, key: (u64, u64)) -> Option<QueuedPacket> {
         self.packets.remove(&key).inspect(|it| self.sample_bytes -= it.bytes.len())
     }
 
-    pub fn remove_lane(&mut self, lane: usize) -> Vec<EarlyPacket> {
+    pub fn remove_lane(&mut self, lane: usize) -> Vec<QueuedPacket> {
         let keys = Vec::from_iter(self.packets.iter().filter(|(_, it)| it.lane == lane).map(|(key, _)| *key));
         keys.into_iter().filter_map(|key| self.remove(key)).collect()
     }
 
-    pub fn pop_furthest(&mut self) -> Option<EarlyPacket> {
+    pub fn pop_furthest(&mut self) -> Option<QueuedPacket> {
         self.remove(*self.packets.keys().next_back()?)
     }
 }

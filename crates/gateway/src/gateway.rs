@@ -143,6 +143,7 @@ impl Gateway {
         self.stored.advance(now);
         self.mark.advance(now);
         window.raise_due(self.mark.due());
+        window.expire_backlog(now);
         if !matches!(self.role, Role::Active { .. }) {
             window.release(if window.is_crowded() { self.stored.position() } else { self.stored.due() });
         }

@@ -19,6 +19,7 @@
 //!
 //! journal/gateway-that-does-not-guess.md has the reasons, and the designs that lost.
 
+mod backlog;
 mod clock;
 mod closed;
 mod early;

@@ -4,7 +4,9 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::time::Duration;
 
+use crate::backlog::Backlog;
 use crate::clock::Verdict;
 use crate::early::{EarlyQueue, Stamp};
 use crate::frames::{Frames, Refusal};
@@ -21,6 +23,7 @@ pub(crate) struct Window {
     settings: Settings,
     frames: Frames,
     early: EarlyQueue,
+    backlog: Backlog,
     salvage: Salvage,
     /// All before this position has been released.
     floor: u64,
@@ -46,6 +49,7 @@ impl Window {
         Window {
             frames: Frames::new(settings.lanes(), settings.lane_bytes()),
             early: EarlyQueue::default(),
+            backlog: Backlog::default(),
             salvage: Salvage::new(settings.clone()),
             floor: first,
             placed: 0,
@@ -73,13 +77,17 @@ impl Window {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.frames.count() * self.settings.frame_bytes() + self.early.memory_bytes()
+        self.frames.count() * self.settings.frame_bytes()
+            + self.early.memory_bytes()
+            + self.backlog.memory_bytes()
     }
 
     pub fn counts(&self) -> Counts {
         let samples = |bytes: u64| bytes.div_ceil(self.settings.sample_bytes as u64);
         Counts {
-            held_samples: samples(self.held_bytes + self.early.sample_bytes() as u64),
+            held_samples: samples(
+                self.held_bytes + (self.early.sample_bytes() + self.backlog.sample_bytes()) as u64,
+            ),
             supplied_samples: samples(self.supplied_bytes),
             ..self.salvage.counts
         }
@@ -103,7 +111,7 @@ impl Window {
     /// Does with a packet what the verdict says.
     pub fn admit(&mut self, verdict: Verdict, stamp: Stamp, span: Span) {
         match verdict {
-            Verdict::Place => self.place(stamp, span),
+            Verdict::Place => self.place_or_hold(stamp, span),
             Verdict::Wait | Verdict::Doubt if self.has_room(EarlyQueue::cost(span)) => {
                 self.early.push(verdict, stamp, span)
             }
@@ -122,9 +130,26 @@ impl Window {
         }
     }
 
-    fn place(&mut self, stamp: Stamp, span: Span) {
+    /// Salvages the overdue packets whose lanes have not caught up in time.
+    pub fn expire_backlog(&mut self, now: Duration) {
+        self.backlog.remove_expired(now).iter().for_each(|it| self.place(it.stamp, it.span()));
+    }
+
+    fn place_or_hold(&mut self, stamp: Stamp, span: Span) {
         self.placed = self.placed.max(stamp.end);
-        let is_doubted = stamp.is_behind && stamp.end > self.in_time[span.lane];
+        self.backlog.hear(stamp, span).iter().for_each(|it| self.place(it.stamp, it.span()));
+        // A later packet that came in time has cleared this one of doubt.
+        let stamp = Stamp { is_behind: stamp.is_behind && stamp.end > self.in_time[span.lane], ..stamp };
+        let is_overdue = stamp.end < self.due || stamp.end <= self.first_open();
+        if is_overdue && stamp.is_behind && self.has_room(EarlyQueue::cost(span)) {
+            self.backlog.push(stamp, span);
+        } else {
+            self.place(stamp, span);
+        }
+    }
+
+    fn place(&mut self, stamp: Stamp, span: Span) {
+        let is_doubted = stamp.is_behind;
         // A frame that an outage has kept open takes stragglers, but nothing from a clock that may have slipped back.
         let overdue_end = if is_doubted && stamp.end < self.due { self.due } else { 0 };
         let (late, open) = span.split_at(self.first_open().max(overdue_end) * self.settings.cell_bytes());
@@ -193,7 +218,7 @@ impl Window {
         !self.has_room(self.memory_bytes())
     }
 
-    /// Adds a frame if there is room. Early packets give way first, and then frames that are further ahead.
+    /// Adds a frame if there is room. Queued packets give way first, and then frames that are further ahead.
     fn add_frame(&mut self, number: u64) -> bool {
         while !self.has_room(self.settings.frame_bytes()) {
             if !self.evict(Cause::Overflowed, number + 1) {
@@ -204,8 +229,14 @@ impl Window {
         true
     }
 
-    /// Salvages the furthest early packet, or else the furthest frame from `min_number` on, if there is either.
+    /// Salvages the backlog, or else the furthest early packet, or else the furthest frame from `min_number` on.
+    /// Returns whether there was any.
     fn evict(&mut self, cause: Cause, min_number: u64) -> bool {
+        if self.backlog.memory_bytes() > 0 {
+            let packets = self.backlog.remove_expired(Duration::MAX);
+            packets.iter().for_each(|it| self.salvage.save(Cause::Behind, it.span()));
+            return true;
+        }
         if let Some(packet) = self.early.pop_furthest() {
             self.salvage
                 .save(if packet.verdict == Verdict::Doubt { Cause::Early } else { cause }, packet.span());
@@ -229,7 +260,7 @@ impl Window {
             self.salvage.save(Cause::Misread, span);
         }
         self.frames.truncate_lane(lane, open.start);
-        for packet in self.early.remove_lane(lane) {
+        for packet in self.early.remove_lane(lane).into_iter().chain(self.backlog.remove_lane(lane)) {
             self.salvage.save(Cause::Misread, packet.span());
         }
     }

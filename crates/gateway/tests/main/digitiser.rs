@@ -58,6 +58,8 @@ pub struct Digitiser {
     /// What its error gains each second.
     pub drift: Tick,
     pub silent_until: Tick,
+    /// The network holds its packets until then, and delivers them all at once.
+    pub delayed_until: Tick,
     /// The label with which its present heap began.
     heap: Option<Tick>,
 }

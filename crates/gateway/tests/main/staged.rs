@@ -283,6 +283,60 @@ fn a_clock_that_slipped_back_gets_nothing_into_frames_that_an_outage_keeps_open(
     assert_eq!(oracle.stream.values().filter(|it| it.label != it.taken).count(), 0);
 }
 
+/// Four antennas after 4 s. An outage has filled the source by then, and so keeps frames open for 4 s more.
+fn four_antennas(has_outage: bool) -> World {
+    let mut world = World::new(Setup::of(&[4]));
+    world.run(SECOND).around.full_until = if has_outage { 8 * SECOND } else { 0 };
+    world.run(3 * SECOND);
+    world
+}
+
+/// The same after 10 s. The network has held up the first `delayed` antennas for four times the wait.
+fn delayed_path(delayed: usize, has_outage: bool) -> World {
+    let mut world = four_antennas(has_outage);
+    world.digitisers[..delayed].iter_mut().for_each(|it| it.delayed_until = 4 * SECOND + 4 * WAIT);
+    world.run(6 * SECOND);
+    world
+}
+
+#[test]
+fn a_delay_of_the_whole_array_costs_nothing() {
+    for has_outage in [false, true] {
+        assert_eq!(finish(delayed_path(4, has_outage), &["Stream"]).stream.len(), 4 * 1000);
+    }
+}
+
+#[test]
+fn a_gateway_that_is_paused_during_an_outage_loses_nothing() {
+    let mut world = four_antennas(true);
+    world.processes[0].paused_until = 4 * SECOND + 4 * WAIT;
+    world.run(6 * SECOND);
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 4 * 1000);
+}
+
+#[test]
+fn a_delayed_path_that_catches_up_fills_frames_that_an_outage_keeps_open() {
+    assert_eq!(finish(delayed_path(1, true), &["Stream"]).stream.len(), 4 * 1000);
+}
+
+#[test]
+fn late_packets_of_a_delayed_path_that_catches_up_are_not_doubted() {
+    finish(delayed_path(1, false), &["Late", "Stream"]);
+}
+
+#[test]
+fn a_clock_that_is_put_right_during_an_outage_does_not_vouch_for_its_earlier_packets() {
+    let mut world = four_antennas(true);
+    world.digitisers[0].error = -SECOND;
+    world.run(2 * SECOND).digitisers[0].error = 0;
+    world.run(4 * SECOND);
+    let oracle = finish(world, &["Behind", "Conflicting", "Late", "Stream"]);
+    for (samples, cause) in &oracle.salvage {
+        assert!(*cause == Cause::Behind || oracle.stream.contains_key(&(0, samples.label)));
+    }
+    assert!(oracle.stream.values().all(|it| it.label == it.taken));
+}
+
 #[test]
 fn a_full_buffer_salvages_the_furthest_samples() {
     let mut world = World::new(Setup { buffer_packets: 200, ..Setup::of(&[2]) });

@@ -177,6 +177,7 @@ impl World {
     }
 
     fn transmit(&mut self, earliest: Tick, antenna: usize, packet: Packet) {
+        let earliest = earliest.max(self.digitisers[antenna].delayed_until);
         let (dice, network) = (&mut self.around.dice, self.network);
         for process in self.processes.iter().filter(|it| self.slices[it.slice].antennas.contains(&antenna)) {
             let is_dropped = matches!(packet, Packet::Samples(samples) if (self.drops)(process.id, samples));
