@@ -2,6 +2,7 @@
 
 RETUNE=target/release/retune python3 bench/gateway.py MB_PER_SECOND [ANTENNAS [ANTENNAS_IN_A_HEAP]]
 
+The environment variable PAYLOAD sets how many bytes of samples each packet carries.
 With --bare, a receiver that only reads its socket takes the gateway's place, to show what the system itself loses.
 The receiver has the last two of this process's cores to itself. Give it a dozen more for the senders and the nodes.
 """
@@ -27,11 +28,13 @@ SECONDS, DUMP_AT, DUMP_BYTES, HEAP_BYTES = 14, 8, 500 * 10**6, 1 << 17
 SENDERS, CORES = 8, 2
 """One process cannot send 1 GB/s. The gateway is held to so many cores."""
 NODES = 8
+HEADER_BYTES = 64
+PACKET_BYTES = HEADER_BYTES + int(os.environ.get("PAYLOAD", "8808"))
 
 
 def send(address, rate, antennas, width, began):
     """Sends the heaps of these `antennas` at `rate` bytes a second, and returns the rate that it reached."""
-    config = spead2.send.StreamConfig(max_packet_size=8872, rate=rate, max_heaps=len(antennas))
+    config = spead2.send.StreamConfig(max_packet_size=PACKET_BYTES, rate=rate, max_heaps=len(antennas))
     stream = spead2.send.UdpStream(spead2.ThreadPool(), [address], config)
     samples, number = HEAP_BYTES // 2 // width, dict(shape=(), format=[("u", 48)])
     items = spead2.send.ItemGroup(flavour=spead2.Flavour(4, 64, 48, 0))
