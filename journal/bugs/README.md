@@ -74,6 +74,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A37](A37-tracker-units.md) | `Tracker` dropped units | d4c72d00 | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
 | [A38](A38-frequency-of-a-guest.md) | A guest's files had its host's frequencies | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | A guest whose `-D` settings contradict the run is refused |
 | [A39](A39-clock-that-slipped-back.md) | Samples of a clock that had slipped back were stored at the wrong time | a191d52f, 5477d54c | [a_clock_that_slipped_back_gets_nothing_into_frames_that_an_outage_keeps_open](../../crates/gateway/tests/main/staged.rs) | A digitiser whose packets all trail by over `--wait` is salvaged, and `dump --salvage` leaves it out |
+| [A40](A40-descriptors-bound-one-gateway.md) | A sender that one gateway refused was misread by the next | 2bfe250f | [test_shared_refusals.py](../../tests/gateway/test_shared_refusals.py) | A sender that is mended while no gateway listens must send its descriptors again |
 | [A41](A41-defaults-of-a-guest.md) | A guest's defaults overruled its host's settings | d2d15e11 | [test_a_guests_defaults_yield_to_its_hosts_settings](../../tests/formats/test_headers.py) | None |
 | [A42](A42-tracker-timedelta.md) | `Tracker` dropped the unit of a `timedelta64` | 66be21bf | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
@@ -118,6 +119,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B40](B40-heaps-with-no-size.md) | Heaps that did not state their size were all lost | b4f48413 | [test_a_heap_need_not_state_its_size](../../tests/gateway/test_senders.py) | None |
 | [B41](B41-heaps-of-unknown-items.md) | Heaps with none of the expected items vanished, with every count at zero | b4f48413 | [test_heaps_with_none_of_the_expected_items_are_counted_and_salvaged](../../tests/gateway/test_senders.py) | They take room in the salvage file |
 | [B42](B42-salvage-never-resumed.md) | Salvage never resumed after trouble with its file | b3365065 | [test_salvage_goes_on_once_a_full_disk_has_room](../../tests/gateway/test_salvage_file.py) | None |
+| [B43](B43-hangup-lost-the-buffer.md) | A closed terminal lost a gateway's buffer | 3061a510 | [test_a_closed_terminal_loses_no_sample](../../tests/gateway/test_hangup.py) | None |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/guests/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
@@ -230,6 +232,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F23](F23-slurm-and-systemd.md) | The Slurm script and the steps for systemd failed | d4c72d00 | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | None |
 | [F24](F24-triangular-loops-refused.md) | `check` refused a written stage for a loop budget that it did not exceed | d02feb8c | [test_loop_budget.py](../../tests/programs/test_loop_budget.py) | Inside a `while` loop, a triangular loop is still charged at its bound |
 | [F25](F25-calibration-arguments.md) | Calibration refused a wrong table late, and NaN never | 3700ff4f | [test_a_table_that_cannot_take_the_gains_is_refused_before_any_input_arrives](../../tests/python/test_calibration.py) | None |
+| [F26](F26-delayed-path-taken-for-wrong-clock.md) | A delay in the network was taken for a clock that had slipped back | f1fd73d5 | [a_delayed_path_that_catches_up_fills_frames_that_an_outage_keeps_open](../../crates/gateway/tests/main/staged.rs) | A clock that is behind is named 0.4 s later |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |
