@@ -35,3 +35,9 @@ Nothing else was built. Sparing only the witnesses of running processes would no
 ## Attacks
 
 None yet by anybody but its author.
+
+## What a second reader found
+
+A witness is named by its store's path alone. Containers that share `/dev/shm` and all keep their data under the same path therefore share one witness, and only one of them
+gets a proof. That is safe, and costs only the wait of [C34](C34-one-crash-and-a-restart.md), under which it is listed. It was found by reading, and has not been staged.
+To add the node's name to the key would mend it.
