@@ -138,3 +138,36 @@ def test_a_refusal_outlives_a_restart_and_so_does_its_end(bed):
     third = start(bed, "gateway")
     senders.send_burst(third)
     assert stop_and_check(bed, third).sum(axis=0).tolist() == [2 * BURST, BURST]
+
+
+@pytest.mark.open_bug("A44")
+def test_a_refusal_by_antenna_outlives_a_restart(bed):
+    senders, active = Senders(has_port_per_gateway=True), start(bed, "active")
+    senders.describe(active)
+    senders.send_burst(active)
+    standby = start(bed, "standby")
+    require(eventually(lambda: has_saved_refusal(standby), 60), "the refusal to be saved")
+    senders.send_burst(active, standby)
+    require(not stop_and_check(bed, active, standby)[:, 1].any(), "both to refuse the sender")
+
+    again = start(bed, "standby")
+    senders.sockets[1, again] = senders.sockets[1, standby]
+    senders.send_burst(again)
+    assert not stop_and_check(bed, again)[:, 1].any()
+
+
+@pytest.mark.open_bug("F27")
+def test_a_stray_descriptor_does_not_refuse_sound_senders_for_good(bed):
+    senders, first = Senders(), start(bed, "gateway")
+    senders.is_mended = True
+    senders.send_burst(first)
+    stray = Senders()
+    stray.counts = senders.counts
+    stray.describe(first)
+    time.sleep(1)
+    senders.send_burst(first)
+    before = stop_and_check(bed, first).sum(axis=0)
+
+    second = start(bed, "gateway")
+    senders.send_burst(second)
+    assert (stop_and_check(bed, second).sum(axis=0) - before).tolist() == [BURST, BURST]

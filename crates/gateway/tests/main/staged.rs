@@ -389,3 +389,15 @@ fn a_silent_slice_catches_up_with_what_a_gateway_stored_after_its_last_report() 
     assert_eq!(world.run(SECOND).slices[1].end, SECOND + STRETCH);
     finish(world, &["Stream"]);
 }
+
+/// Only the packets that arrive within the wait of their timestamps cannot be told from right ones.
+#[test]
+#[should_panic(expected = "wrong packets were believed")] // It stands for `open_bug("A43")`.
+fn a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets() {
+    let mut world = four_antennas(true);
+    world.digitisers[0].error = SECOND / 2;
+    world.run(WAIT).digitisers[0].delayed_until = 4 * SECOND + WAIT + 3 * SECOND / 2;
+    world.run(6 * SECOND);
+    let wrong = world.finish().stream.values().filter(|it| it.label != it.taken).count();
+    assert!(wrong as Tick <= 3 * WAIT, "{wrong} wrong packets were believed");
+}

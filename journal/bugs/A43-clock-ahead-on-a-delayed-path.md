@@ -1,0 +1,29 @@
+# A43: a clock that is ahead is believed if its path is delayed by more
+
+## Status
+
+Open. It needs two faults of one digitiser at once.
+
+## How it showed
+
+Found by an independent tester, in the gateway's simulated world, with a wait of 0.2 s and 100 packets a second. One clock of four was ahead, and its path held all packets and then delivered them at once.
+These are the wrongly stamped packets that were believed, before f1fd73d5 and with it. `dump --salvage` merges those that are salvaged as late.
+
+| ahead, s | delay, s | in the stream, while an outage keeps frames open | in the stream, with no outage | salvaged as late, with no outage |
+|---|---|---|---|---|
+| 0.5 | 0 | 0, 0 | 0, 0 | 0, 0 |
+| 0.5 | 1.5 | 46, 120 | 46, 46 | 0, 74 |
+| 1 | 2.5 | 46, 170 | 46, 46 | 0, 124 |
+| 0.3 | 3 | 46, 290 | 46, 48 | 0, 242 |
+
+## Cause
+
+Where the delay cancels the error, packets look as if they were in time. Since f1fd73d5 those also vouch for all the overdue packets before them.
+
+## Tests
+
+`a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets` in `crates/gateway/tests/main/staged.rs`.
+
+## What was tried and failed
+
+No fix was tried. The same burst goes on into packets that are too early, which could give the clock away.
