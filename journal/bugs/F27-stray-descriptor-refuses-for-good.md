@@ -11,7 +11,7 @@ Found by an independent tester. Two sound senders had no descriptors. A third so
 ## Cause
 
 Descriptors from a socket that sends no samples stand for its host's undescribed senders. Since 2bfe250f that borrowed fault is saved as each sender's own, and only sound descriptors end it.
-The message asks for those, and does not name the file `refused-INPUT-*.json`.
+The message asks for those, and now names the other cure too, which is to delete `refused-*.json`.
 
 ## Tests
 
@@ -19,4 +19,6 @@ The message asks for those, and does not name the file `refused-INPUT-*.json`.
 
 ## What was tried and failed
 
-No fix was tried.
+Two fixes were weighed, and not built. A socket that sends no samples names no antennas, so a stray looks just like a digitiser's own socket for descriptors.
+If its fault bound only itself, such a digitiser would always be misread. If borrowed faults were not saved, it would be misread after each restart, as in [A40](A40-descriptors-bound-one-gateway.md).
+Both would store wrong samples as real, which is worse than salvaging sound ones.

@@ -140,7 +140,6 @@ def test_a_refusal_outlives_a_restart_and_so_does_its_end(bed):
     assert stop_and_check(bed, third).sum(axis=0).tolist() == [2 * BURST, BURST]
 
 
-@pytest.mark.open_bug("A44")
 def test_a_refusal_by_antenna_outlives_a_restart(bed):
     senders, active = Senders(has_port_per_gateway=True), start(bed, "active")
     senders.describe(active)
@@ -154,6 +153,28 @@ def test_a_refusal_by_antenna_outlives_a_restart(bed):
     senders.sockets[1, again] = senders.sockets[1, standby]
     senders.send_burst(again)
     assert not stop_and_check(bed, again)[:, 1].any()
+
+
+@pytest.mark.parametrize("cure", ["descriptors", "deletion"])
+def test_either_cure_ends_a_saved_refusal_of_a_sender_on_a_new_port(bed, cure):
+    senders, first = Senders(has_port_per_gateway=True), start(bed, "gateway")
+    senders.describe(first)
+    senders.send_burst(first)
+    stop_and_check(bed, first)
+
+    senders.is_mended, second = True, start(bed, "gateway")
+    senders.send_burst(second)
+    assert not stop_and_check(bed, second)[:, 1].any()
+    assert "delete refused-*.json from their --salvage folders" in second.last_words
+
+    if cure == "deletion":
+        (path,) = second.salvage.glob("refused-*.json")
+        path.unlink()
+    third = start(bed, "gateway")
+    if cure == "descriptors":
+        senders.describe(third)
+    senders.send_burst(third)
+    assert stop_and_check(bed, third).sum(axis=0).tolist() == [3 * BURST, BURST]
 
 
 @pytest.mark.open_bug("F27")

@@ -43,8 +43,6 @@ impl VerdictFile {
         let mut verdicts = Vec::new();
         match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Contents>(&bytes)?)) {
             Ok(mut contents) if contents.sample == sample => {
-                // A sender on another port may have been mended while no gateway listened.
-                contents.verdicts.iter_mut().for_each(Verdict::forget_antennas);
                 contents.verdicts.retain(Verdict::is_bounded);
                 verdicts = contents.verdicts;
             }

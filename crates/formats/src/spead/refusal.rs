@@ -46,7 +46,9 @@ impl Refusal {
                 "send that item as the input needs it, or change the input's type or --heap-antennas"
             }
             Refusal::KnownMisdescribed(_) => {
-                "send that item as the input needs it, and send the descriptors again while a gateway listens"
+                "send that item as the input needs it, and send the descriptors again while a gateway listens. \
+                 If it is sound already, you can instead stop the slice's gateways and delete refused-*.json \
+                 from their --salvage folders"
             }
             Refusal::Undescribed => "send the descriptors again, and best every few seconds",
             Refusal::Misfit(_) => {

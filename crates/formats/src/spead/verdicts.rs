@@ -52,11 +52,6 @@ impl Verdict {
         self.antennas.len() <= MAX_ANTENNAS && self.fault.as_ref().is_none_or(Fault::is_bounded)
     }
 
-    /// Makes it hold for its sender's own port alone.
-    pub fn forget_antennas(&mut self) {
-        self.antennas.clear();
-    }
-
     fn renew(&mut self, unix_time: Duration) {
         self.version = self.version.saturating_add(1).max(unix_time.as_micros() as u64);
     }
