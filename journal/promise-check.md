@@ -735,3 +735,22 @@ In 889564 a node was killed and restarted with its sound disk, but joined withou
 Each run has mounts of its own, but shares `/dev/shm`, where nodes keep that proof. A node that starts deletes the proofs of all stores that it cannot see, and other clusters were starting on the same machine.
 The seed hung again with the shared `/dev/shm`, and kept every promise with a private one.
 That is [C63](bugs/C63-witness-deleted-by-a-neighbour.md), which the tester then fixed.
+
+## After shared refusals, delayed paths and C63
+
+2027-01-08, by another independent tester. These were debug builds, two runs at a time on seven cores of a machine under a load of up to 280. **All eleven runs of f1fd73d5 kept every promise that they exercised.**
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| f1fd73d5 before its rebase, without the fix for C63 | 356872, 356873 | `doubt`, with `how=killed`, side by side | **both: P12, P37** ([C63](bugs/C63-witness-deleted-by-a-neighbour.md)) |
+| | 303409 to 303412 | `pooling`, `skewed`, `salvage` and `rack` in turn | none |
+| f1fd73d5 | 453659, 453660 | `doubt`, with `how=killed`, side by side | none |
+| | 758446 to 758452 | `array pooling skewed salvage rack rack_feed machine` | none |
+| | 399797, 399798 | `hosts both_copies` | none |
+
+The first build was run by mistake, and its series was stopped during 303413 (`rack_feed`) once that was noticed. Its seeds were not run again.
+In 758448 (`rack_feed`) the takeover took 0.54 s, but the beams again had a gap of 3.1 s. That is the third such gap with only the right to feed, and it is still not traced.
+
+Trials by hand found [A43](bugs/A43-clock-ahead-on-a-delayed-path.md), [A44](bugs/A44-refusal-by-antenna-ends-at-a-restart.md) and [F27](bugs/F27-stray-descriptor-refuses-for-good.md).
+In the gateway's simulated world, 200 random runs mixed delayed paths, a clock that slips back by 0.4 to 1.4 s, outages, small buffers and stops. None lost a packet or broke an invariant.
+But four had 2 to 40 wrongly stamped packets in the stream, against seven runs before f1fd73d5. They were not traced. The likely cause is the documented limit that a packet is believed if a later one of its antenna had come in time.
