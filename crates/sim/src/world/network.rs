@@ -228,7 +228,6 @@ impl World {
         if matches!(message, Scanned { .. } | Compare { .. } | Compared { .. } | Reply { .. }) {
             self.check_size(postcard::to_stdvec(message).expect("it encodes").len());
         }
-        self.tally.offers += u64::from(matches!(message, Message::Offer { .. }));
         self.tally.later_pages += u64::from(matches!(message, Scanned { page, .. } if page.from_frame > 0));
     }
 
