@@ -88,3 +88,10 @@ As a control, we let the nodes ignore the flag. Then 3 of the 48 seeds of `nothi
 
 Broadcasts, confirmations, queries and the throttle each had their own token bucket. They now use the node's `TokenBucket`, with the same rates and bursts.
 It has no credit at exactly zero, where theirs had, so this change came after the comparison of digests.
+
+## Pushed input stays in the simulator's seeds
+
+A quarter of the drawn seeds run `Dealing::Push`, which exists only for comparison. 303e933e gave it one test instead, and the next commit took that back.
+Each seed keeps its scenario, but offers and grants shift all its later draws. Two tests then met their cases too rarely, which more seeds might mend.
+But seeds 10 and 113 of `switches_of_a_loop_under_overload_do_not_stall` stalled for 651 and 619 ms. So that test passes today partly by luck: with grants on every seed, an overloaded loop
+breaks promise 3 in 2 of 120. That looks like [E11](bugs/E11-overload-with-state.md), and was not traced. We kept the test as it is, and the change waits for the fix.

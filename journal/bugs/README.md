@@ -21,6 +21,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
 | [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/control/test_etcd_members.py) | No fix was built: its file weighs three |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
+| [C64](C64-slow-takeover-after-a-lost-machine.md) | A standby can take over a second to replace a source whose machine has died |  | [a_standby_takes_over_within_a_second_of_the_death_of_its_machine](../../crates/sim/tests/main/machines.rs) | Not traced |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
@@ -79,7 +80,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A40](A40-descriptors-bound-one-gateway.md) | A sender that one gateway refused was misread by the next | 2bfe250f | [test_shared_refusals.py](../../tests/gateway/test_shared_refusals.py) | A sender that is mended while no gateway listens must send its descriptors again |
 | [A41](A41-defaults-of-a-guest.md) | A guest's defaults overruled its host's settings | d2d15e11 | [test_a_guests_defaults_yield_to_its_hosts_settings](../../tests/formats/test_headers.py) | None |
 | [A42](A42-tracker-timedelta.md) | `Tracker` dropped the unit of a `timedelta64` | 66be21bf | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
-| [A44](A44-refusal-by-antenna-ends-at-a-restart.md) | A refusal by antenna ended when its gateway restarted alone |  | [test_a_refusal_by_antenna_outlives_a_restart](../../tests/gateway/test_shared_refusals.py) | A mended sender on a new port needs sound descriptors, or the saved refusals deleted |
+| [A44](A44-refusal-by-antenna-ends-at-a-restart.md) | A refusal by antenna ended when its gateway restarted alone | a0d99b41 | [test_a_refusal_by_antenna_outlives_a_restart](../../tests/gateway/test_shared_refusals.py) | A mended sender on a new port needs sound descriptors, or the saved refusals deleted |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
