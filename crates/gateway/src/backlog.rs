@@ -2,6 +2,7 @@
 //!
 //! A network that has held packets up delivers them all, so they run without a gap into packets that are in time.
 //! A clock that is behind stays behind, or leaves a gap when it is put right.
+//! A clock that is ahead, on a path that was held up, runs on into packets that are too early.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,7 +12,8 @@ use crate::early::{EarlyQueue, QueuedPacket, Stamp};
 use crate::piece::Span;
 use crate::ranges::RangeSet;
 
-/// How long a packet waits for its lane to catch up. A wrong clock is named that much later.
+/// How long a packet waits for its lane to catch up, and then for it to overshoot. A wrong clock is named that much
+/// later.
 const MAX_WAIT: Duration = Duration::from_millis(400);
 /// How many separate runs of bytes are remembered for a lane, in case reordered packets join them.
 const MAX_RUNS: usize = 64;
@@ -25,8 +27,10 @@ pub(crate) struct Backlog {
 
 #[derive(Default)]
 struct Lane {
-    /// In the order of arrival.
-    packets: VecDeque<QueuedPacket>,
+    /// The packets that have not led to one in time, in the order of arrival.
+    behind: VecDeque<QueuedPacket>,
+    /// Those that have. Each counts as having arrived with that one.
+    caught_up: VecDeque<QueuedPacket>,
     /// The bytes that have been heard since it fell behind.
     heard: RangeSet,
 }
@@ -44,21 +48,24 @@ impl Backlog {
         self.sample_bytes += span.bytes.len();
         self.memory_bytes += EarlyQueue::cost(span);
         let lane = self.lanes.entry(span.lane).or_default();
-        lane.packets.push_back(QueuedPacket::new(Verdict::Place, stamp, span));
+        lane.behind.push_back(QueuedPacket::new(Verdict::Place, stamp, span));
         lane.heard.insert(span.range());
     }
 
-    /// Notes any packet. One that is in time releases its lane's packets, and those that lead up to it without a gap
-    /// no longer count as behind.
-    pub fn hear(&mut self, stamp: Stamp, span: Span) -> Vec<QueuedPacket> {
-        let Some(Lane { heard, .. }) = self.lanes.get_mut(&span.lane) else { return Vec::new() };
-        heard.keep_last(MAX_RUNS);
-        heard.insert(span.range());
-        let run = heard.ranges().iter().find(|it| it.contains(&span.start));
-        let Some(run) = run.filter(|_| !stamp.is_behind).cloned() else { return Vec::new() };
-        let mut packets = self.remove_lane(span.lane);
-        packets.iter_mut().for_each(|it| it.stamp.is_behind = !run.contains(&it.span().start));
-        packets
+    /// Notes a packet that is not early. If it is in time, those that lead up to it without a gap no longer count as
+    /// behind.
+    pub fn hear(&mut self, stamp: Stamp, span: Span) {
+        let Some(lane) = self.lanes.get_mut(&span.lane).filter(|it| !it.behind.is_empty()) else { return };
+        lane.heard.keep_last(MAX_RUNS);
+        lane.heard.insert(span.range());
+        let run = lane.heard.ranges().iter().find(|it| it.contains(&span.start));
+        let Some(run) = run.filter(|_| !stamp.is_behind).cloned() else { return };
+        lane.heard = RangeSet::default();
+        for mut packet in lane.behind.drain(..) {
+            let is_behind = !run.contains(&packet.span().start);
+            packet.stamp = Stamp { is_behind, arrival: stamp.arrival, ..packet.stamp };
+            lane.caught_up.push_back(packet);
+        }
     }
 
     pub fn remove_lane(&mut self, lane: usize) -> Vec<QueuedPacket> {
@@ -71,9 +78,11 @@ impl Backlog {
 
     fn remove_while(&mut self, should_go: impl Fn(&QueuedPacket) -> bool) -> Vec<QueuedPacket> {
         let mut removed = Vec::new();
-        self.lanes.retain(|_, Lane { packets, .. }| {
-            removed.extend(std::iter::from_fn(|| packets.pop_front_if(|it| should_go(it))));
-            !packets.is_empty()
+        self.lanes.retain(|_, Lane { behind, caught_up, .. }| {
+            for packets in [&mut *caught_up, &mut *behind] {
+                removed.extend(std::iter::from_fn(|| packets.pop_front_if(|it| should_go(it))));
+            }
+            !behind.is_empty() || !caught_up.is_empty()
         });
         for span in removed.iter().map(QueuedPacket::span) {
             self.sample_bytes -= span.bytes.len();

@@ -110,6 +110,12 @@ impl Window {
 
     /// Does with a packet what the verdict says.
     pub fn admit(&mut self, verdict: Verdict, stamp: Stamp, span: Span) {
+        if verdict != Verdict::Place {
+            // A clock that is ahead now may have been ahead when it stamped those.
+            for packet in self.backlog.remove_lane(span.lane) {
+                self.place(Stamp { is_behind: true, ..packet.stamp }, packet.span());
+            }
+        }
         match verdict {
             Verdict::Place => self.place_or_hold(stamp, span),
             Verdict::Wait | Verdict::Doubt if self.has_room(EarlyQueue::cost(span)) => {
@@ -130,14 +136,14 @@ impl Window {
         }
     }
 
-    /// Salvages the overdue packets whose lanes have not caught up in time.
+    /// Places or salvages the overdue packets that have waited long enough.
     pub fn expire_backlog(&mut self, now: Duration) {
         self.backlog.remove_expired(now).iter().for_each(|it| self.place(it.stamp, it.span()));
     }
 
     fn place_or_hold(&mut self, stamp: Stamp, span: Span) {
         self.placed = self.placed.max(stamp.end);
-        self.backlog.hear(stamp, span).iter().for_each(|it| self.place(it.stamp, it.span()));
+        self.backlog.hear(stamp, span);
         // A later packet that came in time has cleared this one of doubt.
         let stamp = Stamp { is_behind: stamp.is_behind && stamp.end > self.in_time[span.lane], ..stamp };
         let is_overdue = stamp.end < self.due || stamp.end <= self.first_open();

@@ -392,7 +392,6 @@ fn a_silent_slice_catches_up_with_what_a_gateway_stored_after_its_last_report() 
 
 /// Only the packets that arrive within the wait of their timestamps cannot be told from right ones.
 #[test]
-#[should_panic(expected = "wrong packets were believed")] // It stands for `open_bug("A43")`.
 fn a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets() {
     let mut world = four_antennas(true);
     world.digitisers[0].error = SECOND / 2;
@@ -400,4 +399,19 @@ fn a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packet
     world.run(6 * SECOND);
     let wrong = world.finish().stream.values().filter(|it| it.label != it.taken).count();
     assert!(wrong as Tick <= 3 * WAIT, "{wrong} wrong packets were believed");
+}
+
+#[test]
+fn overdue_packets_of_a_clock_that_is_ahead_stay_out_of_dumps_however_long_the_delay() {
+    let cases = [(SECOND / 2, 3 * SECOND / 2), (SECOND, 5 * SECOND / 2), (3 * SECOND / 10, 3 * SECOND)];
+    for ((error, delay), has_outage) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = four_antennas(has_outage);
+        world.digitisers[0].error = error;
+        world.run(WAIT).digitisers[0].delayed_until = 4 * SECOND + WAIT + delay;
+        world.run(6 * SECOND);
+        let oracle = world.finish();
+        let merged = oracle.salvage.iter().filter(|(_, cause)| **cause == Cause::Late).map(|(it, _)| it);
+        let wrong = oracle.stream.values().chain(merged).filter(|it| it.label != it.taken).count();
+        assert!(wrong as Tick <= 3 * WAIT, "{wrong} wrong packets were believed, {error} ticks ahead");
+    }
 }
