@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It needs two faults of one digitiser at once.
+Fixed, but for the packets that arrive within the wait of their timestamps. No receiver can tell those from right ones when they come, and [the manual](../../docs/gateway.md#limits) states that limit.
 
 ## How it showed
 
@@ -20,10 +20,15 @@ These are the wrongly stamped packets that were believed, before f1fd73d5 and wi
 
 Where the delay cancels the error, packets look as if they were in time. Since f1fd73d5 those also vouch for all the overdue packets before them.
 
+## Fix
+
+Overdue packets that have led to one in time wait for another 0.4 s. If their antenna sends a packet that is too early meanwhile, they count as doubted again.
+All six cases of the table with a delay now give 46, counting the stream and the late packets together.
+
 ## Tests
 
-`a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets` in `crates/gateway/tests/main/staged.rs`.
+`a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets` and the test after it, in `crates/gateway/tests/main/staged.rs`.
 
-## What was tried and failed
+## Cost
 
-No fix was tried. The same burst goes on into packets that are too early, which could give the clock away.
+The overdue packets of a sound but delayed path are placed 0.4 s later. If an outage ends in that time, they are salvaged as late and miss the stream.

@@ -10,7 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A43](A43-clock-ahead-on-a-delayed-path.md) | A clock that is ahead is believed if its path is delayed by more |  | [a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets](../../crates/gateway/tests/main/staged.rs) | No fix was tried |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
@@ -80,6 +79,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A40](A40-descriptors-bound-one-gateway.md) | A sender that one gateway refused was misread by the next | 2bfe250f | [test_shared_refusals.py](../../tests/gateway/test_shared_refusals.py) | A sender that is mended while no gateway listens must send its descriptors again |
 | [A41](A41-defaults-of-a-guest.md) | A guest's defaults overruled its host's settings | d2d15e11 | [test_a_guests_defaults_yield_to_its_hosts_settings](../../tests/formats/test_headers.py) | None |
 | [A42](A42-tracker-timedelta.md) | `Tracker` dropped the unit of a `timedelta64` | 66be21bf | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
+| [A43](A43-clock-ahead-on-a-delayed-path.md) | A clock that was ahead was believed if its path was delayed by more | ee3547e6 | [a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets](../../crates/gateway/tests/main/staged.rs) | Overdue packets are placed 0.4 s later |
 | [A44](A44-refusal-by-antenna-ends-at-a-restart.md) | A refusal by antenna ended when its gateway restarted alone | a0d99b41 | [test_a_refusal_by_antenna_outlives_a_restart](../../tests/gateway/test_shared_refusals.py) | A mended sender on a new port needs sound descriptors, or the saved refusals deleted |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
