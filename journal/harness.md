@@ -69,3 +69,11 @@ All on a 32-core machine that other work kept busy, so they show that the harnes
 
 Two faults of the harness itself showed up in these. A scenario that was written out and read back had its allowances
 rounded, so that 2 GB became 2.04. And a stall that began at one fault was also blamed on the fault before.
+
+## Bytes between hosts, on one machine
+
+With sources beside nodes, loopback carries both the bytes that stand for the network and those that stay on a host. The processes could count the two themselves, but a figure
+that the product reports about itself proves little. Firewall counters would put a rule in the path of every packet. So the harness reads the kernel's counter of each socket whose two ends are on one host,
+and takes their sum from loopback's total. Headers of those packets, and the last moments of a closed socket, stay in the figure, so it errs upwards.
+
+`least_rights` gives the clients the credentials that the manual gives them. Until then every benchmark's sources had been members, which skip the jury.

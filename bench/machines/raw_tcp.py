@@ -1,6 +1,6 @@
 """One machine's share of a test of raw TCP. Every sender writes to a few receivers as fast as they take it.
 
-It prints the megabytes a second that this machine sent and received. Half of the total is what two copies allow.
+It prints the megabytes a second that this machine sent and received.
 """
 
 import argparse
@@ -58,6 +58,12 @@ def send(host, meter):
     meter.pump(lambda: connection.send(chunk))
 
 
+def targets(me: str, senders: list[str], receivers: list[str]) -> list[str]:
+    """The next receivers from a sender's place in their ring. It skips itself, since that would time loopback."""
+    first = senders.index(me) * len(receivers) // len(senders)
+    return [host for host in receivers[first:] + receivers[:first] if host != me][:FAN_OUT]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("me", help="this machine's name")
@@ -71,9 +77,8 @@ def main():
     if given.me in given.receivers:
         spawn(receive, received)
     if given.me in given.senders:
-        first = given.senders.index(given.me) * FAN_OUT + 1
-        for place in range(first, first + FAN_OUT):
-            spawn(send, given.receivers[place % len(given.receivers)], sent)
+        for host in targets(given.me, given.senders, given.receivers):
+            spawn(send, host, sent)
     time.sleep(max(0, sent.end - time.time()))
     print(f"sent {sent.megabytes_a_second():.0f} received {received.megabytes_a_second():.0f}")
 

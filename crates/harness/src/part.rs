@@ -112,8 +112,10 @@ impl Part<'_> {
             for &(who, pid) in processes {
                 usage::of_process(pid).into_iter().for_each(|usage| log.note(Event::usage(who, usage)));
             }
-            let bytes = usage::of_network(|name| interface.is_none_or(|only| only == name));
-            log.note(Event::Network { machine: machine.clone(), bytes });
+            let counts = |name: &str| interface.is_none_or(|only| only == name);
+            log.note(Event::Network { machine: machine.clone(), bytes: usage::of_network(counts) });
+            let bytes = usage::of_network(|name| counts(name) && name != "lo");
+            log.note(Event::Crossing { machine: machine.clone(), bytes });
             std::thread::sleep(std::time::Duration::from_millis(250));
         }
         Ok(())

@@ -148,6 +148,11 @@ pub enum Event {
         machine: String,
         bytes: u64,
     },
+    /// The part of those bytes that went from one host to another.
+    Crossing {
+        machine: String,
+        bytes: u64,
+    },
     /// The cluster's own count so far, which nothing outside it can make.
     Work {
         done: f64,

@@ -156,7 +156,14 @@ impl Report {
                     known(it.generator_cpu_per_gb)
                 ),
             ),
-            ("network", format!("{} bytes for each input byte", known(it.network_per_byte))),
+            (
+                "network",
+                format!(
+                    "{} bytes for each input byte, {} of them between hosts",
+                    known(it.network_per_byte),
+                    known(it.crossing_per_byte)
+                ),
+            ),
             (
                 "repeated work",
                 it.repeated_work.map_or("unknown".into(), |share| format!("{:.1}%", share * 100.0)),

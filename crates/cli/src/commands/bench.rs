@@ -71,12 +71,15 @@ struct Changes {
     #[arg(long)]
     undisturbed: bool,
     /// Keep data folders in memory
-    // `in_memory` and `encrypted` in crates/harness/src/scenario/mod.rs say when to use these two.
+    // The fields of `Cluster` in crates/harness/src/scenario/mod.rs say when to use these three.
     #[arg(long)]
     in_memory: bool,
     /// Encrypt every link, as a cluster from `retune init` does
     #[arg(long)]
     encrypted: bool,
+    /// Encrypt every link, and let sources only feed and consumers only read
+    #[arg(long)]
+    least_rights: bool,
     /// Seconds to measure for. Under 60, a rate does not count as sustained
     #[arg(long, value_name = "SECONDS")]
     hold: Option<f64>,
@@ -123,6 +126,9 @@ struct Apart {
     /// When the first sample falls due, in seconds since 1970
     #[arg(long, requires = "role", value_name = "TIME")]
     start: Option<f64>,
+    /// For a source: the `--host` of the node beside it [default: this machine's name]
+    #[arg(long, requires = "role", value_name = "NAME")]
+    host: Option<String>,
     /// For a checker: which of how many shares to check, as in 3/8
     #[arg(long, requires = "role")]
     share: Option<Share>,
@@ -234,6 +240,7 @@ impl Changes {
         cluster.plan = self.plan.clone().or(cluster.plan.take());
         cluster.in_memory |= self.in_memory;
         cluster.encrypted |= self.encrypted;
+        cluster.least_rights |= self.least_rights;
         cluster.tuner &= !self.no_tuner;
         cluster.hedging &= !self.no_hedging;
         cluster.dealing = self.dealing.unwrap_or(cluster.dealing);

@@ -46,6 +46,8 @@ pub struct Measures {
     /// The share of the cluster's cores that went to anything else.
     pub foreign_load: f64,
     pub network_per_byte: Option<f64>,
+    /// The bytes between hosts, for each byte acknowledged.
+    pub crossing_per_byte: Option<f64>,
     /// As a share of all work.
     pub repeated_work: Option<f64>,
     pub notes: Vec<String>,
@@ -77,6 +79,9 @@ impl Measures {
         let cluster_cpu: f64 = cpu(|role| !role.is_client()).sum();
         let counters = Counters::of(history);
         let (acknowledged, making) = (history.acknowledged_bytes(&seen), making(history, &seen));
+        let per_byte = |machines: &BTreeMap<&str, Series>| {
+            ratio(machines.values().map(|bytes| bytes.rise(&seen)).sum(), acknowledged)
+        };
         let switches = history.switches();
         let mut measures = Measures {
             offered_rate: history.trial.rate.0,
@@ -109,10 +114,8 @@ impl Measures {
             controller_load: highest(cpu(|role| role == Role::Controller)) / length,
             foreign_load: ratio(counters.busy.rise(&seen) - cluster_cpu, counters.cores as f64 * length)
                 .unwrap_or(0.0),
-            network_per_byte: ratio(
-                counters.network.values().map(|bytes| bytes.rise(&seen)).sum(),
-                acknowledged,
-            ),
+            network_per_byte: per_byte(&counters.network),
+            crossing_per_byte: per_byte(&counters.crossing),
             repeated_work: ratio(1.0, counters.done.rise(&seen))
                 .map(|per| per * counters.repeated.rise(&seen)),
             notes: counters.notes,
@@ -143,6 +146,7 @@ struct Counters<'a> {
     cores: usize,
     notes: Vec<String>,
     network: BTreeMap<&'a str, Series>,
+    crossing: BTreeMap<&'a str, Series>,
     busy: Series,
     done: Series,
     repeated: Series,
@@ -155,6 +159,9 @@ impl<'a> Counters<'a> {
             match event {
                 Event::Network { machine, bytes } => {
                     counters.network.entry(machine).or_default().raise(at, *bytes as f64)
+                }
+                Event::Crossing { machine, bytes } => {
+                    counters.crossing.entry(machine).or_default().raise(at, *bytes as f64)
                 }
                 Event::Cores { busy } => counters.busy.raise(at, *busy),
                 Event::Work { done, repeated } => {

@@ -6,6 +6,7 @@ pub mod disk;
 pub mod folder;
 pub mod network;
 pub mod quota;
+pub mod sockets;
 pub mod usage;
 
 use std::io::Write;

@@ -22,6 +22,7 @@ use crate::outside::cores::{Cores, Seating};
 use crate::outside::disk::FaultyDisk;
 use crate::outside::network::{self, Host, Network};
 use crate::outside::quota::Quota;
+use crate::outside::sockets::TrafficWithinGroups;
 use crate::outside::usage;
 use crate::record::{Event, Log};
 use crate::scenario::{Kind, Scenario, Target};
@@ -61,6 +62,7 @@ pub struct Rig<'a> {
     seating: Seating,
     members: BTreeMap<Who, RefCell<Member>>,
     network: Option<RefCell<Network>>,
+    within_hosts: RefCell<TrafficWithinGroups>,
     notes: Vec<String>,
     /// Last, so that it is removed once the members are gone.
     folder: TempDir,
@@ -83,10 +85,6 @@ impl<'a> Rig<'a> {
         let (memory_bytes, disk_bytes) = (Some(cluster.memory.0), Some(cluster.disk.0));
         let wish = Wish { nodes, etcd: cluster.etcd, cores: Some(cluster.cores), memory_bytes, disk_bytes };
         let lineup = Lineup::create(folder.path(), &wish)?.launched_by(&machine.launcher);
-        if cluster.encrypted {
-            let (path, credentials) = (lineup.cluster_file(), Authority::generate()?.issue(Right::Member)?);
-            ClusterFile::read(&path)?.with_credentials(credentials).write(&path)?;
-        }
 
         let notes = [
             (
@@ -100,7 +98,12 @@ impl<'a> Rig<'a> {
         ];
         let notes = notes.into_iter().filter(|note| note.0).map(|note| note.1.into()).collect();
         let members = BTreeMap::new();
-        let mut rig = Rig { trial, machine, records, lineup, seating, members, network: None, notes, folder };
+        let (network, within_hosts) = Default::default();
+        let mut rig =
+            Rig { trial, machine, records, lineup, seating, members, network, within_hosts, notes, folder };
+        if cluster.encrypted || cluster.least_rights {
+            rig.issue_credentials()?;
+        }
         rig.enrol()?;
         if harms_network {
             let hosts = (FIRST_HOST..).zip(rig.members.values_mut());
@@ -108,6 +111,44 @@ impl<'a> Rig<'a> {
             rig.network = Some(RefCell::new(Network::new(hosts)?));
         }
         Ok(rig)
+    }
+
+    fn issue_credentials(&self) -> Result<()> {
+        let authority = Authority::generate()?;
+        for right in [Right::Feed, Right::Read, Right::Member] {
+            let file = ClusterFile::read(&self.cluster_file())?.with_credentials(authority.issue(right)?);
+            file.write(&self.file_with(right))?;
+        }
+        Ok(())
+    }
+
+    fn file_with(&self, right: Right) -> PathBuf {
+        match right {
+            Right::Member => self.cluster_file(),
+            _ => self.folder.path().join(format!("{right}.toml")),
+        }
+    }
+
+    fn right_of(&self, who: Who) -> Right {
+        match (who.role, self.trial.scenario.cluster.least_rights) {
+            (Role::Source, true) => Right::Feed,
+            (Role::Consumer, true) => Right::Read,
+            _ => Right::Member,
+        }
+    }
+
+    /// The number of the host that it shares. Any other process counts as alone on a host.
+    fn shared_host(&self, who: Who) -> Option<usize> {
+        let cluster = &self.trial.scenario.cluster;
+        match (who.role, cluster.sources_beside_nodes) {
+            (Role::Node, true) => Some(who.number),
+            (Role::Source, true) => Some(who.number % cluster.nodes),
+            _ => None,
+        }
+    }
+
+    fn host_flag(&self, who: Who) -> Option<OsString> {
+        self.shared_host(who).map(|number| format!("--host=host{number}").into())
     }
 
     fn enrol(&mut self) -> Result<()> {
@@ -153,6 +194,7 @@ impl<'a> Rig<'a> {
     fn server(&self, who: Who, process: Process) -> Result<Member> {
         let mut member = self.blank_member(who);
         member.words = process.words;
+        member.words.extend(self.host_flag(who));
         member.data = process.dir.clone();
         let cores =
             if who.role == Role::Node { &self.seating.nodes[who.number] } else { &self.seating.control };
@@ -194,7 +236,7 @@ impl<'a> Rig<'a> {
     pub fn start_clients(&self, start: f64) -> Result<()> {
         for &who in self.members.keys().filter(|who| who.role.is_client()) {
             let mut words = self.machine.launcher.clone();
-            words.extend(["-c".into(), self.cluster_file().into(), "bench".into()]);
+            words.extend(["-c".into(), self.file_with(self.right_of(who)).into(), "bench".into()]);
             words.extend([
                 crate::record::scenario_file(self.records).into(),
                 "--records".into(),
@@ -203,6 +245,7 @@ impl<'a> Rig<'a> {
             let flags =
                 [format!("--role={who}"), format!("--seed={}", self.trial.seed), format!("--start={start}")];
             words.extend(flags.map(OsString::from));
+            words.extend(self.host_flag(who));
             self.member(who).words = words;
             self.member(who).start(&[])?;
         }
@@ -228,7 +271,20 @@ impl<'a> Rig<'a> {
             member.borrow_mut().usage().into_iter().for_each(|usage| log.note(Event::usage(who, usage)));
         }
         log.note(Event::Cores { busy: usage::of_cores(&self.seating.counted()) });
-        log.note(Event::Network { machine: String::new(), bytes: usage::of_network(|name| name == "lo") });
+        let bytes = usage::of_network(|name| name == "lo");
+        log.note(Event::Network { machine: String::new(), bytes });
+        if let Some(within) = self.bytes_within_hosts() {
+            log.note(Event::Crossing { machine: String::new(), bytes: bytes.saturating_sub(within) });
+        }
+    }
+
+    fn bytes_within_hosts(&self) -> Option<u64> {
+        if !self.trial.scenario.cluster.sources_beside_nodes {
+            return Some(0);
+        }
+        let sharing =
+            self.members.iter().filter_map(|(&who, it)| it.borrow().pid().zip(self.shared_host(who)));
+        self.within_hosts.borrow_mut().read(sharing)
     }
 }
 

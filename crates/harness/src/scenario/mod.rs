@@ -100,6 +100,14 @@ pub struct Cluster {
     // processor time. Off because a cluster on loopback needs no credentials, and faults are staged without
     // them. Turn it on to size a cluster from `retune init`. See journal/network.md and journal/harness.md.
     pub encrypted: bool,
+    /// Whether sources may only feed, and consumers only read, as the manual advises. Links are then encrypted.
+    // Shows the cost of the jury that checks such sources. Off because links are plain by default. Turn it on to
+    // size a cluster whose gateways use `feed.toml`. See journal/harness.md.
+    pub least_rights: bool,
+    /// Whether each node has a host of its own, and the sources are dealt over those hosts.
+    // Halves the bytes between hosts. Off because the main job's sources are on other machines. Turn it on if
+    // yours run beside nodes. See journal/harness.md.
+    pub sources_beside_nodes: bool,
     // Gives three controllers, of which a rival takes over in about 2.2 s. Off because etcd must be
     // installed. Turn it on for faults of the leader or of etcd. See journal/control-store.md.
     pub etcd: bool,
@@ -131,6 +139,8 @@ impl Default for Cluster {
             core_share: 1.0,
             in_memory: false,
             encrypted: false,
+            least_rights: false,
+            sources_beside_nodes: false,
             etcd: false,
             tuner: true,
             hedging: true,
