@@ -4,7 +4,7 @@
 #
 #   machine.sh up | down
 #   machine.sh trial NAME LEAD SCENARIO [FLAG...]    starts in LEAD seconds; the flags are those of `retune bench`
-#   machine.sh harm NAME kill|pause|slow|drift WHO FROM [UNTIL]    beside a trial; times count from its start
+#   machine.sh harm NAME kill|pause|slow WHO FROM [UNTIL]    beside a trial; times count from its start
 #   machine.sh raw NAME SECONDS    raw TCP from the sources' machines to the nodes', in MB/s
 #   machine.sh check NAME [CONDUCTOR_RECORD]
 #   machine.sh pack NAME FOLDER
@@ -15,6 +15,7 @@ read -ra hosts <<<"${HOSTS:?list the machines, in the same order everywhere}"
 : "${STORE:?name a folder for data}" "${WORK:=/dev/shm/retune-bench}" "${RETUNE:=retune}"
 : "${SERVING:=0-$((${#hosts[@]} - 1))}" "${FEEDING:=$SERVING}" "${READING:=$FEEDING}"
 : "${CONTROLLING:=0-2}" "${CONDUCTING:=${READING##*[-,]}}" "${NODES_EACH:=1}" "${NODE_FLAGS:=}"
+: "${FEED_KEY:=cluster.toml}"
 
 retune=("$RETUNE" -c "$KEYS/cluster.toml")
 mkdir -p "$WORK/logs" "$WORK/pids"
@@ -100,19 +101,24 @@ trial() {
     ulimit -n "$(ulimit -Hn)"
     printf '%s\n' "$@" >"$folder/arguments"
     echo "$start" >"$folder/start"
-    local part=("${retune[@]}" bench "$@" --records "$folder" --start "$start" --role)
+    local bench=(bench "$@" --records "$folder" --start "$start" --role)
+    local part=("${retune[@]}" "${bench[@]}")
     if ((ME == CONDUCTING)); then launch conductor conduct "${part[@]}" conductor; fi
     clients=$("${part[@]}" clients)
     for role in $(mine "$(grep -c source <<<"$clients")" "$FEEDING" | sed s/^/source/) \
         $(mine "$(grep -c consumer <<<"$clients")" "$READING" | sed s/^/consumer/); do
-        launch "$role" "${part[@]}" "$role"
+        if [[ $role == source* ]]; then file=$FEED_KEY; else file=cluster.toml; fi
+        launch "$role" "$RETUNE" -c "$KEYS/$file" "${bench[@]}" "$role" --host "${hosts[ME]}"
     done
     for file in "$WORK"/pids/*[0-9]; do
         if [[ -e $file ]]; then watched+=(--watch "${file##*/}=$(<"$file")"); fi
     done
-    if ((${#watched[@]})); then launch meter "${part[@]}" meter "${watched[@]}" ${INTERFACE:+--interface "$INTERFACE"}; fi
+    if ((${#watched[@]})); then
+        launch meter "${part[@]}" meter "${watched[@]}" ${INTERFACE:+--interface "$INTERFACE"}
+        launch disturber "${part[@]}" disturber "${watched[@]}"
+    fi
     wait
-    rm -f "$WORK"/pids/{source,consumer,conductor,meter}*
+    rm -f "$WORK"/pids/{source,consumer,conductor,meter,disturber}*
 }
 
 until_second() {
@@ -128,13 +134,6 @@ throttle() {
     done
 }
 
-# The speed of a drifting process at some second, in hundredths. In each minute it takes 15 s to fall to 0.4,
-# stays there for 30 s, and takes 15 s to recover.
-drifting_speed() {
-    local from_peak=$(($1 % 60 < 30 ? $1 % 60 : 60 - $1 % 60))
-    echo $((from_peak < 15 ? 100 - 4 * from_peak : 40))
-}
-
 # WHO may be a pattern, such as 'node*[05]'. Each machine harms those of its processes that match.
 harm() {
     local start file
@@ -147,7 +146,7 @@ harm() {
 
 # Notes what it does in the record.
 harm_one() {
-    local folder=$WORK/$1 how=$2 who=$3 pid second speed
+    local folder=$WORK/$1 how=$2 who=$3 pid
     pid=$(<"$WORK/pids/$who")
     note() { echo "{\"at\":$1,\"event\":{$2}}" >>"$folder/harm-$who.jsonl"; }
     note_speed() { note "$1" "\"slowed\":{\"who\":\"$who\",\"speed\":${2}e-2,\"sudden\":$3}"; }
@@ -156,15 +155,6 @@ harm_one() {
         note_speed "$4" 40 true
         throttle "$pid" 40 $((start + $5))
         note_speed "$5" 100 true
-        ;;
-    drift)
-        for ((second = $4; second < $5; second++)); do
-            # Up to 12 s apart, so that all are at their slowest together for part of each minute.
-            speed=$(drifting_speed $((second + ME % 13)))
-            note_speed "$second" "$speed" false
-            throttle "$pid" "$speed" $((start + second + 1))
-        done
-        note_speed "$5" 100 false
         ;;
     kill | pause)
         local fault="\"fault\":$4,\"on\":[\"$who\"]"

@@ -9,15 +9,18 @@ use anyhow::{Result, bail, ensure};
 use retune_client::status::Status;
 use retune_client::{Client, ClusterFile};
 use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::clients::{consumer, source::Sender};
 use crate::conductor::{Conductor, submit};
+use crate::disturbance::Disturbance;
 use crate::judge::Audit;
 use crate::outside::cores::Cores;
 use crate::outside::usage;
-use crate::record::{self, CONDUCTOR, Event, Log};
+use crate::record::{self, CONDUCTOR, Entry, Event, Log};
 use crate::report::Report;
 use crate::scenario::Load;
+use crate::signalled::SignalledNodes;
 use crate::timetable::{Clock, sleep};
 use crate::trial::Trial;
 use crate::who::{Role, Who};
@@ -68,10 +71,7 @@ impl Part<'_> {
     /// Submits the program, asks for the switches and notes every new plan, until the run has ended.
     pub fn conductor(&self, cluster: &ClusterFile) -> Result<()> {
         let advice = "pass --undisturbed, and impose them by other means";
-        ensure!(
-            !self.trial.scenario.is_disturbed(),
-            "slowdowns and faults need a cluster of our own; {advice}"
-        );
+        ensure!(self.trial.scenario.faults.is_empty(), "faults need a cluster of our own; {advice}");
         let log = self.log(CONDUCTOR)?;
         crate::runtime()?.block_on(async {
             let client = Client::connect(cluster).await?;
@@ -121,6 +121,24 @@ impl Part<'_> {
         Ok(())
     }
 
+    /// Plays the scenario's slowdowns and pauses on the nodes among these processes, until the measured part is over.
+    pub fn disturber(&self, processes: &[(Who, u32)]) -> Result<()> {
+        ensure!(!processes.is_empty(), "name the nodes to disturb, as in --watch node3=PID");
+        let log = self.log(format_args!("disturber-{}", processes[0].0))?;
+        let disturbance = Disturbance { trial: self.trial, brakes: &SignalledNodes::among(processes)? };
+        crate::runtime()?.block_on(async {
+            // A signal that ended this process at once could leave a node stopped.
+            let (mut interrupt, mut terminate) =
+                (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            tokio::select! {
+                outcome = async { log.clock.until(0.0).await; disturbance.play(&log).await } => outcome,
+                () = log.clock.until(self.trial.scenario.load.window().end) => Ok(()),
+                _ = interrupt.recv() => bail!("interrupted"),
+                _ = terminate.recv() => bail!("terminated"),
+            }
+        })
+    }
+
     fn log(&self, writer: impl std::fmt::Display) -> Result<Log> {
         Log::open(self.records, writer, Clock::starting_at(self.start))
     }
@@ -146,7 +164,7 @@ async fn until_stuck(client: &Client, log: &Log, load: &Load) {
 
 /// The report on all the records under a folder, the checkers' among them.
 pub fn report(trial: &Trial, records: &Path) -> Result<Report> {
-    let record = record::merge(records)?;
+    let mut record = record::merge(records)?;
     let (sources, consumers) = (trial.job.sources.len(), trial.job.consumers.len());
     let fits = record.iter().all(|entry| match entry.event {
         Event::Acknowledged { source, .. } | Event::Adopted { source, .. } => source < sources,
@@ -154,5 +172,11 @@ pub fn report(trial: &Trial, records: &Path) -> Result<Report> {
         _ => true,
     });
     ensure!(fits, "the records under {} are of another scenario", records.display());
+    let was_disturbed =
+        record.iter().any(|it| matches!(it.event, Event::Slowed { .. } | Event::Paused { .. }));
+    if !was_disturbed && (!trial.scenario.slowdowns.is_empty() || trial.scenario.pauses.is_some()) {
+        let notes = vec!["none of the scenario's slowdowns and pauses took place".into()];
+        record.push(Entry { at: 0.0, event: Event::Setting { cores: 0, notes } });
+    }
     Ok(Report::new(trial, &record, &record, Audit::default()))
 }

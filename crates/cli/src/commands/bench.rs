@@ -120,7 +120,7 @@ struct Changes {
 #[derive(clap::Args)]
 #[command(next_help_heading = "One part at a time, against the cluster that -c names")]
 struct Apart {
-    /// conductor, source0, consumer0 and so on; meter, checker, report; or `clients`, to list those
+    /// conductor, source0, consumer0 and so on; meter, disturber, checker, report; or `clients`, to list those
     #[arg(long, requires_all = ["seed", "records"])]
     role: Option<Role>,
     /// When the first sample falls due, in seconds since 1970
@@ -132,7 +132,7 @@ struct Apart {
     /// For a checker: which of how many shares to check, as in 3/8
     #[arg(long, requires = "role")]
     share: Option<Share>,
-    /// For a meter: a process on this machine, as in node3=4711
+    /// For a meter or a disturber: a process on this machine, as in node3=4711
     #[arg(long, requires = "role", value_name = "NAME=PID", value_parser = watched)]
     watch: Vec<(Who, u32)>,
     /// For a meter: count only this interface, as a tunnel or a bond shows each byte twice [default: all]
@@ -151,6 +151,7 @@ enum Role {
     Conductor,
     Client(Who),
     Meter,
+    Disturber,
     Checker,
     Report,
 }
@@ -205,6 +206,7 @@ impl Bench {
                 part()?.client(who, &cluster.file()?, self.apart.other_bytes).map_err(explain)
             }
             Role::Meter => part()?.meter(&self.apart.watch, self.apart.interface.as_deref()).map_err(explain),
+            Role::Disturber => part()?.disturber(&self.apart.watch).map_err(explain),
             Role::Checker => watching(|observer| {
                 std::fs::create_dir_all(records)?;
                 let checker = Checker { trial, frames: trial.frames(), record: &record::merge(records)? };
@@ -263,6 +265,7 @@ impl FromStr for Role {
             "clients" => Role::Clients,
             "conductor" => Role::Conductor,
             "meter" => Role::Meter,
+            "disturber" => Role::Disturber,
             "checker" => Role::Checker,
             "report" => Role::Report,
             _ => Role::Client(word.parse().map_err(|_| "see --help for the roles")?),

@@ -17,6 +17,7 @@ use tempfile::TempDir;
 pub use faults::Saboteur;
 use member::Member;
 
+use crate::disturbance::Brakes;
 use crate::outside::clock_step::FalseClock;
 use crate::outside::cores::{Cores, Seating};
 use crate::outside::disk::FaultyDisk;
