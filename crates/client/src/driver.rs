@@ -37,6 +37,8 @@ struct Shared<M> {
 struct State<M> {
     machine: M,
     contact: Contact,
+    /// Whether the handle has acted on the machine since its effects were last carried out.
+    has_work: bool,
 }
 
 /// How things stand with the controllers.
@@ -74,7 +76,7 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
         // The machines bound what they send, and what they ask for.
         let limits = Limits { outbox_bytes: usize::MAX, ..Limits::default() };
         let links = Links::new(access.security.clone(), &access.controllers, limits);
-        let state = Mutex::new(State { machine, contact: Contact::default() });
+        let state = Mutex::new(State { machine, contact: Contact::default(), has_work: false });
         let shared = Arc::new(Shared { state, work: Notify::new(), news: Notify::new() });
         let clock = links.clock();
         let task = tokio::spawn(shared.clone().drive(links)).abort_handle();
@@ -86,9 +88,19 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
     }
 
     pub fn act<T>(&self, act: impl FnOnce(&mut M) -> T) -> T {
-        let result = act(&mut self.shared.lock().machine);
+        let mut state = self.shared.lock();
+        state.has_work = true;
+        let result = act(&mut state.machine);
+        drop(state);
         self.shared.work.notify_one();
         result
+    }
+
+    /// Gives the machine and its links a turn at this thread, unless the machine has run since the last `act`.
+    pub async fn let_run(&self) {
+        if self.shared.lock().has_work {
+            tokio::task::yield_now().await;
+        }
     }
 
     /// Tries `attempt` after each piece of news until it gives something.
@@ -106,7 +118,7 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
         loop {
             let news = self.shared.news.notified();
             {
-                let State { machine, contact } = &mut *self.shared.lock();
+                let State { machine, contact, .. } = &mut *self.shared.lock();
                 if let Some(reason) = &contact.denial {
                     return Err(Error::Denied(reason.clone()));
                 }
@@ -148,7 +160,8 @@ impl<M: StateMachine<Effect = Net>> Shared<M> {
         let mut event = None;
         loop {
             let deadline = {
-                let State { machine, contact } = &mut *self.lock();
+                let State { machine, contact, has_work } = &mut *self.lock();
+                *has_work = false;
                 links.deliver_watched(event, machine, |event| contact.observe(event, clock.now()));
                 while let Some(effect) = machine.poll(clock.now()) {
                     links.perform(effect, machine);
