@@ -123,9 +123,13 @@ class Cluster:
         """
         return self._client.remove(name, at, discard_unread)
 
-    def source(self, input: str, part: range | None = None) -> Source:
-        """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it."""
-        return Source(input, self._client.source(input, None if part is None else _ends(part)), self._client)
+    def source(self, input: str, part: range | None = None, *, host: str | None = None) -> Source:
+        """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it.
+
+        A node on this machine keeps the first copy of each block. If it was given a `--host`, pass that as `host`.
+        """
+        ends = None if part is None else _ends(part)
+        return Source(input, self._client.source(input, ends, host), self._client)
 
     # When to use `close`: see crates/cli/src/commands/feed.rs.
     def feed(self, input: str, tokens: ArrayLike, *, close: bool = False) -> None:

@@ -76,9 +76,15 @@ impl Client {
         wait(py, self.0.remove(name, at.map(Position), discard_unread)).map(|at| at.0)
     }
 
-    fn source(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<Source> {
+    fn source(
+        &self,
+        py: Python<'_>,
+        input: &str,
+        range: Option<(usize, usize)>,
+        host: Option<String>,
+    ) -> PyResult<Source> {
         let options =
-            SourceOptions { range: range.map(|(start, end)| start..end), ..SourceOptions::default() };
+            SourceOptions { range: range.map(|(start, end)| start..end), host, ..SourceOptions::default() };
         wait(py, self.0.source(input, options)).map(Source::new)
     }
 

@@ -38,7 +38,13 @@ pub struct Part<'a> {
 
 impl Part<'_> {
     /// A source or a consumer. With `other_bytes`, a source first tries to replace what it sent before.
-    pub fn client(&self, who: Who, cluster: &ClusterFile, other_bytes: bool) -> Result<()> {
+    pub fn client(
+        &self,
+        who: Who,
+        cluster: &ClusterFile,
+        host: Option<&str>,
+        other_bytes: bool,
+    ) -> Result<()> {
         let Part { trial, records, .. } = *self;
         let known = who.role.is_client() && trial.everyone(who.role).any(|other| other == who);
         ensure!(known, "the scenario has no source or consumer called {who}");
@@ -47,7 +53,7 @@ impl Part<'_> {
             if who.role == Role::Consumer {
                 return consumer::run(trial, who.number, cluster, records, log).await;
             }
-            let sender = Sender { trial, number: who.number, cluster, records, log };
+            let sender = Sender { trial, number: who.number, cluster, host, records, log };
             if other_bytes {
                 sender.forge().await?;
             }

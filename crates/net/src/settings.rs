@@ -107,3 +107,8 @@ impl Default for Limits {
         }
     }
 }
+
+/// This machine's name.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}

@@ -34,8 +34,9 @@ use std::sync::{Mutex, MutexGuard};
 use retune_protocol::node::Event;
 
 pub use allowance::lasting_disk_allowance;
+pub use retune_net::host_name;
 pub use retune_protocol::containment::is_contained;
-pub use settings::{Settings, check_allowance, host_name};
+pub use settings::{Settings, check_allowance};
 pub use shell::serve;
 
 /// How the other threads answer. A send fails only while the node is stopping.

@@ -38,10 +38,6 @@ pub struct Settings {
     pub disk_bytes: u64,
 }
 
-pub fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
 /// Refuses less than any node can start with.
 pub fn check_allowance(cores: usize, memory_bytes: u64, disk_bytes: u64) -> Result<(), Error> {
     let demands = [
@@ -102,7 +98,7 @@ impl Settings {
         // The journal also grows with the pages in use, whatever the number of blocks.
         let journal = self.disk_bytes / 32 + MIB / 4;
         let dialled = if bound.ip().is_unspecified() {
-            format!("{}:{}", host_name(), bound.port())
+            format!("{}:{}", retune_net::host_name(), bound.port())
         } else {
             bound.to_string()
         };

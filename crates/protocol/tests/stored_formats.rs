@@ -121,6 +121,9 @@ fn view() -> View {
         lineage: section(json!({"cluster": 301, "terms": [[302, 303]]})),
         roster: section(roster()),
         spread: section(json!({"nodes": ["Waived", "Required", "Verified"], "last_required": 301})),
+        source_hosts: section(
+            json!({"301": {"host": [1, 2, 3, 4], "from_frame": 302, "previous": [5, 6, 7, 8]}}),
+        ),
         run: section(run("queue")),
         amendments: section(json!({
             "log": [

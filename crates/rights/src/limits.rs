@@ -158,6 +158,8 @@ pub const MAX_PLANS_BYTES: usize = 5 * MAX_PLAN_BYTES + 20 * KIB;
 pub const MAX_PLACEMENTS_BYTES: usize = 70 * KIB;
 /// About 1,200 sources that feed files, or 2,500 that leave no note.
 pub const MAX_SOURCES_BYTES: usize = 224 * KIB;
+/// The hosts of about 1,000 sources. Any further sources work without a home.
+pub const MAX_SOURCE_HOSTS_BYTES: usize = 10 * KIB;
 /// The stretches of zeros that the view remembers, of all sources. Those whose input is freed make way for new ones.
 pub const MAX_FILLS: usize = 1024;
 /// About 1,200 table versions. Expired ones are forgotten to make room.
@@ -184,6 +186,7 @@ const _: () = assert!(
         + MAX_PLANS_BYTES
         + MAX_PLACEMENTS_BYTES
         + MAX_SOURCES_BYTES
+        + MAX_SOURCE_HOSTS_BYTES
         + MAX_TABLES_BYTES
         + MAX_SUBSCRIPTIONS_BYTES
         + 3 * MAX_LEDGER_BYTES

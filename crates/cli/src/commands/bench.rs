@@ -202,9 +202,9 @@ impl Bench {
                 Ok(())
             }
             Role::Conductor => part()?.conductor(&cluster.file()?).map_err(explain),
-            Role::Client(who) => {
-                part()?.client(who, &cluster.file()?, self.apart.other_bytes).map_err(explain)
-            }
+            Role::Client(who) => part()?
+                .client(who, &cluster.file()?, self.apart.host.as_deref(), self.apart.other_bytes)
+                .map_err(explain),
             Role::Meter => part()?.meter(&self.apart.watch, self.apart.interface.as_deref()).map_err(explain),
             Role::Disturber => part()?.disturber(&self.apart.watch).map_err(explain),
             Role::Checker => watching(|observer| {

@@ -77,6 +77,9 @@ pub struct Feed {
     // journal/refusals.md.
     #[arg(long, requires = "from", conflicts_with_all = ["at", "sky"])]
     again: bool,
+    /// The --host of the node on this machine, which keeps the first copy of each block [default: the machine's name]
+    #[arg(long)]
+    host: Option<String>,
     #[command(flatten)]
     slice: SliceArgs,
 }
@@ -87,7 +90,7 @@ impl Feed {
             let graph = client.graph().await.into_diagnostic()?;
             let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
             let (slice, range) = (self.slice.slice()?, self.slice.first_axis(&self.input, shape)?);
-            let options = SourceOptions { range, ..SourceOptions::default() };
+            let options = SourceOptions { range, host: self.host.clone(), ..SourceOptions::default() };
             if self.from.is_empty() && self.sky.is_none() && self.count.is_none() {
                 let close = async { client.source(&self.input, options).await?.close().await };
                 return waiting(&client, close).await.into_diagnostic();

@@ -92,6 +92,9 @@ pub struct Gateway {
     // senders repeat theirs, and their type can change. See journal/gateway-decoding.md.
     #[arg(long)]
     require_descriptors: bool,
+    /// The --host of the node on this machine, which keeps the first copy of each block [default: the machine's name]
+    #[arg(long)]
+    host: Option<String>,
     #[command(flatten)]
     slice: SliceArgs,
 }
@@ -116,6 +119,7 @@ impl Gateway {
                 flags: self.flags,
                 antennas: self.slice.first_axis(&self.input, shape)?,
                 heap_antennas: self.heap_antennas.get(),
+                host: self.host,
                 origin: self.origin,
                 wait: self.wait,
                 longest_gap: self.longest_gap.unwrap_or(usual_gap),

@@ -108,7 +108,13 @@ impl Gateway {
         });
         let links = Links::open(&client.access, &options, settings.antennas.len()).await?;
         let inputs = [(samples, input.into()), (flags, options.flags.clone())];
-        let mut post = Post { client, inputs, settings, unacknowledged_bytes: options.source_bytes() };
+        let mut post = Post {
+            client,
+            inputs,
+            settings,
+            unacknowledged_bytes: options.source_bytes(),
+            host: options.host.clone(),
+        };
         let reporter = Reporter::new(&post, links.contact(), address);
 
         let (role, inlets) = choose_role(&mut post, &reporter, options.origin).await?;

@@ -23,6 +23,8 @@ pub struct GatewayOptions {
     /// Along the input's first axis. All of it, if not given.
     pub antennas: Option<Range<usize>>,
     pub heap_antennas: usize,
+    /// See [`SourceOptions::host`].
+    pub host: Option<String>,
     /// The timestamp of sample zero. If not given, what an earlier gateway of these antennas had, or zero.
     pub origin: Option<u64>,
     /// How long a heap may trail the others.

@@ -19,6 +19,7 @@ pub(super) struct Post {
     pub settings: Settings,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
+    pub host: Option<String>,
 }
 
 /// One of the two inputs, with its source.
@@ -55,6 +56,7 @@ impl Post {
             let options = SourceOptions {
                 range: Some(self.settings.antennas.clone()),
                 unacknowledged_bytes: self.unacknowledged_bytes,
+                host: self.host.clone(),
                 ..SourceOptions::default()
             };
             Ok::<_, Error>(Inlet { input: *input, source: self.client.source(name, options).await? })

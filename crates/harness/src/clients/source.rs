@@ -26,6 +26,7 @@ pub struct Sender<'a> {
     pub trial: &'a Trial,
     pub number: usize,
     pub cluster: &'a ClusterFile,
+    pub host: Option<&'a str>,
     pub records: &'a Path,
     pub log: &'a Log,
 }
@@ -140,6 +141,7 @@ impl Sender<'_> {
                 range: tap.range(),
                 unacknowledged_bytes: room.max(SourceOptions::default().unacknowledged_bytes),
                 packing: if scenario.cluster.packing { Packing::IfShorter } else { Packing::Never },
+                host: self.host.map(String::from),
             };
             let handle = client.source(&job.graph().inputs[tap.endpoint].name, options).await?;
             Ok((client, handle))

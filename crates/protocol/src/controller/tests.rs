@@ -63,7 +63,7 @@ fn large_requests_that_wait_take_a_bounded_memory() {
     let (mut controller, strays) = (controller(1), vec![0..0; 4096]);
     let bytes = size_of_val(strays.as_slice());
     let found = Adopted { strays, ..Adopted::default() };
-    let adoption = Adoption { found, roster: ViewVersion(0), write_offs: None, needs_jury: true };
+    let adoption = Adoption { found, roster: ViewVersion(0), write_offs: None, needs_jury: true, host: None };
     let request =
         Request::Adopt { run: RUN, source: 0, incarnation: Incarnation(1), adoption, secret: SECRET };
     flood(&mut controller, 0..30, Right::Feed, &request);

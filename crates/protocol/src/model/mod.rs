@@ -6,6 +6,7 @@ pub(crate) mod coverage;
 pub mod deals;
 pub(crate) mod footprint;
 pub mod frames;
+pub(crate) mod homes;
 pub(crate) mod ids;
 pub(crate) mod kernels;
 pub(crate) mod resolved_view;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use retune_compiler::{Bounds, Compiled};
+use retune_compiler::{Bounds, Compiled, NodeId};
 use retune_graph::{Front, Graph, Name, Position, Program, StreamId};
 
 use crate::limits::MAX_TOKEN;
@@ -12,6 +12,7 @@ use crate::model::deals::DealLog;
 use crate::model::frames::{
     frame_tokens, least_lead, snapshot_names, source_token_bytes, span_to_hold, standing_bytes,
 };
+use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
 use crate::model::view::{Amendment, Amendments, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View};
 use crate::wire::status::Filled;
@@ -29,6 +30,7 @@ pub struct ResolvedView {
     /// A run whose programs this build has refused. They are not checked again.
     refused: Option<RunId>,
     pub(crate) deals: DealLog,
+    pub(crate) homes: Homes,
     /// Whether frames that are not dealt go by the ring, instead of waiting for the dealer.
     pub(crate) is_dealer_silent: bool,
 }
@@ -56,9 +58,18 @@ pub struct ResolvedRun {
 impl ResolvedView {
     /// This checks the view's programs, which may take seconds.
     pub fn new(view: View, build: Build) -> ResolvedView {
-        let (deals, is_dealer_silent) = Default::default();
-        let mut resolved =
-            ResolvedView { view, run: None, build, next_run: None, refused: None, deals, is_dealer_silent };
+        let (deals, homes, is_dealer_silent) = Default::default();
+        let mut resolved = ResolvedView {
+            view,
+            run: None,
+            build,
+            next_run: None,
+            refused: None,
+            deals,
+            homes,
+            is_dealer_silent,
+        };
+        resolved.homes.follow(&resolved.view);
         if let Some(run) = resolved.view.run_id() {
             let outcome = resolved.check_for(resolved.view.clone())();
             resolved.learn(run, outcome);
@@ -81,6 +92,7 @@ impl ResolvedView {
 
     /// Call after every change of the view, which [`ResolvedView::can_follow`] must have allowed.
     pub(crate) fn refresh(&mut self) {
+        self.homes.follow(&self.view);
         let (view, old) = (&self.view, self.run.take());
         let Some(run) = view.run.as_ref().filter(|run| self.refused != Some(run.id)) else { return };
         let (revisions, plans) = match old.filter(|old| old.id == run.id) {
@@ -153,10 +165,37 @@ impl ResolvedView {
         filled.collect()
     }
 
-    /// The nodes that should hold a frame: the one that computes it, its second holder, and a spare.
-    pub fn candidates(&self, frame: u64) -> Nodes {
+    /// The nodes that may compute a frame: its worker, the previous frame's worker, and a spare.
+    pub fn runners(&self, frame: u64) -> Nodes {
         let dealt = self.deals.holders(frame).map_or(&[][..], |holders| holders);
-        self.view.placements.candidates(&self.view.roster, frame, dealt)
+        self.view.placements.runners(&self.view.roster, frame, dealt)
+    }
+
+    /// The node beside a block's source that should keep its first copy. There is none if that node takes no input,
+    /// or if it would fail together with the frame's worker.
+    pub fn home(&self, frame: u64, source: SourceId) -> Option<NodeId> {
+        self.home_among(&self.runners(frame), frame, source)
+    }
+
+    /// The same, for a caller that has the frame's runners at hand.
+    pub(crate) fn home_among(&self, runners: &[NodeId], frame: u64, source: SourceId) -> Option<NodeId> {
+        let (View { roster, placements, .. }, &worker) = (&self.view, runners.first()?);
+        let home = self.homes.of(&self.view, frame, source)?;
+        (placements.takes_input(roster, frame, home) && !roster.share_a_host(home, worker)).then_some(home)
+    }
+
+    /// The nodes on which a block may rest, best first: the frame's worker, the source's home, and the other runners.
+    pub fn holders(&self, frame: u64, source: SourceId) -> Nodes {
+        self.holders_among(self.runners(frame), frame, source)
+    }
+
+    /// The same, for a caller that has the frame's runners at hand.
+    pub(crate) fn holders_among(&self, mut runners: Nodes, frame: u64, source: SourceId) -> Nodes {
+        if let Some(home) = self.home_among(&runners, frame, source) {
+            runners.retain(|node| *node != home);
+            runners.insert(1, home);
+        }
+        runners
     }
 
     /// How many bytes of a block no later incarnation of its source has overruled.
@@ -188,7 +227,7 @@ impl ResolvedView {
         frame < self.deals.cursor().end
     }
 
-    /// Whether to go by the frame's candidates now. If not, the dealer is about to choose others.
+    /// Whether to go by the frame's runners now. If not, the dealer is about to choose others.
     pub(crate) fn is_routable(&self, frame: u64) -> bool {
         self.is_dealt(frame) || self.is_dealer_silent
     }

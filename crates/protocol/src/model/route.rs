@@ -97,7 +97,7 @@ impl Router<'_> {
                 routes.push(Route::unknown(Name { tokens, ..name.clone() }, undealt));
                 continue;
             }
-            let mut nodes = self.resolved.candidates(frame);
+            let mut nodes = self.resolved.runners(frame);
             let rank = nodes.iter().position(|&node| Some(node) == self.me);
             if let Some(rank) = rank {
                 // A spare that wants a frame has usually found its first holder slow, so that one is asked last.
@@ -198,7 +198,7 @@ impl Router<'_> {
             let undealt = self.undealt(frame);
             match self.resolved.is_routable(frame) {
                 true => {
-                    let nodes = self.resolved.candidates(frame).into_iter().filter(may_run).collect();
+                    let nodes = self.resolved.runners(frame).into_iter().filter(may_run).collect();
                     Route { name, via, nodes, width: CANDIDATES, undealt }
                 }
                 false => Route::unknown(name, undealt),

@@ -8,7 +8,7 @@ use super::load::LoadMeter;
 use super::send_budget::SendBudget;
 use crate::Link;
 use crate::agent::Agent;
-use crate::model::block::{Holder, Receipt};
+use crate::model::block::{Holder, Key, Receipt};
 use crate::model::frames::position_bytes;
 use crate::model::view::{Profile, RunId, Standing};
 
@@ -59,6 +59,14 @@ impl Context {
 
     pub fn is_current(&self, run: RunId) -> bool {
         self.receipt().is_some() && self.agent.view().run_id() == Some(run)
+    }
+
+    /// Whether this node is the block's home, so that its source sends it without using the network.
+    pub fn is_home_of(&self, key: Key) -> bool {
+        let (Key::Input { frame, source }, Some(me)) = (key, self.agent.me) else { return false };
+        let resolved = &self.agent.resolved;
+        resolved.homes.beside(&resolved.view, frame, source).contains(&me)
+            && resolved.home(frame, source) == Some(me)
     }
 
     pub fn can_answer(&self, link: Link) -> bool {

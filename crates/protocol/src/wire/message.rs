@@ -16,7 +16,7 @@ use crate::wire::report::{ClientReport, Load, NodeReport};
 use crate::wire::request::{Origin, Reply, Request, RequestError};
 use crate::{Epoch, Incarnation, Right, Secret, SignedReceipt, Time, ViewVersion, Vote};
 
-pub type Nodes = SmallVec<[NodeId; 3]>;
+pub type Nodes = SmallVec<[NodeId; 4]>;
 
 /// A task of one plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

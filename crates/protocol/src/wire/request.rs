@@ -10,7 +10,7 @@ use retune_graph::{Position, Program, Slice};
 use serde::{Deserialize, Serialize};
 
 use crate::model::block::SourceId;
-use crate::model::view::{Adopted, Run, RunId, TableEntry};
+use crate::model::view::{Adopted, HostId, Run, RunId, TableEntry};
 use crate::wire::gateway::{GatewayReply, GatewayReport};
 use crate::wire::status::{Decision, Status};
 use crate::{Epoch, Incarnation, Right, Secret, ViewVersion};
@@ -193,6 +193,8 @@ pub struct Adoption {
     pub write_offs: Option<ViewVersion>,
     /// Without one, only a member can write anything new.
     pub needs_jury: bool,
+    /// Where the incarnation runs.
+    pub host: Option<HostId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,7 +41,7 @@ fn drifted() -> Placements {
 /// Every pair of a node and another that it asks first, over some thousands of units.
 fn links(plan: &Compiled, placements: &Placements) -> BTreeSet<(NodeId, NodeId)> {
     let (graph, roster, mut links) = (&plan.graph, roster(), BTreeSet::new());
-    let holders = |frame| placements.candidates(&roster, frame, &[]).to_vec();
+    let holders = |frame| placements.runners(&roster, frame, &[]).to_vec();
     let runners =
         |task| plan.nodes(task).map_or_else(|| holders(plan.home_frame(task)), |nodes| vec![nodes[0]]);
     for (piece, unit) in
@@ -94,7 +94,7 @@ fn along_a_circuit_each_node_holds_its_share_with_varied_partners_on_other_hosts
     let (roster, placements, frames) = (roster(), drifted(), 24_576);
     let mut partners = vec![Vec::new(); NODES];
     for frame in 1..=frames {
-        let candidates = placements.candidates(&roster, frame, &[]);
+        let candidates = placements.runners(&roster, frame, &[]);
         assert_eq!(candidates.iter().map(|node| node.0 / 10).collect::<BTreeSet<_>>().len(), 3);
         partners[candidates[0].0 as usize].push(candidates[1]);
         partners[candidates[1].0 as usize].push(candidates[0]);

@@ -9,24 +9,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
-use retune_graph::Position;
 use smallvec::SmallVec;
 
 use super::ballots::Ballots;
+use super::choice::{Chooser, STUCK_TIMEOUT, Vacancy, is_gone};
 use crate::agent::Agent;
-use crate::backoff::Backoff;
 use crate::estimate::Lateness;
-use crate::machine::ms;
 use crate::model::block::{Key, Label, Refusal};
-use crate::model::view::{CANDIDATES, Dealing, Jury, View};
+use crate::model::view::{CANDIDATES, Dealing, Jury};
 use crate::settings::{MAX_OFFERS, OTHER_HOST_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote};
 
-/// With no neighbour to compare it with, a block counts as trailing one after this long. A node that has been silent
-/// for as long is replaced from beyond the frame's candidates.
-const STUCK_TIMEOUT: Duration = ms(700);
-/// A node that has refused a block is probably full, and is passed over for this long.
-const REFUSAL_TIMEOUT: Duration = ms(250);
 /// A block remembers so many of the nodes that have refused it.
 const MAX_REFUSERS: usize = 16;
 /// However late they all are, a block is on offer to no more nodes than this, since every copy takes room. The one
@@ -49,29 +42,11 @@ pub(super) struct Copies {
     bytes: usize,
     /// The frames that have had a receipt or a refusal since they were last looked at.
     dirty: BTreeSet<u64>,
-    backoff: Backoff<Refused>,
+    chooser: Chooser,
     lateness: Lateness,
     /// The frame after the last that was offered, and the last that is on two nodes.
     next_frame: u64,
     newest_stored: u64,
-}
-
-/// What a node's refusal says about other blocks.
-#[derive(Default)]
-struct Refused {
-    /// If it had no room: for which frame, and with input up to which kept and acknowledged. It may have room for
-    /// earlier frames, and for any once those marks have moved.
-    no_room: Option<(u64, (u64, Position))>,
-}
-
-impl Refused {
-    fn covers(&self, view: &View, frame: u64) -> bool {
-        self.no_room.is_none_or(|(refused, marks)| refused <= frame && marks == input_marks(view))
-    }
-}
-
-fn input_marks(view: &View) -> (u64, Position) {
-    (view.marks.first_frame, view.marks.ingested)
 }
 
 struct Block {
@@ -122,7 +97,7 @@ impl Copies {
             offered_bytes: 0,
             bytes: 0,
             dirty: BTreeSet::new(),
-            backoff: Backoff::default(),
+            chooser: Chooser::default(),
             lateness: Lateness::default(),
             next_frame: 0,
             newest_stored: 0,
@@ -259,10 +234,7 @@ impl Copies {
 
     pub fn refused(&mut self, agent: &Agent, node: NodeId, label: Label, why: Refusal) {
         let Key::Input { frame, .. } = label.key else { return };
-        let no_room = (why == Refusal::NoRoom).then(|| (frame, input_marks(agent.view())));
-        if no_room.is_none() || self.backoff.reason(node).is_none_or(|why| !why.covers(agent.view(), frame)) {
-            self.backoff.begin(node, agent.now + REFUSAL_TIMEOUT, Refused { no_room });
-        }
+        self.chooser.refused(agent, node, frame, why);
         if let Some((frame, block)) = self.find(label) {
             block.copies.retain(|copy| copy.node != node);
             block.refusers.retain(|&other| other != node);
@@ -286,7 +258,7 @@ impl Copies {
 
     /// Has every block that is on offer looked at again, and the silence of the nodes that it waits for noticed.
     pub fn tick(&mut self, agent: &mut Agent) {
-        self.backoff.expire(agent.now);
+        self.chooser.tick(agent.now);
         let mut pings = 0;
         for (&frame, block) in self.blocks.range(..self.next_frame) {
             self.dirty.insert(frame);
@@ -373,11 +345,6 @@ impl Copies {
             block.overtaken.get_or_insert(now);
         }
 
-        let is_gone = |node| {
-            !agent.view().roster.serves(node)
-                || agent.peers.is_lost(node)
-                || agent.peers.silent_for(now, node) > STUCK_TIMEOUT
-        };
         let holders_unless = |is_hopeless: &dyn Fn(NodeId) -> bool| -> Nodes {
             block
                 .copies
@@ -386,7 +353,7 @@ impl Copies {
                 .map(|it| it.node)
                 .collect()
         };
-        let (view, possible) = (agent.view(), holders_unless(&is_gone));
+        let (view, possible) = (agent.view(), holders_unless(&|node| is_gone(agent, node)));
         let expected = holders_unless(&|node| agent.peers.is_silent(node));
         let under_way = view.count_copies(&possible);
         // A copy beyond the candidates must later be moved by repair, so it is waited for longer.
@@ -414,22 +381,14 @@ impl Copies {
         let unpaired =
             [possible, expected].into_iter().find(|it| view.count_copies(it) < 2).unwrap_or(stored);
         let is_new = |node: NodeId| block.copies.iter().all(|copy| copy.node != node);
-        let others = agent.resolved.view.placements.order(&agent.resolved.view.roster, frame);
-        let others = others.take(if under_way < 2 || is_late { usize::MAX } else { 0 });
-        let mut chosen = Nodes::new();
-        let all = agent.resolved.candidates(frame).into_iter().chain(others);
-        let is_backed_off =
-            |node| self.backoff.reason(node).is_some_and(|why| why.covers(agent.view(), frame));
-        let has_refused = |node: &NodeId| block.refusers.contains(node);
-        for node in all.clone().filter(|node| !has_refused(node)).chain(all.filter(has_refused)) {
-            let pairs = unpaired.iter().chain(&chosen).all(|&other| view.may_pair(node, other));
-            if is_new(node) && is_allowed(node) && pairs && !is_gone(node) && !is_backed_off(node) {
-                chosen.push(node);
-            }
-            if chosen.len() == wanted {
-                break;
-            }
-        }
+        let vacancy = Vacancy {
+            key: block.label.key,
+            count: wanted,
+            partners: &unpaired,
+            refusers: &block.refusers,
+            may_overflow: under_way < 2 || is_late,
+        };
+        let chosen = self.chooser.choose(agent, vacancy, |node| is_new(node) && is_allowed(node));
         // Only an offer says where to find the copy to compare with.
         let is_pushed = block.found_on.is_empty()
             && agent.view().run.as_ref().is_some_and(|run| run.dealing == Dealing::Push);

@@ -4,6 +4,7 @@
 //! A new incarnation fences the old, scans the nodes and adopts what it finds before it writes anything.
 
 mod ballots;
+mod choice;
 mod copies;
 mod draft;
 mod filling;
@@ -32,7 +33,7 @@ use crate::failure::{Failure, check_run};
 use crate::machine::ms;
 use crate::model::block::{Key, Refusal};
 use crate::model::resolved_view::{Build, ResolvedView};
-use crate::model::view::RunId;
+use crate::model::view::{HostId, RunId};
 use crate::wire::report::{ClientReport, SourceReport};
 use crate::{Link, Message, Packing, Right, Secret, Time, ViewVersion};
 
@@ -61,6 +62,7 @@ pub struct Source {
     most_bytes: usize,
     packing: Packing,
     is_member: bool,
+    host: Option<HostId>,
     run: RunId,
     secret: Secret,
     phase: Phase,
@@ -101,6 +103,7 @@ impl Source {
             most_bytes,
             packing: Packing::default(),
             is_member: false,
+            host: None,
             run,
             secret,
             phase: Phase::Opening(None),
@@ -146,6 +149,16 @@ impl Source {
     /// Says which right it has. A member is trusted, which spares it some work.
     pub fn with_right(self, right: Right) -> Source {
         Source { is_member: right == Right::Member, ..self }
+    }
+
+    /// Says which host it runs on. Without this it has no home.
+    pub fn with_host(self, host: &str) -> Source {
+        Source { host: Some(HostId::of(host)), ..self }
+    }
+
+    /// Whether a node runs on the same machine.
+    pub fn is_beside(&self, node: NodeId) -> bool {
+        self.host.is_some_and(|host| self.agent.resolved.homes.on(host).contains(&node))
     }
 
     pub fn resolved(&self) -> &ResolvedView {

@@ -101,7 +101,7 @@ impl Source {
         if self.predecessor.as_ref().is_some_and(|old| found.extent < old.replicated.max(acknowledged)) {
             return Ok(());
         }
-        let adoption = Adoption { found, roster, write_offs, needs_jury: id.has_jury };
+        let adoption = Adoption { found, roster, write_offs, needs_jury: id.has_jury, host: self.host };
         let request = agent.request(Request::Adopt { run, source, incarnation, adoption, secret });
         self.phase = Phase::Adopting(request, Box::new(writer));
         Ok(())

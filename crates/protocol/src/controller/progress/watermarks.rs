@@ -256,7 +256,7 @@ fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, du
         let others = seen
             .log
             .draft
-            .candidates(frame)
+            .runners(frame)
             .into_iter()
             .chain(roster.serving())
             .filter(|&node| can_save(seen, node));

@@ -95,12 +95,15 @@ impl Controller {
             Some(false) => return Ok(Some(Reply::ScanAgain)),
             Some(true) => {}
         }
-        let Adoption { found, write_offs, needs_jury, .. } = adoption;
+        let Adoption { found, write_offs, needs_jury, host, .. } = adoption;
         let jury_bytes =
             if needs_jury && self.view().sources[source].jury.is_none() { Jury::MAX_BYTES } else { 0 };
         check_sources(self.view(), SourceEntry::adoption_bytes(&found) + jury_bytes)?;
         if write_offs.is_some() {
             self.expel_written_off();
+        }
+        if let Some(hosts) = self.view().source_hosts.moved(source, host, found.from) {
+            *edit!(self, source_hosts) = hosts;
         }
         let jury = needs_jury.then(|| Jury::appoint(&self.view().roster, source));
         let entry = &mut edit!(self, sources)[source];

@@ -200,6 +200,7 @@ impl Controller {
         *edit!(self, marks) = Default::default();
         *edit!(self, is_stopping) = false;
         edit!(self, sources).clear();
+        *edit!(self, source_hosts) = Default::default();
         edit!(self, tables).clear();
         edit!(self, subscriptions).clear();
         *edit!(self, history) = Default::default();

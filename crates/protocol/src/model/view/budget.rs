@@ -74,6 +74,7 @@ impl View {
             plans,
             placements,
             sources,
+            source_hosts,
             tables,
             subscriptions,
             marks,
@@ -90,6 +91,7 @@ impl View {
         at_most("the size of the plans", encoded_bytes(&**plans), MAX_PLANS_BYTES)?;
         placements.check_budget()?;
         at_most("the size of the sources", encoded_bytes(&**sources), MAX_SOURCES_BYTES)?;
+        at_most("the size of the sources' hosts", encoded_bytes(&**source_hosts), MAX_SOURCE_HOSTS_BYTES)?;
         at_most(
             "the size of the table versions",
             encoded_bytes(&(&**tables, saved_versions)),

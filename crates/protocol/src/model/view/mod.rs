@@ -15,6 +15,7 @@ mod program;
 mod request_log;
 mod roster;
 mod run;
+mod source_hosts;
 mod spread;
 mod table_hash;
 mod term_history;
@@ -41,6 +42,7 @@ pub use program::*;
 pub use request_log::*;
 pub use roster::*;
 pub use run::*;
+pub use source_hosts::*;
 pub use spread::*;
 pub use term_history::*;
 
@@ -139,6 +141,7 @@ sections! {
     plans: Plans,
     placements: Placements,
     sources: Vec<SourceEntry>,
+    source_hosts: SourceHosts,
     tables: Vec<TableEntry>,
     subscriptions: Vec<Subscription>,
     marks: Watermarks,

@@ -152,11 +152,15 @@ impl Placements {
         partners.chain(spares).filter(|&node| roster.serves(node)).chain(roster.serving())
     }
 
+    /// Whether a node is in service, and is meant to hold input of this frame.
+    pub(crate) fn takes_input(&self, roster: &Roster, frame: u64, node: NodeId) -> bool {
+        roster.serves(node) && self.of(frame).is_none_or(|it| it.includes(node))
+    }
+
     /// Up to three serving nodes: those of `dealt` that may still have the frame, and then the ring's. They are on
     /// one host only if all serving nodes are. Repair relies on that, and so does the count of single copies.
-    pub fn candidates(&self, roster: &Roster, frame: u64, dealt: &[NodeId]) -> Nodes {
-        let is_willing =
-            |&node: &NodeId| roster.serves(node) && self.of(frame).is_none_or(|it| it.includes(node));
+    pub fn runners(&self, roster: &Roster, frame: u64, dealt: &[NodeId]) -> Nodes {
+        let is_willing = |&node: &NodeId| self.takes_input(roster, frame, node);
         let mut chosen: Nodes = dealt.iter().copied().filter(is_willing).take(CANDIDATES).collect();
         if chosen.len() < CANDIDATES {
             self.complete(roster, frame, &mut chosen);
@@ -212,7 +216,7 @@ mod tests {
         let roster = Roster(["a", "a", "a", "b"].map(member).into());
         let shares = (0..4).map(|node| (NodeId(node), 1000));
         let placements = Placements(vec![Placement::new(0, shares.collect(), None)]);
-        assert_eq!(placements.candidates(&roster, 5, &[0, 1, 2].map(NodeId))[..], [0, 1, 3].map(NodeId));
+        assert_eq!(placements.runners(&roster, 5, &[0, 1, 2].map(NodeId))[..], [0, 1, 3].map(NodeId));
     }
 
     #[test]
@@ -223,7 +227,7 @@ mod tests {
         let shares = (0..3).map(|node| (NodeId(node), 1000));
         let placements = Placements(vec![Placement::new(0, shares.collect(), None)]);
         for dealt in [&[][..], &[NodeId(2), NodeId(0)], &[0, 1, 2].map(NodeId)] {
-            let thirds = (0..100).map(|frame| placements.candidates(&roster, frame, dealt)[2]);
+            let thirds = (0..100).map(|frame| placements.runners(&roster, frame, dealt)[2]);
             assert_eq!(BTreeSet::from_iter(thirds), [3, 4].map(NodeId).into(), "{dealt:?}");
         }
     }

@@ -97,8 +97,7 @@ impl ExcessReplicas {
 
     /// The same, unless this node is one of the two that should have it.
     pub fn suspect(&mut self, agent: &Agent, key: Key) {
-        if matches!(key, Key::Input { frame, .. } if !is_preferred(agent, &agent.resolved.candidates(frame)))
-        {
+        if matches!(key, Key::Input { frame, .. } if !is_preferred(agent, &agent.resolved.runners(frame))) {
             self.check(agent.now, key);
         }
     }
@@ -113,9 +112,7 @@ impl ExcessReplicas {
         for &key in block_index.held.range(keys(frames)).map(|(key, _)| key) {
             let Key::Input { frame, .. } = key else { break };
             verdict.take_if(|(judged, _)| *judged != frame);
-            if !verdict
-                .get_or_insert_with(|| (frame, is_preferred(agent, &agent.resolved.candidates(frame))))
-                .1
+            if !verdict.get_or_insert_with(|| (frame, is_preferred(agent, &agent.resolved.runners(frame)))).1
             {
                 self.check(agent.now, key);
             }
@@ -162,7 +159,7 @@ impl ExcessReplicas {
                 self.schedule(key, agent.now + CHECK_INTERVAL);
                 continue;
             };
-            let (suspect, candidates) = (&self.suspects[&key], agent.resolved.candidates(frame));
+            let (suspect, candidates) = (&self.suspects[&key], agent.resolved.runners(frame));
             let others = || candidates.iter().copied().filter(|&node| node != receipt.holder.node);
             let holders: Nodes = others().filter(|node| suspect.holders.contains(node)).collect();
             let keepers = best_pair(&agent.view().roster, &holders, &candidates)

@@ -155,7 +155,7 @@ impl Storage {
                 break;
             };
             timeline::block(label, "granted");
-            cx.load.begin(cx.agent.now, label);
+            cx.meter_start(label);
             cx.agent.send(link, Message::Grant { label });
         }
         cx.load.set_busy(cx.agent.now, self.grant_queue.is_receiving(), self.block_index.writing_bytes > 0);
@@ -164,9 +164,9 @@ impl Storage {
     pub(super) fn received(&mut self, cx: &mut Context, from: Link, label: Label) {
         timeline::block(label, "received");
         if let Some(granted) = self.grant_queue.close(from, label) {
-            cx.load.received(granted..cx.agent.now, label.len, cx.frame_bytes());
+            cx.meter_arrival(label, granted);
         } else if cx.is_current(label.run) {
-            cx.load.begin(cx.agent.now, label);
+            cx.meter_start(label);
         }
     }
 

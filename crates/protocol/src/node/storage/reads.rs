@@ -69,9 +69,7 @@ impl Storage {
         // The other copy may lie outside the candidates, if it was placed by an old view.
         let anyone = agent.rng.pick(agent.resolved.view.roster.readable());
         let me = agent.me;
-        for node in
-            agent.resolved.candidates(frame).into_iter().chain(anyone).filter(|&node| Some(node) != me)
-        {
+        for node in agent.resolved.runners(frame).into_iter().chain(anyone).filter(|&node| Some(node) != me) {
             agent.send(Link::Node(node), Message::Fetch { run, key });
         }
     }

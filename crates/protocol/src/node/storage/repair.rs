@@ -188,7 +188,7 @@ impl Repair {
         for (&key, held) in block_index.held.range(keys(frames)) {
             let Some(frame) = frame(key) else { break };
             if frame != candidates.0 {
-                candidates = (frame, agent.resolved.candidates(frame));
+                candidates = (frame, agent.resolved.runners(frame));
             }
             if is_safe(agent, held, &candidates.1) {
                 self.forget(key);
@@ -209,7 +209,7 @@ impl Repair {
         settles: bool,
     ) {
         let (Some(frame), Some(held)) = (frame(label.key), block_index.record(label)) else { return };
-        let candidates = agent.resolved.candidates(frame);
+        let candidates = agent.resolved.runners(frame);
         if settles && agent.resolved.standing_bytes(held.item) == label.len {
             held.item.replicated = label.len;
         }
@@ -281,7 +281,7 @@ impl Repair {
     fn destination(&self, agent: &Agent, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
         let is_willing = |node: &NodeId| !self.backoff.contains(*node);
         let mut willing = lacking.iter().copied().filter(is_willing);
-        let candidates = agent.resolved.candidates(frame);
+        let candidates = agent.resolved.runners(frame);
         let apart = willing.clone().find(|&node| !is_too_near(agent, node, &candidates));
         let is_candidate = |node: Option<NodeId>| node.is_some_and(|node| candidates.contains(&node));
         let chosen = match held.live_partner(agent) {
@@ -331,7 +331,7 @@ impl Repair {
                 self.await_source(key, agent.now + RETRY_INTERVAL, until);
                 continue;
             }
-            let candidates = agent.resolved.candidates(frame);
+            let candidates = agent.resolved.runners(frame);
             let others: Nodes = candidates.iter().copied().filter(|&node| Some(node) != agent.me).collect();
             let mut lacking =
                 std::mem::take(&mut self.repair_tasks.get_mut(&key).expect("it is due").lacking);
@@ -427,7 +427,7 @@ impl Repair {
         let is_overdue = |held: &&Held| held.item.replicated > 0 || held.arrived < roster;
         let is_single = |held: &&Held| {
             let candidates =
-                agent.resolved.candidates(frame(held.item.label.key).expect("only input is repaired"));
+                agent.resolved.runners(frame(held.item.label.key).expect("only input is repaired"));
             held.live_partner(agent).is_none_or(|partner| is_needlessly_near(agent, partner, &candidates))
         };
         let singles = under_repair().filter(is_overdue).filter(is_single).count();

@@ -149,7 +149,7 @@ impl Work {
         };
         let Some(speculation) = &mut entry.speculation else { return };
         // Whoever has turned to us has given up on the holders before us, and would never get their answer.
-        let candidates = agent.resolved.candidates(speculation.frame);
+        let candidates = agent.resolved.runners(speculation.frame);
         let rank = |node| candidates.iter().position(|&candidate| Some(candidate) == node);
         let is_asked = rank(Some(by)).is_some_and(|theirs| !is_first || Some(theirs) > rank(agent.me));
         // Bids can be wrong, so a core that has nothing else to do goes on until somebody has the result.
@@ -190,11 +190,8 @@ impl Work {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist are assumed");
         let Some(speculation) = &mut entry.speculation else { return };
         // A bidder may no longer be a candidate at all, as when the floor has passed the frame and its deal is forgotten.
-        let mut behind = agent
-            .resolved
-            .candidates(speculation.frame)
-            .into_iter()
-            .skip_while(|&node| Some(node) != agent.me);
+        let mut behind =
+            agent.resolved.runners(speculation.frame).into_iter().skip_while(|&node| Some(node) != agent.me);
         speculation.rival.take_if(|rival| !behind.any(|node| node == rival.node));
         if entry.phase == Phase::StandingBy && speculation.rival.is_none() {
             self.enter(agent, job, Phase::Waiting);
@@ -306,8 +303,7 @@ impl Work {
     pub(super) fn announce(&self, agent: &mut Agent, job: Job) {
         if let Some(speculation) = &self.entries[&job].speculation
             && !self.entries[&job].is_watched()
-            && (speculation.has_bid
-                || agent.resolved.candidates(speculation.frame).first().copied() != agent.me)
+            && (speculation.has_bid || agent.resolved.runners(speculation.frame).first().copied() != agent.me)
         {
             tell_others(agent, speculation.frame, job, None);
         }
@@ -316,7 +312,7 @@ impl Work {
 
 fn tell_others(agent: &mut Agent, frame: u64, job: Job, left: Option<Duration>) {
     let Some((run, by)) = agent.view().run_id().zip(agent.me) else { return };
-    for node in agent.resolved.candidates(frame).into_iter().filter(|&node| node != by) {
+    for node in agent.resolved.runners(frame).into_iter().filter(|&node| node != by) {
         agent.send(Link::Node(node), Message::Bid(Bid { run, job, by, left }));
     }
 }
@@ -354,7 +350,7 @@ impl Input<'_> {
     /// Whether a source has sent some of the frame to a spare in place of the first holder, which is then not worth
     /// waiting for: it was late, and would be later still for having to fetch that part.
     fn was_passed_over(&self, agent: &Agent, frame: u64) -> bool {
-        let first = agent.resolved.candidates(frame).first().copied();
+        let first = agent.resolved.runners(frame).first().copied();
         self.block_index
             .frame(frame)
             .any(|held| held.partner.is_some_and(|partner| Some(partner.node) != first))
