@@ -25,6 +25,8 @@ Where the delay cancels the error, packets look as if they were in time. Since f
 Overdue packets that have led to one in time wait for another 0.4 s. If their antenna sends a packet that is too early meanwhile, they count as doubted again.
 All six cases of the table with a delay now give 46, counting the stream and the late packets together.
 
+That held only for a burst that came in order. [A45](A45-overdue-packets-of-a-wrong-clock.md) replaced it with a rule that needs no order.
+
 ## Tests
 
 `a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets` and the test after it, in `crates/gateway/tests/main/staged.rs`.

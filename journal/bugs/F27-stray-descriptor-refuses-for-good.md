@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. Their packets are salvaged, and the stream has flagged zeros.
+Closed as [a limit](../../docs/gateway.md#limits) that no receiver can avoid. The senders are still refused, and their packets salvaged. The message now names the socket whose descriptors are at fault.
 
 ## How it showed
 
@@ -15,7 +15,10 @@ The message asks for those, and now names the other cure too, which is to delete
 
 ## Tests
 
-`test_a_stray_descriptor_does_not_refuse_sound_senders_for_good` in `tests/gateway/test_shared_refusals.py`.
+`test_a_stray_descriptor_is_named_and_sound_ones_from_another_socket_end_the_refusal` in `tests/gateway/test_shared_refusals.py`. It demands flagged zeros, the exact bytes in the salvage file, the stray's address in the message, and a cure with and without a restart.
+
+It replaces a test which demanded that a restart end the refusal. A digitiser that changes to offset binary, and says so once from a socket of its own, sends the same packets at the same times.
+Any gateway that passed the old test would store its samples wrongly.
 
 ## What was tried and failed
 

@@ -28,7 +28,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | Nothing since a789985. It needs work on speed, and hundreds of machines |
 | [F20](F20-earliest-update-of-a-new-leader.md) | The position that a new leader names for an update may not do |  | [test_the_earliest_position_that_a_new_leader_names_will_do](../../tests/tables/test_followers.py) | Traced. No fix was built: its file weighs three |
-| [F27](F27-stray-descriptor-refuses-for-good.md) | One stray descriptor refuses a host's sound senders for good |  | [test_a_stray_descriptor_does_not_refuse_sound_senders_for_good](../../tests/gateway/test_shared_refusals.py) | The message names both cures. To forget such refusals would store wrong samples as real |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
@@ -81,6 +80,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A42](A42-tracker-timedelta.md) | `Tracker` dropped the unit of a `timedelta64` | 66be21bf | [test_tracker_units.py](../../tests/formats/test_tracker_units.py) | None |
 | [A43](A43-clock-ahead-on-a-delayed-path.md) | A clock that was ahead was believed if its path was delayed by more | ee3547e6 | [a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets](../../crates/gateway/tests/main/staged.rs) | Overdue packets are placed 0.4 s later |
 | [A44](A44-refusal-by-antenna-ends-at-a-restart.md) | A refusal by antenna ended when its gateway restarted alone | a0d99b41 | [test_a_refusal_by_antenna_outlives_a_restart](../../tests/gateway/test_shared_refusals.py) | A mended sender on a new port needs sound descriptors, or the saved refusals deleted |
+| [A45](A45-overdue-packets-of-a-wrong-clock.md) | Overdue packets of a wrong clock were believed in holes, after reordering, and after a pause | with its test | [no_seed_breaks_an_invariant_on_delayed_paths](../../crates/gateway/tests/main/adversary.rs) | Stragglers over `--wait` late are placed 0.4 s later |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -237,6 +237,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F24](F24-triangular-loops-refused.md) | `check` refused a written stage for a loop budget that it did not exceed | d02feb8c | [test_loop_budget.py](../../tests/programs/test_loop_budget.py) | Inside a `while` loop, a triangular loop is still charged at its bound |
 | [F25](F25-calibration-arguments.md) | Calibration refused a wrong table late, and NaN never | 3700ff4f | [test_a_table_that_cannot_take_the_gains_is_refused_before_any_input_arrives](../../tests/python/test_calibration.py) | None |
 | [F26](F26-delayed-path-taken-for-wrong-clock.md) | A delay in the network was taken for a clock that had slipped back | f1fd73d5 | [a_delayed_path_that_catches_up_fills_frames_that_an_outage_keeps_open](../../crates/gateway/tests/main/staged.rs) | A clock that is behind is named 0.4 s later |
+| [F27](F27-stray-descriptor-refuses-for-good.md) | One stray descriptor had a host's sound senders refused, and they were blamed for it | a stated limit | [test_a_stray_descriptor_is_named_and_sound_ones_from_another_socket_end_the_refusal](../../tests/gateway/test_shared_refusals.py) | They are still salvaged until sound descriptors come |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |

@@ -177,18 +177,32 @@ def test_either_cure_ends_a_saved_refusal_of_a_sender_on_a_new_port(bed, cure):
     assert stop_and_check(bed, third).sum(axis=0).tolist() == [3 * BURST, BURST]
 
 
-@pytest.mark.open_bug("F27")
-def test_a_stray_descriptor_does_not_refuse_sound_senders_for_good(bed):
-    senders, first = Senders(), start(bed, "gateway")
-    senders.is_mended = True
-    senders.send_burst(first)
-    stray = Senders()
-    stray.counts = senders.counts
-    stray.describe(first)
-    time.sleep(1)
-    senders.send_burst(first)
-    before = stop_and_check(bed, first).sum(axis=0)
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_stray_descriptor_is_named_and_sound_ones_from_another_socket_end_the_refusal(bed, is_restarted):
+    """No receiver can tell the stray from a digitiser that announces a new layout, so the samples must be salvaged."""
 
-    second = start(bed, "gateway")
-    senders.send_burst(second)
-    assert (stop_and_check(bed, second).sum(axis=0) - before).tolist() == [BURST, BURST]
+    def describe_from_other_sockets(is_sound):
+        other = Senders()
+        other.counts, other.is_mended = senders.counts, is_sound
+        other.describe(gateway)
+        time.sleep(1)
+        return other
+
+    senders, gateway = Senders(), start(bed, "gateway")
+    senders.is_mended, first = True, gateway
+    senders.send_burst(gateway)
+    stray = describe_from_other_sockets(is_sound=False)
+    senders.send_burst(gateway)
+    if is_restarted:
+        stop_and_check(bed, gateway)
+        gateway = start(bed, "gateway")
+    senders.send_burst(gateway)
+    describe_from_other_sockets(is_sound=True)
+    senders.send_burst(gateway)
+
+    is_real = stop_and_check(bed, gateway)
+    assert is_real.reshape(4, -1).mean(axis=1).tolist() == [1, 0, 0, 1]
+    salvaged = b"".join(salvaged_packets(bed.folder / "salvage"))
+    for position in range(BURST, 3 * BURST, HEAP):
+        assert all(SAMPLES[position : position + HEAP, it].tobytes() in salvaged for it in range(2))
+    assert f"described by 127.0.0.1:{stray.sockets[1, False].getsockname()[1]}" in first.last_words

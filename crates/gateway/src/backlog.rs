@@ -1,10 +1,10 @@
-//! Overdue packets, which wait a moment to show whether their network was slow or their clock is behind.
+//! Overdue packets, which wait a moment to show whether their network was slow or their clock is wrong.
 //!
-//! A network that has held packets up delivers them all, so they run without a gap into packets that are in time.
-//! A clock that is behind stays behind, or leaves a gap when it is put right.
-//! A clock that is ahead, on a path that was held up, runs on into packets that are too early.
+//! A network that has held packets up delivers each place once, so they run without a gap into packets that came in
+//! time. A wrong clock stays behind, or leaves a gap, or stamps a place twice, or runs on into packets that are early.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::clock::Verdict;
@@ -12,15 +12,16 @@ use crate::early::{EarlyQueue, QueuedPacket, Stamp};
 use crate::piece::Span;
 use crate::ranges::RangeSet;
 
-/// How long a packet waits for its lane to catch up, and then for it to overshoot. A wrong clock is named that much
-/// later.
+/// How long a packet waits for its lane to catch up, and then for a sign of a wrong clock. Such a sign counts for as
+/// long afterwards.
 const MAX_WAIT: Duration = Duration::from_millis(400);
-/// How many separate runs of bytes are remembered for a lane, in case reordered packets join them.
-const MAX_RUNS: usize = 64;
+/// How many separate runs of bytes are remembered for a lane. A packet from before those is doubted.
+const MAX_RUNS: usize = 256;
+/// How many of a lane's waiting packets are searched for one that the network has repeated.
+const MAX_COMPARED: usize = 256;
 
-#[derive(Default)]
 pub(crate) struct Backlog {
-    lanes: BTreeMap<usize, Lane>,
+    lanes: Vec<Lane>,
     sample_bytes: usize,
     memory_bytes: usize,
 }
@@ -29,13 +30,55 @@ pub(crate) struct Backlog {
 struct Lane {
     /// The packets that have not led to one in time, in the order of arrival.
     behind: VecDeque<QueuedPacket>,
-    /// Those that have. Each counts as having arrived with that one.
-    caught_up: VecDeque<QueuedPacket>,
-    /// The bytes that have been heard since it fell behind.
+    /// Those that have, each with the time at which that was seen.
+    caught_up: VecDeque<(Duration, QueuedPacket)>,
+    /// The bytes that have been heard and were not early, and those of them that came in time.
     heard: RangeSet,
+    in_time: RangeSet,
+    /// Its clock is in doubt until then. The wait begins with the first packet after a sign of a wrong clock, since a
+    /// silence clears nobody.
+    suspect_until: Duration,
+    /// When the last such sign arrived, unless a packet has arrived since.
+    sign_at: Option<Duration>,
+    /// The furthest byte that it had reached while in doubt. No overdue packet before that is believed.
+    suspect_end: u64,
+}
+
+impl Lane {
+    /// Notes a packet, and whether it is a sign of a wrong clock.
+    fn note(&mut self, arrival: Duration, is_sign: bool) {
+        self.sign_at = self.sign_at.max(is_sign.then_some(arrival));
+        if is_sign || self.sign_at.take_if(|it| *it < arrival).is_some() {
+            self.suspect_until = self.suspect_until.max(arrival + MAX_WAIT);
+        }
+        if arrival < self.suspect_until {
+            self.suspect_end = self.heard.ranges().last().map_or(0, |it| it.end);
+        }
+    }
+
+    fn leads_to_one_in_time(&self, bytes: Range<u64>) -> bool {
+        let run = self.heard.within(bytes.start..u64::MAX).next().filter(|it| it.start == bytes.start);
+        run.is_some_and(|run| self.in_time.within(bytes.end..run.end).next().is_some())
+    }
+
+    fn pop_expired(&mut self, now: Duration) -> Option<QueuedPacket> {
+        let has_expired = |since: Duration| since.saturating_add(MAX_WAIT) <= now;
+        while self.behind.front().is_some_and(|it| self.leads_to_one_in_time(it.span().range())) {
+            self.caught_up.extend(self.behind.pop_front().map(|it| (now, it)));
+        }
+        let Some((_, mut packet)) = self.caught_up.pop_front_if(|it| has_expired(it.0)) else {
+            return self.behind.pop_front_if(|it| has_expired(it.stamp.arrival));
+        };
+        packet.stamp.is_behind = packet.span().start < self.suspect_end;
+        Some(packet)
+    }
 }
 
 impl Backlog {
+    pub fn new(lanes: usize) -> Backlog {
+        Backlog { lanes: (0..lanes).map(|_| Lane::default()).collect(), sample_bytes: 0, memory_bytes: 0 }
+    }
+
     pub fn sample_bytes(&self) -> usize {
         self.sample_bytes
     }
@@ -47,43 +90,38 @@ impl Backlog {
     pub fn push(&mut self, stamp: Stamp, span: Span) {
         self.sample_bytes += span.bytes.len();
         self.memory_bytes += EarlyQueue::cost(span);
-        let lane = self.lanes.entry(span.lane).or_default();
-        lane.behind.push_back(QueuedPacket::new(Verdict::Place, stamp, span));
-        lane.heard.insert(span.range());
+        self.lanes[span.lane].behind.push_back(QueuedPacket::new(Verdict::Place, stamp, span));
     }
 
-    /// Notes a packet that is not early. If it is in time, those that lead up to it without a gap no longer count as
-    /// behind.
-    pub fn hear(&mut self, stamp: Stamp, span: Span) {
-        let Some(lane) = self.lanes.get_mut(&span.lane).filter(|it| !it.behind.is_empty()) else { return };
-        lane.heard.keep_last(MAX_RUNS);
-        lane.heard.insert(span.range());
-        let run = lane.heard.ranges().iter().find(|it| it.contains(&span.start));
-        let Some(run) = run.filter(|_| !stamp.is_behind).cloned() else { return };
-        lane.heard = RangeSet::default();
-        for mut packet in lane.behind.drain(..) {
-            let is_behind = !run.contains(&packet.span().start);
-            packet.stamp = Stamp { is_behind, arrival: stamp.arrival, ..packet.stamp };
-            lane.caught_up.push_back(packet);
+    pub fn hear_early(&mut self, stamp: Stamp, lane: usize) {
+        self.lanes[lane].note(stamp.arrival, true);
+    }
+
+    /// Notes a packet that is not early. `is_held` says whether the frames have the same bytes for its place.
+    pub fn hear(&mut self, stamp: Stamp, span: Span, is_held: impl FnOnce() -> bool) {
+        let lane = &mut self.lanes[span.lane];
+        let waiting = lane.caught_up.iter().map(|it| &it.1).chain(&lane.behind);
+        let is_copy = || is_held() || waiting.rev().take(MAX_COMPARED).any(|it| it.span() == span);
+        let is_second = lane.heard.within(span.range()).next().is_some() && !is_copy();
+        for runs in [&mut lane.heard].into_iter().chain((!stamp.is_behind).then_some(&mut lane.in_time)) {
+            runs.insert(span.range());
+            runs.keep_last(MAX_RUNS);
         }
+        lane.note(stamp.arrival, is_second);
     }
 
     pub fn remove_lane(&mut self, lane: usize) -> Vec<QueuedPacket> {
-        self.remove_while(|it| it.span().lane == lane)
+        self.remove(lane..lane + 1, Duration::MAX)
     }
 
+    /// Returns the packets that have waited long enough. Those that are believed no longer count as behind.
     pub fn remove_expired(&mut self, now: Duration) -> Vec<QueuedPacket> {
-        self.remove_while(|it| it.stamp.arrival + MAX_WAIT <= now)
+        self.remove(0..if self.memory_bytes > 0 { self.lanes.len() } else { 0 }, now)
     }
 
-    fn remove_while(&mut self, should_go: impl Fn(&QueuedPacket) -> bool) -> Vec<QueuedPacket> {
-        let mut removed = Vec::new();
-        self.lanes.retain(|_, Lane { behind, caught_up, .. }| {
-            for packets in [&mut *caught_up, &mut *behind] {
-                removed.extend(std::iter::from_fn(|| packets.pop_front_if(|it| should_go(it))));
-            }
-            !behind.is_empty() || !caught_up.is_empty()
-        });
+    fn remove(&mut self, lanes: Range<usize>, now: Duration) -> Vec<QueuedPacket> {
+        let lanes = self.lanes[lanes].iter_mut();
+        let removed = Vec::from_iter(lanes.flat_map(|it| std::iter::from_fn(|| it.pop_expired(now))));
         for span in removed.iter().map(QueuedPacket::span) {
             self.sample_bytes -= span.bytes.len();
             self.memory_bytes -= EarlyQueue::cost(span);

@@ -122,6 +122,11 @@ impl Frames {
         (0..self.lanes).flat_map(move |lane| self.spans(lane, bytes.clone()))
     }
 
+    /// Whether just these bytes have arrived for the span's place.
+    pub fn holds(&self, span: Span) -> bool {
+        span.split_by_frame(self.lane_bytes).all(|it| self.spans(it.lane, it.range()).next() == Some(it))
+    }
+
     /// Whether these bytes, which lie within one frame, have arrived in every lane.
     pub fn is_whole(&self, bytes: Range<u64>) -> bool {
         let frame = self.by_number.get(&(bytes.start / self.lane_bytes));

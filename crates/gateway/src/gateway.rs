@@ -142,7 +142,6 @@ impl Gateway {
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
         self.mark.advance(now);
-        window.raise_due(self.mark.due());
         window.expire_backlog(now);
         if !matches!(self.role, Role::Active { .. }) {
             window.release(if window.is_crowded() { self.stored.position() } else { self.stored.due() });
@@ -186,6 +185,7 @@ impl Gateway {
         reply: Reply,
         progress: Option<Progress>,
     ) {
+        self.window.note_front(now, reply.front.min(reply.reading.min_position));
         self.clock.handle_reply(asked_at, now, reply);
         self.window.review_early(|stamp| Some(self.clock.judge(self.now, stamp)));
         if self.role == Role::Standby && progress.is_none_or(|it| self.observe(now, it, reply.is_active_deaf))

@@ -15,6 +15,8 @@
 //! - **Complete.** A rightly stamped stretch that arrives within the wait is in the stream, if the buffer has room.
 //! - **Nothing from the future.** Once the array clock is set, no packet that is stamped more than the wait ahead of
 //!   its arrival is flagged as real.
+//! - **Nothing from the past.** Nor is one that is more than the wait behind both the clock and the other antennas,
+//!   unless a delay in the network explains all that its antenna sent around it.
 //! - **Live.** Output goes on while any digitiser sends.
 //!
 //! journal/gateway-that-does-not-guess.md has the reasons, and the designs that lost.

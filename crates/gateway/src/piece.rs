@@ -47,7 +47,7 @@ pub enum Misfit {
 }
 
 /// Consecutive bytes of one lane, which begin at byte `start` of it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Span<'a> {
     pub lane: usize,
     pub start: u64,

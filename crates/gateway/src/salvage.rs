@@ -32,6 +32,13 @@ pub enum Cause {
     Misread,
 }
 
+impl Cause {
+    /// Whether the samples' timestamp or layout may be wrong, so that they must not fill the holes of a dump.
+    pub fn is_doubted(self) -> bool {
+        matches!(self, Cause::Early | Cause::Behind | Cause::Conflicting | Cause::Misread)
+    }
+}
+
 /// Samples for the salvage file. They may be longer than a packet, but are no longer than a heap or a frame.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Salvaged {

@@ -29,10 +29,10 @@ pub(crate) struct Window {
     floor: u64,
     /// The end of the furthest sample that has been accepted.
     placed: u64,
-    /// For each lane, the end of the furthest packet that came while its place was open.
-    in_time: Vec<u64>,
-    /// Zeros have been due before this position, although an outage may have kept its frames open.
-    due: u64,
+    /// The position that the array has passed, by the packets that came in time and by the controller's replies. They
+    /// are apart because a reply may be far newer than the packets in the socket.
+    heard_front: Mark,
+    told_front: Option<Mark>,
     /// While the gateway is active, the positions that it has closed from the frames. They no longer change.
     sent: Option<RangeSet>,
     /// For each lane, the latest bytes that are known to be stored as real.
@@ -49,12 +49,12 @@ impl Window {
         Window {
             frames: Frames::new(settings.lanes(), settings.lane_bytes()),
             early: EarlyQueue::default(),
-            backlog: Backlog::default(),
+            backlog: Backlog::new(settings.lanes()),
             salvage: Salvage::new(settings.clone()),
             floor: first,
             placed: 0,
-            in_time: vec![0; settings.lanes()],
-            due: first,
+            heard_front: Mark::new(settings.wait, first),
+            told_front: None,
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
@@ -72,8 +72,17 @@ impl Window {
         self.placed
     }
 
-    pub fn raise_due(&mut self, position: u64) {
-        self.due = self.due.max(position);
+    /// Notes the array's front from a reply. The first is due at once, since the gateway has missed what lies before.
+    pub fn note_front(&mut self, now: Duration, front: u64) {
+        self.told_front.get_or_insert_with(|| Mark::new(self.settings.wait, front)).raise(now, front);
+    }
+
+    /// The position that the array is known to have passed a wait before `now`.
+    fn due(&mut self, now: Duration) -> u64 {
+        self.told_front.iter_mut().chain([&mut self.heard_front]).fold(0, |due, front| {
+            front.advance(now);
+            due.max(front.due())
+        })
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -111,10 +120,7 @@ impl Window {
     /// Does with a packet what the verdict says.
     pub fn admit(&mut self, verdict: Verdict, stamp: Stamp, span: Span) {
         if verdict != Verdict::Place {
-            // A clock that is ahead now may have been ahead when it stamped those.
-            for packet in self.backlog.remove_lane(span.lane) {
-                self.place(Stamp { is_behind: true, ..packet.stamp }, packet.span());
-            }
+            self.backlog.hear_early(stamp, span.lane);
         }
         match verdict {
             Verdict::Place => self.place_or_hold(stamp, span),
@@ -138,33 +144,57 @@ impl Window {
 
     /// Places or salvages the overdue packets that have waited long enough.
     pub fn expire_backlog(&mut self, now: Duration) {
-        self.backlog.remove_expired(now).iter().for_each(|it| self.place(it.stamp, it.span()));
+        self.due(now);
+        self.backlog.remove_expired(now).iter().for_each(|it| self.decide(it.stamp, it.span()));
     }
 
     fn place_or_hold(&mut self, stamp: Stamp, span: Span) {
+        let skipped = (span.start / self.settings.cell_bytes()).saturating_sub(self.placed) as f64;
         self.placed = self.placed.max(stamp.end);
-        self.backlog.hear(stamp, span);
-        // A later packet that came in time has cleared this one of doubt.
-        let stamp = Stamp { is_behind: stamp.is_behind && stamp.end > self.in_time[span.lane], ..stamp };
-        let is_overdue = stamp.end < self.due || stamp.end <= self.first_open();
-        if is_overdue && stamp.is_behind && self.has_room(EarlyQueue::cost(span)) {
+        self.backlog.hear(stamp, span, || self.frames.holds(span));
+        if !stamp.is_behind {
+            // A delayed array catches up step by step. A leap shows that we have missed what lies before.
+            if self
+                .settings
+                .sample_rate
+                .is_some_and(|it| skipped > it * self.settings.tolerance().as_secs_f64())
+            {
+                self.heard_front.rest_at(stamp.end);
+            }
+            self.heard_front.raise(stamp.arrival, stamp.end);
+        }
+        let is_overdue =
+            stamp.is_behind && (stamp.end < self.due(stamp.arrival) || stamp.end <= self.first_open());
+        if !is_overdue || self.is_taken(span) {
+            self.place(stamp, span);
+        } else if self.has_room(EarlyQueue::cost(span)) {
             self.backlog.push(stamp, span);
+        } else {
+            self.salvage.save(Cause::Behind, span);
+        }
+    }
+
+    fn decide(&mut self, stamp: Stamp, span: Span) {
+        if stamp.is_behind && !self.is_taken(span) {
+            self.salvage.save(Cause::Behind, span);
         } else {
             self.place(stamp, span);
         }
     }
 
+    /// Whether a span can only turn out to be a repeat, a conflict, or late for a place that is real.
+    fn is_taken(&self, span: Span) -> bool {
+        let held = self.frames.spans(span.lane, span.range()).map(|it| it.range());
+        let is_open = span.start >= self.first_open() * self.settings.cell_bytes();
+        self.real[span.lane].covers(span.range())
+            || if is_open { gaps(span.range(), held).next().is_none() } else { self.frames.holds(span) }
+    }
+
     fn place(&mut self, stamp: Stamp, span: Span) {
-        let is_doubted = stamp.is_behind;
-        // A frame that an outage has kept open takes stragglers, but nothing from a clock that may have slipped back.
-        let overdue_end = if is_doubted && stamp.end < self.due { self.due } else { 0 };
-        let (late, open) = span.split_at(self.first_open().max(overdue_end) * self.settings.cell_bytes());
+        let (late, open) = span.split_at(self.first_open() * self.settings.cell_bytes());
         let (mut is_repeat, mut new_bytes) = (late.bytes.is_empty() || self.is_repeat(late), 0);
         if !is_repeat {
-            self.salvage.save(if is_doubted { Cause::Behind } else { Cause::Late }, late);
-        }
-        if !open.bytes.is_empty() {
-            self.in_time[span.lane] = self.in_time[span.lane].max(stamp.end);
+            self.salvage.save(Cause::Late, late);
         }
         for part in open.split_by_frame(self.settings.lane_bytes()) {
             match self.write(part) {
@@ -182,11 +212,7 @@ impl Window {
     /// Whether a span for closed positions is a copy of what is held or stored there.
     fn is_repeat(&self, span: Span) -> bool {
         if span.start >= self.floor * self.settings.cell_bytes() {
-            return self
-                .frames
-                .spans(span.lane, span.range())
-                .next()
-                .is_some_and(|it| it.bytes == span.bytes);
+            return self.frames.holds(span);
         }
         // Released bytes cannot be compared. A standby that is a little slow hears such packets all the time.
         // The active gateway expects them only where a standby's copy overtook its own. Any others may be new
@@ -272,6 +298,7 @@ impl Window {
     }
 
     pub fn salvage_all(&mut self) {
+        self.expire_backlog(Duration::MAX);
         while self.evict(Cause::Stopped, 0) {}
     }
 

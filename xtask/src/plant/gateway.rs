@@ -55,6 +55,20 @@ const BUGS: &[Bug] = &[
         broken: "self.window.admit(Verdict::Place, stamp, span);",
     },
     Bug {
+        name: "overlook the signs of a wrong clock",
+        breaks: "nothing from the past",
+        file: "gateway/src/backlog.rs",
+        sound: "packet.span().start < self.suspect_end;",
+        broken: "self.suspect_end == u64::MAX;",
+    },
+    Bug {
+        name: "let a packet vouch across a gap",
+        breaks: "nothing from the past",
+        file: "gateway/src/backlog.rs",
+        sound: "bytes.end..run.end",
+        broken: "run.start..u64::MAX",
+    },
+    Bug {
         name: "stand still without a majority",
         breaks: "live",
         file: "array-clock/src/lib.rs",

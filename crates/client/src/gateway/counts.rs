@@ -47,9 +47,10 @@ impl Counts {
             Refusal::Malformed => &mut self.malformed_packets,
             Refusal::Unstamped | Refusal::Unnamed => &mut self.unstamped,
             Refusal::UnknownItems(_) | Refusal::TooManySenders => &mut self.unknown,
-            Refusal::Misdescribed(_) | Refusal::KnownMisdescribed(_) | Refusal::Undescribed => {
-                &mut self.misdescribed
-            }
+            Refusal::Misdescribed(_)
+            | Refusal::MisdescribedBy(..)
+            | Refusal::KnownMisdescribed(_)
+            | Refusal::Undescribed => &mut self.misdescribed,
             Refusal::Misfit(why) => {
                 self.last_misfit = Some(why.clone());
                 &mut self.misfit

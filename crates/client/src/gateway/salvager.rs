@@ -15,7 +15,7 @@ use retune_formats::Timestamp;
 use retune_formats::durable::sync_folder;
 use retune_formats::spead::Arrival;
 use retune_formats::spead::salvage::{Fragment, HEADER_BYTES, MAX_DATAGRAM_BYTES, RECORD_BYTES, Writer};
-use retune_gateway::{Cause, Salvaged, Settings};
+use retune_gateway::{Salvaged, Settings};
 use rustix::fs::{Access, access};
 
 use super::counts::SalvageCounts;
@@ -137,10 +137,7 @@ impl Salvager {
                 skipped_bytes: (offset % cell_bytes) as u64,
                 antennas: settings.heap_antennas as u64,
                 stream: self.file.options.stream,
-                is_doubted: matches!(
-                    salvaged.cause,
-                    Cause::Early | Cause::Behind | Cause::Conflicting | Cause::Misread
-                ),
+                is_doubted: salvaged.cause.is_doubted(),
                 bytes,
             };
             self.fragments += 1;

@@ -41,7 +41,7 @@ impl UnusableSenders {
             // A digitiser may send other news beside its samples.
             Refusal::UnknownItems(_) if is_digitiser => return,
             Refusal::Misfit(_) | Refusal::Malformed => (is_digitiser, ""),
-            Refusal::Misdescribed { .. } if is_digitiser => {
+            Refusal::Misdescribed(_) | Refusal::MisdescribedBy(..) if is_digitiser => {
                 (false, ", so its earlier samples may have been misread")
             }
             _ => (false, ""),

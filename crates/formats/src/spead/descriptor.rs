@@ -148,7 +148,7 @@ impl Description {
     }
 
     /// The size of a heap's samples if that is described, or else why the sender cannot be used.
-    pub fn check(&self) -> Result<Option<usize>, Refusal> {
+    pub fn check(&self) -> Result<Option<usize>, Fault> {
         self.timestamp.clone().transpose()?;
         self.antenna.clone().transpose()?;
         Ok(self.samples.clone().transpose()?.flatten())

@@ -182,8 +182,12 @@ impl Senders {
 
         let (named, is_described) =
             (antenna.as_ref().ok().copied().flatten(), description.describes_samples());
-        let described_bytes = description.check().inspect_err(|_| {
-            named.into_iter().for_each(|antenna| self.verdicts.add_antenna(arrival.sender, antenna))
+        let described_bytes = description.check().map_err(|fault| {
+            named.into_iter().for_each(|antenna| self.verdicts.add_antenna(arrival.sender, antenna));
+            match borrowed {
+                Some((describer, _)) => Refusal::MisdescribedBy(describer.sender, fault),
+                None => Refusal::Misdescribed(fault),
+            }
         })?;
         let timestamp = description.number(packet, TIMESTAMP);
         let sender =

@@ -65,6 +65,19 @@ impl Adversary {
         }
     }
 
+    /// Holds up some paths, while the clock on one of them may go wrong or be put right.
+    fn delay_paths(&mut self, world: &mut World) {
+        let (antennas, until) = (world.digitisers.len(), world.around.now + self.span().max(self.span()));
+        let antenna = self.dice.random_range(0..antennas);
+        let delayed =
+            self.pick(&[antenna..antenna + 1, antenna..antenna + 1, antenna..antennas, 0..antennas]);
+        world.digitisers[delayed].iter_mut().for_each(|it| it.delayed_until = until);
+        for _ in 0..self.dice.random_range(0..=2) {
+            world.digitisers[antenna].error = self.pick(&[0, 1, -1, -1]) * self.span();
+            world.run(self.span());
+        }
+    }
+
     fn attack_gateway(&mut self, world: &mut World) {
         let (index, now) = (self.dice.random_range(0..world.processes.len()), world.around.now);
         let (process, until) = (&mut world.processes[index], now + self.span());
@@ -107,7 +120,8 @@ impl Adversary {
         if world.around.controller.is_none() {
             world.elect_leader();
         }
-        world.digitisers.fill(Digitiser::default());
+        let delayed_until = world.digitisers.iter().map(|it| it.delayed_until).max().unwrap();
+        world.run(delayed_until - world.around.now).digitisers.fill(Digitiser::default());
         for process in &mut world.processes {
             (process.paused_until, process.deaf_until, process.isolated_until) = (0, 0, 0);
         }
@@ -145,14 +159,19 @@ fn demand_output(world: &mut World, invariant: &'static str) {
     }
 }
 
-fn run(seed: u64) -> Oracle {
+fn run(seed: u64, has_delays: bool) -> Oracle {
     let mut adversary = Adversary { dice: ChaCha8Rng::seed_from_u64(seed) };
     let mut world = World::new(adversary.setup(seed));
+    // Delays have dice of their own, so that each seed has the same other faults with them and without.
+    let mut delayer = Adversary { dice: ChaCha8Rng::seed_from_u64(seed.rotate_left(32) + 1) };
     for _ in 0..adversary.dice.random_range(3..=40) {
         match adversary.dice.random_range(0..8) {
             0..3 => adversary.attack_digitiser(&mut world),
             3..5 if !world.processes.is_empty() => adversary.attack_gateway(&mut world),
             _ => adversary.attack_surroundings(&mut world),
+        }
+        if has_delays && delayer.dice.random_bool(0.25) {
+            delayer.delay_paths(&mut world);
         }
         world.run(adversary.pick(&[0, 1, 7, 30, 60]));
     }
@@ -169,14 +188,23 @@ fn run(seed: u64) -> Oracle {
 
 #[test]
 fn no_seed_breaks_an_invariant() {
+    run_seeds(false);
+}
+
+#[test]
+fn no_seed_breaks_an_invariant_on_delayed_paths() {
+    run_seeds(true);
+}
+
+fn run_seeds(has_delays: bool) {
     let seeds = std::env::var("GATEWAY_SEEDS").map_or(USUAL_SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("a range, such as 0..50000");
         first.parse().unwrap()..end.parse().unwrap()
     });
     let (mut tally, mut failures) = (Tally::new(), vec![]);
     for seed in seeds.clone() {
-        let mut oracle =
-            std::panic::catch_unwind(|| run(seed)).unwrap_or_else(|_| panic!("seed {seed} panicked"));
+        let mut oracle = std::panic::catch_unwind(|| run(seed, has_delays))
+            .unwrap_or_else(|_| panic!("seed {seed} panicked"));
         if !oracle.is_outvoted && !oracle.is_misled {
             oracle.count("all premises held");
         }
@@ -206,6 +234,8 @@ fn no_seed_breaks_an_invariant() {
         "a reply took longer than the wait",
         "a standby supplied samples",
         "a standby took over",
+        "a wrong packet came before the array had passed it",
+        "a wrong packet came in time",
         "all premises held",
         "live",
         "stop heaps ended a stream",

@@ -2,6 +2,7 @@
 
 mod adversary;
 mod digitiser;
+mod evidence;
 mod oracle;
 mod pieces;
 mod process;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use retune_gateway::Cause;
 
 use crate::digitiser::{STRETCH, Samples, Tick, WAIT};
+use crate::evidence::Evidence;
 
 /// An antenna and a position.
 pub type Place = (usize, Tick);
@@ -26,6 +27,8 @@ pub struct Oracle {
     pub stream: HashMap<Place, Samples>,
     pub salvage: HashMap<Samples, Cause>,
     pub heard: HashSet<Samples>,
+    /// What each process has been given, by its id.
+    pub evidence: BTreeMap<usize, Evidence>,
     /// What was in the memory of a gateway that was killed.
     pub crashed: HashSet<Samples>,
     /// What was heard by a gateway that has stood by or been supplied. It cannot compare that with what is stored.
@@ -37,6 +40,8 @@ pub struct Oracle {
     /// The least by which each packet was stamped ahead of its arrival. Under an unset clock that counts as 0.
     leads: HashMap<Samples, Tick>,
     overflowed: HashSet<Place>,
+    /// The salvage that a dump would put into its holes.
+    mergeable: HashSet<Samples>,
     /// When each antenna was last heard to be behind, and to be ahead.
     suspects: [HashMap<usize, Tick>; 2],
 }
@@ -71,6 +76,9 @@ impl Oracle {
 
     pub fn save(&mut self, cause: Cause, samples: Samples) {
         self.salvage.insert(samples, cause);
+        if !cause.is_doubted() {
+            self.mergeable.insert(samples);
+        }
         if cause == Cause::Overflowed {
             self.overflowed.insert((samples.antenna, samples.label));
         }
@@ -111,6 +119,28 @@ impl Oracle {
             (Some(_), _) if self.heard_beside_peer.contains(samples) => "Covered".into(),
             _ if self.crashed.contains(samples) => "Crashed".into(),
             _ => "Lost".into(),
+        }
+    }
+
+    /// The wrongly stamped packets that the stream has as real, or that would fill its holes in a dump.
+    pub fn believed_wrongly(&self) -> Vec<Samples> {
+        let merged = self
+            .mergeable
+            .iter()
+            .filter(|it| it.label >= 0 && !self.stream.contains_key(&(it.antenna, it.label)));
+        let mut wrong =
+            Vec::from_iter(self.stream.values().chain(merged).filter(|it| it.label != it.taken).copied());
+        wrong.sort_by_key(|it| (it.taken, it.antenna));
+        wrong
+    }
+
+    /// To be called once no gateway is left.
+    pub fn judge_belief(&mut self) {
+        for samples in self.believed_wrongly() {
+            match self.evidence.values().find_map(|it| it.excuse(samples)) {
+                Some(excuse) => self.count(excuse),
+                None => self.demand("nothing from the past", false, (samples, self.fate(&samples))),
+            }
         }
     }
 

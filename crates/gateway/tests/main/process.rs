@@ -155,6 +155,8 @@ impl Process {
                 Packet::Stop { antenna } => self.gateway.handle_stop_heap(time(arrival), address(antenna)),
                 Packet::Samples(samples) => {
                     around.oracle.hear(samples, around.setup.behind + arrival, self.gateway.is_clock_set());
+                    let evidence = around.oracle.evidence.entry(self.id).or_default();
+                    evidence.note_packet(samples, arrival, around.setup.rate_factor);
                     if self.source.is_none() || self.gateway.counts().supplied_samples > 0 {
                         around.oracle.heard_beside_peer.insert(samples);
                     } else {
@@ -206,6 +208,7 @@ impl Process {
                     if now - asked_at > WAIT {
                         around.oracle.count("a reply took longer than the wait");
                     }
+                    around.oracle.evidence.entry(self.id).or_default().note_reply(asked_at, now, reply);
                     self.gateway.handle_reply(time(asked_at), time(now), reply, progress);
                 }
             }

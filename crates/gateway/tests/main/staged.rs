@@ -330,7 +330,7 @@ fn a_clock_that_is_put_right_during_an_outage_does_not_vouch_for_its_earlier_pac
     world.digitisers[0].error = -SECOND;
     world.run(2 * SECOND).digitisers[0].error = 0;
     world.run(4 * SECOND);
-    let oracle = finish(world, &["Behind", "Conflicting", "Late", "Stream"]);
+    let oracle = finish(world, &["Behind", "Conflicting", "Stream"]);
     for (samples, cause) in &oracle.salvage {
         assert!(*cause == Cause::Behind || oracle.stream.contains_key(&(0, samples.label)));
     }
@@ -414,4 +414,45 @@ fn overdue_packets_of_a_clock_that_is_ahead_stay_out_of_dumps_however_long_the_d
         let wrong = oracle.stream.values().chain(merged).filter(|it| it.label != it.taken).count();
         assert!(wrong as Tick <= 3 * WAIT, "{wrong} wrong packets were believed, {error} ticks ahead");
     }
+}
+
+#[test]
+fn a_clock_that_slips_back_does_not_fill_the_holes_that_its_antenna_left_earlier() {
+    for has_outage in [false, true] {
+        let mut world = four_antennas(has_outage);
+        world.silence([0], 2 * WAIT);
+        world.run(SECOND).digitisers[0].error = -SECOND;
+        world.run(5 * SECOND);
+        let oracle = world.finish();
+        assert_eq!(oracle.fate(&Samples { antenna: 0, label: 4 * SECOND, taken: 5 * SECOND }), "Behind");
+        assert_eq!(oracle.believed_wrongly(), []);
+    }
+}
+
+#[test]
+fn a_gateway_that_was_paused_or_deaf_does_not_believe_a_clock_that_is_behind() {
+    for (paused_until, deaf_until) in [(6 * SECOND, 0), (0, 6 * SECOND)] {
+        let mut world = four_antennas(false);
+        world.digitisers[3].error = -3 * WAIT;
+        let process = &mut world.run(SECOND).processes[0];
+        (process.paused_until, process.deaf_until) = (paused_until, deaf_until);
+        world.run(3 * SECOND);
+        let oracle = world.finish();
+        assert_eq!(
+            oracle.fate(&Samples { antenna: 3, label: 6 * SECOND - 3 * WAIT, taken: 6 * SECOND }),
+            "Behind"
+        );
+        assert!(oracle.stream.values().all(|it| it.label == it.taken));
+    }
+}
+
+#[test]
+fn reordering_does_not_let_a_clock_that_is_ahead_vouch_for_its_overdue_packets() {
+    let mut world = four_antennas(true);
+    (world.digitisers[0].error, world.digitisers[0].delayed_until) = (SECOND, 6 * SECOND);
+    world.network.jitter = 2;
+    world.run(6 * SECOND);
+    let oracle = world.finish();
+    assert_eq!(oracle.fate(&Samples { antenna: 0, label: 5 * SECOND, taken: 4 * SECOND }), "Behind");
+    assert!(oracle.believed_wrongly().iter().all(|it| it.label >= 6 * SECOND - WAIT - 2));
 }

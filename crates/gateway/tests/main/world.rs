@@ -245,6 +245,7 @@ impl World {
         let mut oracle = self.around.oracle;
         oracle.demand("a stop ends", self.processes.is_empty(), self.processes.len());
         oracle.judge_conservation();
+        oracle.judge_belief();
         oracle
     }
 }

@@ -1,0 +1,111 @@
+//! What one gateway has been given, and which wrong timestamps it could not have told from right ones.
+//!
+//! A packet that is stamped `e` too late and delayed by `d` arrives just as a right one does that is delayed by `d - e`.
+//! So a wrong timestamp may be believed in these cases, and in no other:
+//!
+//! 1. The gateway had not been told of a set array clock.
+//! 2. The packet came within the wait of its timestamp. Right ones that do so must be stored.
+//! 3. The array was not known to have passed its place a wait earlier, so all of it may have stalled or been delayed.
+//! 4. It looks delayed. Its antenna's packets run from it without a gap into one that came in time. Neither just
+//!    before it nor soon after that one did the antenna send an early packet, or a second content for a place.
+
+use std::collections::{BTreeMap, HashMap};
+
+use retune_array_clock::State;
+use retune_gateway::Reply;
+
+use crate::digitiser::*;
+
+/// How near a sign of a wrong clock must be to count. It is a little under the 0.4 s that the manual states.
+const SOON: Tick = 38;
+
+#[derive(Default)]
+pub struct Evidence {
+    packets: BTreeMap<usize, Vec<Heard>>,
+    /// The first content of each antenna and label, as when it was taken.
+    contents: HashMap<(usize, Tick), Tick>,
+    last_reply: Option<Reply>,
+    /// The last reading of the clock that holds for this gateway, with when it was asked for and when it came.
+    reading: Option<(Tick, Tick, Reply)>,
+    /// Times, each with a position that the array was then known to have passed.
+    passed: Vec<(Tick, Tick)>,
+}
+
+struct Heard {
+    samples: Samples,
+    arrival: Tick,
+    may_be_in_time: bool,
+    shows_wrong_clock: bool,
+}
+
+impl Evidence {
+    pub fn note_reply(&mut self, asked_at: Tick, now: Tick, reply: Reply) {
+        let previous = self.last_reply.replace(reply);
+        let is_counted = previous.is_some_and(|it| it.at.epoch == reply.at.epoch);
+        if self.packets.is_empty() || (is_counted && reply.reading.state != State::Unstarted) {
+            self.reading = Some((asked_at, now, reply));
+            let front = ticks(reply.front.min(reply.reading.min_position)) - 1;
+            // What was sent before a gateway started cannot be on its way to it.
+            self.passed
+                .extend(previous.map_or(Some(-FOR_EVER), |_| is_counted.then_some(now)).zip(Some(front)));
+        }
+    }
+
+    /// `rate` is the stated sample rate over the true one.
+    pub fn note_packet(&mut self, samples: Samples, arrival: Tick, rate: f64) {
+        let clock = self.reading.filter(|it| it.2.reading.state == State::Set && rate.is_finite());
+        let leads = clock.map(|(asked_at, answered_at, Reply { reading, .. })| {
+            let lead =
+                |position, at| samples.label + 1 - ticks(position) - ((arrival - at) as f64 * rate) as Tick;
+            [lead(reading.max_position, asked_at) - 2, lead(reading.min_position, answered_at) + 2]
+        });
+        let ([least, most], tolerance) =
+            (leads.unwrap_or([-FOR_EVER, FOR_EVER]), (WAIT as f64 * rate.min(1e3)) as Tick);
+        if -tolerance <= least && most <= tolerance {
+            self.passed.push((arrival, samples.label));
+        }
+        // An early packet has given its clock away already, and casts no doubt on the right one that comes later.
+        let place = self.contents.entry((samples.antenna, samples.label));
+        let has_place = samples.label >= 0 && most <= tolerance;
+        let is_second = has_place && *place.or_insert(samples.taken) != samples.taken;
+        self.packets.entry(samples.antenna).or_default().push(Heard {
+            samples,
+            arrival,
+            may_be_in_time: most >= -tolerance,
+            shows_wrong_clock: least > tolerance || is_second,
+        });
+    }
+
+    /// Which of the cases above lets the gateway believe these samples, if any does.
+    pub fn excuse(&self, samples: Samples) -> Option<&'static str> {
+        let packets = self.packets.get(&samples.antenna)?;
+        packets.iter().enumerate().filter(|(_, it)| it.samples == samples).find_map(|(index, heard)| {
+            if heard.may_be_in_time {
+                Some("a wrong packet came in time")
+            } else if !self
+                .passed
+                .iter()
+                .any(|&(at, end)| at + WAIT + 2 <= heard.arrival && end > samples.label + 1)
+            {
+                Some("a wrong packet came before the array had passed it")
+            } else {
+                looks_delayed(packets, index).then_some("a wrong packet looked delayed")
+            }
+        })
+    }
+}
+
+fn looks_delayed(packets: &[Heard], index: usize) -> bool {
+    let Heard { samples, arrival, .. } = packets[index];
+    let mut later = Vec::from_iter(packets.iter().filter(|it| it.samples.label > samples.label));
+    later.sort_by_key(|it| it.samples.label);
+    let mut last = samples.label;
+    let run =
+        later.iter().take_while(|it| it.samples.label <= std::mem::replace(&mut last, it.samples.label) + 1);
+    let caught_up_at = run.filter(|it| it.may_be_in_time).map(|it| it.arrival.max(arrival)).min();
+    caught_up_at.is_some_and(|caught_up_at| {
+        // The last packet before a silence counts too, however long ago it came.
+        let first = packets.partition_point(|it| it.arrival < arrival - SOON).saturating_sub(1);
+        !packets[first..].iter().any(|it| it.shows_wrong_clock && it.arrival <= caught_up_at + SOON)
+    })
+}
