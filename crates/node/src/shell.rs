@@ -180,7 +180,12 @@ impl Shell {
                 self.handle(event);
             }
             self.meter();
+            let tick = self.node.next_tick();
             self.links.deliver(from_network, &mut self.node);
+            if tick <= self.links.now() {
+                let links = self.links.open().map(|(link, traffic)| (link, traffic.received_bytes));
+                self.node.meter_senders(self.links.now(), links);
+            }
             while let Some(effect) = self.node.poll(self.links.now()) {
                 self.perform(effect);
             }

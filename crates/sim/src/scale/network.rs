@@ -30,6 +30,8 @@ struct Socket {
     is_open: bool,
     /// Of the last message on its way here.
     last_arrival: Time,
+    /// Of all that has been sent here.
+    bytes: u64,
 }
 
 struct Interface {
@@ -67,6 +69,11 @@ impl Network {
         ends
     }
 
+    /// How many bytes each link of a process has received. Whatever has been sent is taken to have begun to arrive.
+    pub fn received_bytes(&self, pid: Pid) -> impl Iterator<Item = (Link, u64)> {
+        self.interfaces[pid].ends.iter().map(|(&link, end)| (link, self.sockets[end.0].bytes))
+    }
+
     pub fn owner(&self, end: End) -> (Pid, Link) {
         (self.sockets[end.0].owner, self.sockets[end.0].link)
     }
@@ -80,7 +87,7 @@ impl Network {
         let first = self.sockets.len();
         for (owner, link) in [(from, link), (to, Link::Caller(first as u64))] {
             self.interfaces[owner].ends.insert(link, End(self.sockets.len()));
-            self.sockets.push(Socket { owner, link, is_open: true, last_arrival: Time::ZERO });
+            self.sockets.push(Socket { owner, link, is_open: true, last_arrival: Time::ZERO, bytes: 0 });
         }
         End(first)
     }
@@ -101,6 +108,7 @@ impl Network {
             let received = self.interfaces[self.sockets[end.peer().0].owner].receiving.serve(now, time);
             arrival = sent.max(received);
         }
+        self.sockets[end.peer().0].bytes += bytes as u64;
         let last = &mut self.sockets[end.peer().0].last_arrival;
         *last = (arrival + LATENCY).max(*last);
         *last

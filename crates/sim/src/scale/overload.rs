@@ -13,6 +13,8 @@ pub enum Overload {
     Leader(f64),
     /// The processors of all nodes do.
     Nodes(f64),
+    /// Each source gets a processor for a moment, only this often. With zero it always has one.
+    Sources(Duration),
     /// Every commit takes this long.
     Store(Duration),
     /// The input comes at so many times its rate.
@@ -34,11 +36,16 @@ impl FromStr for Overload {
         Ok(match kind {
             "leader" => Overload::Leader(number),
             "nodes" => Overload::Nodes(number),
+            "sources" => Overload::Sources(time),
             "store" => Overload::Store(time),
             "input" => Overload::Input(number),
             "reconnections" => Overload::Reconnections(time),
             "elections" => Overload::Elections(time),
-            _ => return Err("the kinds are leader, nodes, store, input, reconnections and elections".into()),
+            _ => {
+                return Err(
+                    "the kinds are leader, nodes, sources, store, input, reconnections and elections".into(),
+                );
+            }
         })
     }
 }
@@ -49,6 +56,11 @@ impl Cluster {
         match overload {
             Overload::Leader(speed) => self.set_speed(LEADER..LEADER + 1, speed),
             Overload::Nodes(speed) => self.set_speed(FIRST_NODE..FIRST_NODE + self.setup.nodes, speed),
+            Overload::Sources(period) => {
+                for &(pid, ..) in &self.feeds {
+                    self.processes[pid].scheduling_period = Some(period).filter(|it| !it.is_zero());
+                }
+            }
             Overload::Store(delay) => self.store.set_delay(delay),
             Overload::Input(times) => self.frames_per_second = self.setup.frames_per_second * times,
             Overload::Reconnections(_) | Overload::Elections(_) => {
@@ -62,6 +74,7 @@ impl Cluster {
         [
             Overload::Leader(1.0),
             Overload::Nodes(1.0),
+            Overload::Sources(Duration::ZERO),
             Overload::Store(Store::USUAL_DELAY),
             Overload::Input(1.0),
         ]

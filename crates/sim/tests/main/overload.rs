@@ -8,12 +8,11 @@ const SECOND: Duration = Duration::from_secs(1);
 const NODES: usize = 200;
 const FRAMES_PER_SECOND: f64 = 10.0;
 
-/// The small shape, on nodes that share a core among sixty.
-fn cluster(nodes: usize) -> Cluster {
-    let defines = [("antennas", "64"), ("channels", "256"), ("beams", "32")];
+/// The standard chain, on nodes that share a core among sixty.
+fn setup(nodes: usize, defines: [(&str, &str); 3]) -> Setup {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
     let loaded = retune_stages::load(path, defines.map(|(name, value)| (name.into(), value.into())));
-    let mut cluster = Cluster::start(Setup {
+    Setup {
         program: loaded.unwrap_or_else(|error| panic!("{}", error.render())).program,
         layout: "dealt".into(),
         frames_per_second: FRAMES_PER_SECOND,
@@ -24,7 +23,13 @@ fn cluster(nodes: usize) -> Cluster {
         consumers: 1,
         link_rate: 1e9,
         seed: 1,
-    });
+    }
+}
+
+/// The small shape.
+fn cluster(nodes: usize) -> Cluster {
+    let mut cluster =
+        Cluster::start(setup(nodes, [("antennas", "64"), ("channels", "256"), ("beams", "32")]));
     cluster.run(3 * SECOND);
     cluster
 }
@@ -50,6 +55,18 @@ fn starved_nodes_go_on_working_and_recover() {
     let overloaded = survive(&[Overload::Nodes(0.02)]);
     assert!(overloaded.last_delay > 15 * SECOND, "the nodes kept up");
     assert!(overloaded.frames >= 10, "retries took all of their time: {overloaded:?}");
+}
+
+#[test]
+fn sources_that_wait_for_a_processor_do_not_hold_each_other_up() {
+    let setup = setup(2, [("antennas", "512"), ("channels", "1024"), ("beams", "4")]);
+    let mut cluster = Cluster::start(Setup { sources: 171, cores_per_node: 8, shared_cores: None, ..setup });
+    cluster.run(2 * SECOND);
+    cluster.impose(Overload::Sources(SECOND / 5));
+    cluster.run(3 * SECOND);
+    let starved = cluster.run(5 * SECOND);
+    assert!(starved.worst_delay > SECOND / 2, "the sources never waited: {starved:?}");
+    assert!(starved.frames as f64 >= 0.9 * 5.0 * FRAMES_PER_SECOND, "{starved:?}");
 }
 
 #[test]

@@ -3,8 +3,11 @@
 //! A frame comes from all sources at once. Sent unasked, its blocks would share the link with those of younger
 //! frames, and overflow the switch's buffers. So only a few senders have a grant at any time. All else waits at its
 //! source, from where it can still go to another node.
+//!
+//! The window protects the link, so only senders that use the link count against it. One that waits for a processor
+//! keeps its grants, but gives its place to the next, and gets no more until its bytes move again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::limits::max_standing_requests;
@@ -15,88 +18,162 @@ use crate::{Link, Time};
 
 /// The bytes that may be in flight, from all senders and from one. A longer block counts as `SENDER_WINDOW`,
 /// since TCP keeps no more than about that of it in flight.
-const WINDOW: usize = 8 << 20;
+const WINDOW: usize = 16 << 20;
 const SENDER_WINDOW: usize = 1 << 20;
-/// A grant that has not been used by then leaves the window, so that a paused source holds nobody up for long.
+/// A sender is idle if its block has not begun to arrive so long after the grant, or has got no further for so long
+/// for each `SENDER_WINDOW` of it. A socket hands over the middle of a long message only in large stretches.
+const START_TIMEOUT: Duration = ms(10);
+const STALL_TIMEOUT: Duration = ms(150);
+/// Fewer bytes than this between two ticks may be only offers and pings.
+const MIN_PROGRESS_BYTES: u64 = 2 << 10;
+/// A grant that has not been used by then leaves the window and gives up its memory, even if its block trickles in.
 const GRANT_TIMEOUT: Duration = ms(1000);
 /// A sender's pings queue behind its block, so while that arrives it is told this often that we are there.
 const KEEP_ALIVE_INTERVAL: Duration = ms(40);
 
 pub(super) struct GrantQueue {
     senders: BTreeMap<Link, Sender>,
-    /// The oldest offer of each sender that has room in its window.
+    /// The oldest offer of each sender that may have another grant.
     next: BTreeSet<(Key, Link)>,
-    /// Of all grants: what they take of the window, and their length.
-    in_flight: usize,
-    granted_bytes: usize,
-    /// The offers and grants of all senders, and how many of them the node's memory allows.
-    blocks: usize,
+    total: Usage,
+    /// How many offers and grants the node's memory allows.
     max_blocks: usize,
+}
+
+/// What one sender takes, or all of them.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    blocks: usize,
+    offered_bytes: usize,
+    granted_bytes: usize,
+    window_bytes: usize,
+}
+
+impl Usage {
+    fn replace(&mut self, old: Usage, new: Usage) {
+        self.blocks = self.blocks + new.blocks - old.blocks;
+        self.offered_bytes = self.offered_bytes + new.offered_bytes - old.offered_bytes;
+        self.granted_bytes = self.granted_bytes + new.granted_bytes - old.granted_bytes;
+        self.window_bytes = self.window_bytes + new.window_bytes - old.window_bytes;
+    }
 }
 
 #[derive(Default)]
 struct Sender {
-    offers: BTreeMap<Key, Label>,
-    grants: BTreeMap<Key, (Label, Time)>,
-    /// Grants that have left the window. On a very slow link their blocks still come, and are all that it is timed by.
-    lapsed: BTreeMap<Key, (Label, Time)>,
+    /// In the order of their keys.
+    offers: VecDeque<Label>,
+    offered_bytes: usize,
+    /// Oldest first, each with when it was granted.
+    grants: VecDeque<(Label, Time)>,
+    /// How many of the first have timed out. On a very slow link their blocks still come, and are all that it is timed by.
+    lapsed: usize,
+    /// Of the others: their length, and what they take of the sender's window.
+    granted_bytes: usize,
+    in_flight: usize,
+    /// All that its link is known to have carried, and how much of that belongs to a block that has yet to end.
+    received_bytes: u64,
+    begun_bytes: u64,
+    /// When the block that it is sending last got further, if that has begun.
+    progressed: Option<Time>,
+    /// Since when its next block has been awaited.
+    awaited: Time,
+    is_idle: bool,
     last_told: Time,
 }
 
 impl Sender {
-    fn blocks(&self) -> usize {
-        self.offers.len() + self.grants.len() + self.lapsed.len()
-    }
-
-    fn in_flight(&self) -> usize {
-        self.grants.values().map(|(label, _)| label.len.min(SENDER_WINDOW)).sum()
-    }
-
-    fn granted_bytes(&self) -> usize {
-        self.grants.values().map(|(label, _)| label.len).sum()
+    fn usage(&self) -> Usage {
+        Usage {
+            blocks: self.offers.len() + self.grants.len(),
+            offered_bytes: self.offered_bytes,
+            granted_bytes: self.granted_bytes,
+            window_bytes: if self.is_idle { 0 } else { self.in_flight },
+        }
     }
 
     fn next(&self) -> Option<Key> {
-        self.offers.keys().next().copied().filter(|_| self.in_flight() < SENDER_WINDOW)
+        self.offers.front().filter(|_| !self.is_idle && self.in_flight < SENDER_WINDOW).map(|label| label.key)
+    }
+
+    /// Removes the offer or the grant under `key`, if it `is_meant`. Returns when it was granted, if it was.
+    fn remove(&mut self, key: Key, is_meant: impl Fn(Label) -> bool) -> Option<Time> {
+        if let Ok(index) = self.offers.binary_search_by_key(&key, |label| label.key)
+            && is_meant(self.offers[index])
+        {
+            self.offered_bytes -= self.offers.remove(index)?.len;
+        }
+        let index = self.grants.iter().position(|&(label, _)| label.key == key && is_meant(label))?;
+        let (label, granted) = self.grants.remove(index)?;
+        match index < self.lapsed {
+            true => self.lapsed -= 1,
+            false => self.release(label),
+        }
+        Some(granted)
+    }
+
+    fn release(&mut self, label: Label) {
+        self.granted_bytes -= label.len;
+        self.in_flight -= label.len.min(SENDER_WINDOW);
+        self.is_idle &= self.in_flight > 0;
+    }
+
+    fn meter(&mut self, now: Time, received_bytes: u64) {
+        let gained =
+            received_bytes.saturating_sub(std::mem::replace(&mut self.received_bytes, received_bytes));
+        if self.in_flight > 0 {
+            let windows = (self.granted_bytes / SENDER_WINDOW).max(1) as u32;
+            if gained >= MIN_PROGRESS_BYTES {
+                (self.progressed, self.begun_bytes) = (Some(now), self.begun_bytes + gained);
+            }
+            self.is_idle = now
+                >= self.progressed.map_or(self.awaited + START_TIMEOUT, |at| at + STALL_TIMEOUT * windows);
+        }
+    }
+
+    /// Lets old grants lapse. Returns whether it is to be told that we are still there.
+    fn tick(&mut self, now: Time) -> bool {
+        while let Some(&(label, _)) =
+            self.grants.get(self.lapsed).filter(|(_, at)| now >= *at + GRANT_TIMEOUT)
+        {
+            self.lapsed += 1;
+            self.release(label);
+        }
+        let may_be_sending = self.in_flight > 0 && (!self.is_idle || self.progressed.is_some());
+        let is_due = may_be_sending && now >= self.last_told + KEEP_ALIVE_INTERVAL;
+        if is_due {
+            self.last_told = now;
+        }
+        is_due
     }
 }
 
 impl GrantQueue {
     pub fn new(memory_bytes: u64) -> GrantQueue {
-        GrantQueue {
-            senders: BTreeMap::new(),
-            next: BTreeSet::new(),
-            in_flight: 0,
-            granted_bytes: 0,
-            blocks: 0,
-            max_blocks: max_standing_requests(memory_bytes),
-        }
+        let (senders, next, total) = Default::default();
+        GrantQueue { senders, next, total, max_blocks: max_standing_requests(memory_bytes) }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.senders.is_empty()
+        self.total.blocks == 0
     }
 
     /// Whether any block is on its way.
     pub fn is_receiving(&self) -> bool {
-        self.in_flight > 0
+        self.total.granted_bytes > 0
     }
 
-    /// Every change to a sender goes through here, which keeps the sums and the index true.
+    /// Every change to a sender's blocks goes through here, which keeps the sums and the index true.
     fn edit<T>(&mut self, link: Link, change: impl FnOnce(&mut Sender) -> T) -> T {
         let sender = self.senders.entry(link).or_default();
-        sender.next().map(|key| self.next.remove(&(key, link)));
-        self.in_flight -= sender.in_flight();
-        self.granted_bytes -= sender.granted_bytes();
-        self.blocks -= sender.blocks();
+        let (old_usage, old_next) = (sender.usage(), sender.next());
         let result = change(sender);
-        self.blocks += sender.blocks();
-        self.in_flight += sender.in_flight();
-        self.granted_bytes += sender.granted_bytes();
-        self.next.extend(sender.next().map(|key| (key, link)));
-        if sender.blocks() == 0 {
-            self.senders.remove(&link);
+        self.total.replace(old_usage, sender.usage());
+        if sender.next() != old_next {
+            old_next.map(|key| self.next.remove(&(key, link)));
+            self.next.extend(sender.next().map(|key| (key, link)));
         }
+        shrink(&mut sender.offers);
+        shrink(&mut sender.grants);
         result
     }
 
@@ -104,68 +181,94 @@ impl GrantQueue {
     ///
     /// Once all senders together have used up the node's allowance, each may still have one.
     pub fn offer(&mut self, link: Link, label: Label) -> bool {
-        let max_blocks = if self.blocks < self.max_blocks { MAX_OFFERS } else { 1 };
+        let max_blocks = if self.total.blocks < self.max_blocks { MAX_OFFERS } else { 1 };
         self.edit(link, |sender| {
-            sender.grants.remove(&label.key);
-            sender.lapsed.remove(&label.key);
-            let has_room = sender.blocks() < max_blocks;
-            has_room.then(|| sender.offers.insert(label.key, label)).is_some()
+            sender.remove(label.key, |_| true);
+            let has_room = sender.usage().blocks < max_blocks;
+            if has_room {
+                sender.offers.insert(sender.offers.partition_point(|it| it.key < label.key), label);
+                sender.offered_bytes += label.len;
+            }
+            has_room
         })
+    }
+
+    /// A body of `body_bytes` has come whole, so those bytes do not show that the sender has begun another.
+    pub fn note_arrival(&mut self, now: Time, link: Link, body_bytes: usize) {
+        if let Some(sender) = self.senders.get_mut(&link) {
+            sender.received_bytes +=
+                (body_bytes as u64).saturating_sub(std::mem::take(&mut sender.begun_bytes));
+            (sender.awaited, sender.progressed) = (now, None);
+            if sender.is_idle {
+                self.edit(link, |sender| sender.is_idle = false);
+            }
+        }
     }
 
     /// The block has come, or will not. Returns when it was granted, if it was.
     pub fn close(&mut self, link: Link, label: Label) -> Option<Time> {
-        self.edit(link, |sender| {
-            sender.offers.extract_if(label.key..=label.key, |_, offered| *offered == label).count();
-            let take = |grants: &mut BTreeMap<Key, (Label, Time)>| {
-                grants.extract_if(label.key..=label.key, |_, (granted, _)| *granted == label).next()
-            };
-            take(&mut sender.grants).or_else(|| take(&mut sender.lapsed)).map(|(_, (_, granted))| granted)
-        })
+        self.senders.get(&link).filter(|sender| sender.usage().blocks > 0)?;
+        self.edit(link, |sender| sender.remove(label.key, |it| it == label))
     }
 
     pub fn lost(&mut self, link: Link) {
         self.edit(link, |sender| *sender = Sender::default());
+        self.senders.remove(&link);
     }
 
     /// The next block to grant. `room` is how many bytes the disk's queue can still take, or `None` if it is empty.
     pub fn grant(&mut self, now: Time, room: Option<usize>) -> Option<(Link, Label)> {
-        let &(key, link) = self.next.first().filter(|_| self.in_flight < WINDOW)?;
-        let label = self.senders[&link].offers[&key];
-        if room.is_some_and(|room| self.granted_bytes + label.len > room) {
+        let &(_, link) = self.next.first().filter(|_| self.total.window_bytes < WINDOW)?;
+        let label = self.senders[&link].offers[0];
+        if room.is_some_and(|room| self.total.granted_bytes + label.len > room) {
             return None;
         }
         self.edit(link, |sender| {
-            sender.offers.remove(&key);
-            sender.grants.insert(key, (label, now));
+            if sender.in_flight == 0 {
+                (sender.awaited, sender.progressed) = (now, sender.progressed.filter(|_| sender.lapsed > 0));
+            }
+            sender.offers.pop_front();
+            sender.grants.push_back((label, now));
+            sender.offered_bytes -= label.len;
+            sender.granted_bytes += label.len;
+            sender.in_flight += label.len.min(SENDER_WINDOW);
             sender.last_told = now;
         });
         Some((link, label))
     }
 
+    /// Finds the senders that are idle, from the bytes that each link has carried so far.
+    pub fn meter(&mut self, now: Time, links: impl Iterator<Item = (Link, u64)>) {
+        for (link, received_bytes) in links {
+            match self.senders.get_mut(&link) {
+                Some(sender) if sender.in_flight == 0 => sender.meter(now, received_bytes),
+                Some(_) => self.edit(link, |sender| sender.meter(now, received_bytes)),
+                None => {}
+            }
+        }
+    }
+
     /// Lets old grants lapse. Returns the senders that are to be told that we are still there.
     pub fn tick(&mut self, now: Time) -> Vec<Link> {
-        let sending = self.senders.iter().filter(|(_, sender)| !sender.grants.is_empty());
-        let mut due: Vec<Link> = sending
-            .filter(|(_, it)| now >= it.last_told + KEEP_ALIVE_INTERVAL)
-            .map(|(&link, _)| link)
-            .collect();
-        due.retain(|&link| {
-            self.edit(link, |sender| {
-                sender.last_told = now;
-                let old = sender.grants.extract_if(.., |_, (_, granted)| now >= *granted + GRANT_TIMEOUT);
-                sender.lapsed.extend(old);
-                !sender.grants.is_empty()
-            })
-        });
+        let sending = self.senders.iter().filter(|(_, sender)| sender.in_flight > 0);
+        let mut due: Vec<Link> = sending.map(|(&link, _)| link).collect();
+        due.retain(|&link| self.edit(link, |sender| sender.tick(now)));
         due
     }
 
     /// The bytes of frames before `end` that are on offer or on their way.
     pub fn waiting_bytes(&self, end: u64) -> usize {
-        let before = ..Key::Input { frame: end, source: 0 };
-        let offers = self.senders.values().flat_map(|sender| sender.offers.range(before));
-        self.granted_bytes + offers.map(|(_, label)| label.len).sum::<usize>()
+        let end = Key::Input { frame: end, source: 0 };
+        let senders = self.senders.values().take(if self.total.offered_bytes > 0 { usize::MAX } else { 0 });
+        let offers = senders.flat_map(|sender| sender.offers.iter().take_while(|label| label.key < end));
+        self.total.granted_bytes + offers.map(|label| label.len).sum::<usize>()
+    }
+}
+
+/// Gives back the memory of a queue that is mostly empty, since only its entries are counted.
+fn shrink<T>(queue: &mut VecDeque<T>) {
+    if queue.capacity() > 4 * (queue.len() + 1) {
+        queue.shrink_to(2 * (queue.len() + 1));
     }
 }
 
@@ -193,21 +296,40 @@ mod tests {
     }
 
     #[test]
-    fn eight_senders_go_at_once_and_the_oldest_frame_first() {
-        let frame = |frame| (0..12).map(move |source| block(frame, source, 4 << 20));
+    fn sixteen_senders_go_at_once_and_the_oldest_frame_first() {
+        let frame = |frame| (0..20).map(move |source| block(frame, source, 4 << 20));
         let mut grant_queue = offered(frame(6).chain(frame(5)));
-        assert_eq!(grants(&mut grant_queue, ms(0)), Vec::from_iter(frame(5).take(8)));
+        assert_eq!(grants(&mut grant_queue, ms(0)), Vec::from_iter(frame(5).take(16)));
         let (link, label) = block(5, 0, 4 << 20);
         assert_eq!(grant_queue.close(link, label), Some(ms(0)));
-        assert_eq!(grants(&mut grant_queue, ms(0)), [block(5, 8, 4 << 20)]);
+        assert_eq!(grants(&mut grant_queue, ms(0)), [block(5, 16, 4 << 20)]);
     }
 
     #[test]
-    fn senders_that_never_send_hold_the_window_for_a_second() {
-        let mut grant_queue = offered((0..9).map(|source| block(0, source, 1 << 20)));
-        assert_eq!(grants(&mut grant_queue, ms(0)).len(), 8);
-        assert_eq!((grant_queue.tick(ms(900)).len(), grants(&mut grant_queue, ms(900)).len()), (8, 0));
+    fn senders_that_trickle_hold_the_window_for_a_second() {
+        let mut grant_queue = offered((0..17).map(|source| block(0, source, 1 << 20)));
+        assert_eq!(grants(&mut grant_queue, ms(0)).len(), 16);
+        assert_eq!((grant_queue.tick(ms(900)).len(), grants(&mut grant_queue, ms(900)).len()), (16, 0));
         assert_eq!((grant_queue.tick(ms(1000)).len(), grants(&mut grant_queue, ms(1000)).len()), (0, 1));
+    }
+
+    #[test]
+    fn only_senders_whose_bytes_move_count_against_the_window() {
+        let mut grant_queue = offered((0..64).map(|source| block(0, source, 1 << 20)));
+        let mut grants_after = |now, senders, bytes| {
+            let links =
+                (0..64).map(|source| (Link::Caller(source), if source < senders { bytes } else { 0 }));
+            grant_queue.meter(ms(now), links);
+            grants(&mut grant_queue, ms(now)).len()
+        };
+        assert_eq!([grants_after(0, 0, 0), grants_after(5, 0, 0)], [16, 0]);
+        assert_eq!(grants_after(20, 10, 10_000), 6, "six have not begun");
+        assert_eq!(grants_after(40, 22, 20_000), 0, "those count again");
+        assert_eq!(
+            [grants_after(100, 22, 20_000), grants_after(200, 22, 20_000)],
+            [0, 16],
+            "all have stalled"
+        );
     }
 
     #[test]
@@ -229,7 +351,7 @@ mod tests {
         let (link, label) = block(0, 100, 1);
         assert!(grant_queue.offer(link, label));
         (0..=100).for_each(|source| grant_queue.lost(Link::Caller(source)));
-        assert_eq!(grant_queue.blocks, 0);
+        assert_eq!(grant_queue.total.blocks, 0);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::{Incarnation, Link, Message, timeline};
 const UNSEEN_INCARNATIONS: u32 = 16;
 
 /// Blocks that wait for a slow disk are better left at their sources, from where they can go elsewhere.
-const MAX_WRITE_QUEUE: usize = 128 << 20;
+const MAX_WRITE_QUEUE: usize = 96 << 20;
 
 /// A recovery scan by an incarnation that the node has yet to hear of. The source often has that view first.
 pub(super) struct EarlyScan {
@@ -147,7 +147,10 @@ impl Storage {
     }
 
     pub fn grant(&mut self, cx: &mut Context, room: usize) {
-        let free = (room / 2).min(MAX_WRITE_QUEUE).saturating_sub(self.block_index.writing_bytes);
+        let free = match self.block_index.writing_bytes {
+            MAX_WRITE_QUEUE.. => 0,
+            writing_bytes => (room / 2).saturating_sub(writing_bytes),
+        };
         loop {
             let is_empty = self.block_index.writing_bytes == 0 && !self.grant_queue.is_receiving();
             let Some((link, label)) = self.grant_queue.grant(cx.agent.now, Some(free).filter(|_| !is_empty))
@@ -161,8 +164,9 @@ impl Storage {
         cx.load.set_busy(cx.agent.now, self.grant_queue.is_receiving(), self.block_index.writing_bytes > 0);
     }
 
-    pub(super) fn received(&mut self, cx: &mut Context, from: Link, label: Label) {
+    pub(super) fn received(&mut self, cx: &mut Context, from: Link, label: Label, body_bytes: usize) {
         timeline::block(label, "received");
+        self.grant_queue.note_arrival(cx.agent.now, from, body_bytes);
         if let Some(granted) = self.grant_queue.close(from, label) {
             cx.meter_arrival(label, granted);
         } else if cx.is_current(label.run) {

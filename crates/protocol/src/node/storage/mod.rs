@@ -54,7 +54,7 @@ use crate::model::block::{Item, Key, Label, Refusal, SourceId};
 use crate::model::frames::largest_block_bytes;
 use crate::model::view::{Profile, RunId, View};
 use crate::wire::report::{ClientReport, NodeReport};
-use crate::{Footprint, Incarnation, Link, Message, ReceiptKey};
+use crate::{Footprint, Incarnation, Link, Message, ReceiptKey, Time};
 
 pub(super) struct Storage {
     block_index: BlockIndex,
@@ -144,6 +144,11 @@ impl Storage {
     /// The bytes that senders have offered and have yet to deliver, of the frames before `frame`.
     pub fn waiting_bytes(&self, frame: u64) -> usize {
         self.grant_queue.waiting_bytes(frame)
+    }
+
+    /// See [`GrantQueue::meter`].
+    pub fn meter_senders(&mut self, now: Time, links: impl Iterator<Item = (Link, u64)>) {
+        self.grant_queue.meter(now, links);
     }
 
     /// The memory that reads under way will take, apart from those for fetches, which have limits of their own.
@@ -244,7 +249,7 @@ impl Storage {
             ),
             (Message::Acknowledged { label, receipts }, _) => self.acknowledged(cx, link, label, receipts),
             (Message::Put(item), _) => {
-                self.received(cx, link, item.label);
+                self.received(cx, link, item.label, body.len());
                 self.put(cx, room, Some(link), item, is_intact(item.label.body_crc), body);
             }
             (Message::Fetched(item), Link::Node(_)) => {
