@@ -46,6 +46,8 @@ impl Quota {
 
 /// Of one message. A larger value is asked for in parts.
 pub const MAX_BODY_BYTES: usize = 1024 * MIB;
+/// Of an answer that is offered first, and sent as its receiver grants each.
+pub const MAX_ANSWER_PARTS: usize = 1024;
 /// A client's link is not read while more than this of replies waits for it, so it cannot ask faster than it listens.
 pub const MAX_UNREAD_REPLY_BYTES: usize = 64 * KIB;
 /// How long a message may keep others waiting for memory before it has to make way.

@@ -158,7 +158,9 @@ impl Agent {
     pub fn receive(&mut self, now: Time, link: Link, message: Message) -> Option<Message> {
         self.advance(now);
         match (link, &message, self.me) {
-            (Link::Node(_), Message::Answer { id, .. }, None) => self.peers.note_traffic(self.now, Some(*id)),
+            (Link::Node(_), Message::Answer { id, .. } | Message::AnswerPart { id, .. }, None) => {
+                self.peers.note_traffic(self.now, Some(*id))
+            }
             (Link::Node(node), Message::Pong { .. }, _) => self.peers.downlink.note_pong(node),
             _ => {}
         }

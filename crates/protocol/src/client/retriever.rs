@@ -12,7 +12,7 @@ use retune_compiler::NodeId;
 use retune_graph::{Name, Part, Writer, assemble};
 
 use crate::agent::Agent;
-use crate::agent::pull::Puller;
+use crate::agent::pull::{Answered, Puller};
 use crate::client::Client;
 use crate::failure::{Failure, check_run};
 use crate::machine::ms;
@@ -142,17 +142,17 @@ impl Client for Retriever {
 
     fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
         match message {
-            Message::Answer { id, crc, .. } => {
-                if let Some((ticket, value)) =
-                    self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body)
-                {
-                    self.stretches.entry(ticket).and_modify(|(_, parts)| parts.push(value.open()));
-                }
-            }
             Message::Fetched(item) if item.label.describes(&body) => {
                 self.chunks.entry(item.label.key).and_modify(|chunk| *chunk = Chunk::Here(body));
             }
-            _ => {}
+            message => {
+                let sum = Some(checksum(&body));
+                if let Some(Answered { tag, value, .. }) =
+                    self.puller.answer(&mut self.agent, node, message, body, sum)
+                {
+                    self.stretches.entry(tag).and_modify(|(_, parts)| parts.push(value.open()));
+                }
+            }
         }
     }
 
@@ -161,6 +161,7 @@ impl Client for Retriever {
     }
 
     fn act(&mut self) {
+        self.puller.grant(&mut self.agent);
         if self.agent.out.is_empty() {
             self.fetch_chunks();
         }

@@ -44,6 +44,11 @@ impl Message {
         use Message::*;
         match self {
             Ping { .. } | Pong { .. } | Tell { .. } | Cancel { .. } | Answer { .. } | Follow { .. } => Ok(()),
+            AnswerOffer(offer) => {
+                at_most("the length of an answer", offer.len, MAX_BODY_BYTES)?;
+                at_most("the parts of an answer", offer.parts, MAX_ANSWER_PARTS.min(offer.len))
+            }
+            AnswerGrant { .. } | AnswerPart { .. } => Ok(()),
             Bid(bid) => check_duration(bid.left.unwrap_or_default()),
             Dealt { batch, .. } => batch.frames().try_for_each(check_frame),
             Load(load) => [load.link, load.disk, load.processor].into_iter().try_for_each(|station| {

@@ -1,5 +1,6 @@
 //! Everything that is said on the wire. Bulk bytes travel beside a message, as its body.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use retune_compiler::{NodeId, TaskId};
@@ -32,7 +33,7 @@ pub enum Via {
     Job(Job),
 }
 
-/// A request for a value. It stands until it is answered or cancelled, and is the only credit there is.
+/// A request for a value. It stands until it is answered or cancelled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ValueRequest {
     /// Unique on its link. Sending it again changes `ahead`.
@@ -46,15 +47,34 @@ pub struct ValueRequest {
     pub ahead: Nodes,
     /// A subscriber does not say, since the position that it asks for shows whether it trails.
     pub urgency: Option<Urgency>,
+    /// Another node's answer may be on its way, so this one is to be offered first, however small it is.
+    pub is_repeat: bool,
 }
 
-/// Who waits for a value. All that is needed to make it inherits this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A node has the answer to a request, and sends each part of it once that is granted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AnswerOffer {
+    pub id: u64,
+    pub len: usize,
+    pub parts: usize,
+    pub crc: u32,
+    pub epoch: Option<Epoch>,
+}
+
+impl AnswerOffer {
+    /// The bytes of one part. All are of about the same length.
+    pub fn part(&self, part: usize) -> Range<usize> {
+        self.len * part / self.parts..self.len * (part + 1) / self.parts
+    }
+}
+
+/// Who waits for a value. All that is needed to make it inherits this. Smaller is more urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
-    /// A snapshot, or a subscriber that trails.
-    Replay,
     /// Live output, however far back the value lies.
     Live,
+    /// A snapshot, or a subscriber that trails.
+    Replay,
     /// Nobody but callers that only look.
     Watch,
 }
@@ -99,7 +119,7 @@ pub enum Message {
     Cancel {
         id: u64,
     },
-    /// The body is the value.
+    /// The body is the value. A large one is offered instead.
     Answer {
         id: u64,
         crc: u32,
@@ -259,6 +279,18 @@ pub enum Message {
         label: Label,
         vote: Option<Vote>,
     },
+
+    // Answers that wait for their receiver's grants.
+    AnswerOffer(AnswerOffer),
+    AnswerGrant {
+        id: u64,
+        part: usize,
+    },
+    /// The body is that part of the value.
+    AnswerPart {
+        id: u64,
+        part: usize,
+    },
 }
 
 impl Message {
@@ -275,6 +307,7 @@ impl Message {
             | Follow { .. }
             | ValueRequest(_)
             | Cancel { .. }
+            | AnswerGrant { .. }
             | Fetch { .. }
             | Receiving => Right::Watch,
             Watch { report: ClientReport::Nothing, .. } => Right::Watch,

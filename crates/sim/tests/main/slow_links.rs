@@ -81,5 +81,6 @@ fn a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over() {
         Scenario { faults: vec![(When::After(Duration::ZERO), slow)], ..scenario }
     });
     let (mean, stream) = (tally.simulated / SEEDS, period * FRAMES as u32);
-    retune_sim::open_bug("C38", || assert!(mean < stream * 12 / 10, "{mean:?} for a stream of {stream:?}"));
+    eprintln!("{mean:?}");
+    assert!(mean < stream * 12 / 10, "{mean:?} for a stream of {stream:?}");
 }

@@ -3,6 +3,7 @@
 //! Stragglers, crashes and switches all come down to asking someone else for the same name.
 
 mod pending_request;
+mod transfers;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use retune_graph::{Name, StreamId};
 use retune_packing::is_sound;
 
 use self::pending_request::PendingRequest;
+use self::transfers::{Assembled, Rank, Transfers};
 use crate::agent::{Agent, News};
 use crate::estimate::{Lateness, SLACK};
 use crate::machine::ms;
@@ -24,7 +26,7 @@ use crate::model::view::CANDIDATES;
 use crate::settings::MAX_ITEMS_PER_TICK;
 use crate::token_bucket::TokenBucket;
 use crate::wire::report::Waiting;
-use crate::{PackedValue, Time, Via};
+use crate::{Epoch, Link, Message, PackedValue, Time, Urgency, Via};
 
 /// With no neighbours to compare it with, an answer is late after this long.
 const LONGEST_TIMEOUT: Duration = ms(2000);
@@ -39,6 +41,13 @@ const HEDGE_BURST: Duration = Duration::from_secs(388);
 const MAX_OVERFLOWS: usize = CANDIDATES + 1;
 const OVERFLOW_MEMORY: Duration = ms(2000);
 
+/// A value that was asked for under `tag`, with the plan that made it.
+pub(crate) struct Answered<T> {
+    pub tag: T,
+    pub value: PackedValue,
+    pub epoch: Option<Epoch>,
+}
+
 /// `T` tags the asks that belong together.
 pub(crate) struct Puller<T> {
     requests: BTreeMap<u64, PendingRequest<T>>,
@@ -51,6 +60,7 @@ pub(crate) struct Puller<T> {
     /// Where input has lately been found that its candidates had no room for, and when. More of it will lie there, and
     /// a search for each block in turn would be slower than the stream.
     overflows: BTreeMap<NodeId, Time>,
+    transfers: Transfers,
     next_id: u64,
     /// Limits hedged requests. It fills with answers and not with time, so hedging cannot amplify an overload.
     hedge_budget: TokenBucket,
@@ -88,6 +98,7 @@ impl<T: Copy + Ord> Puller<T> {
             stale: Vec::new(),
             undealt: BTreeSet::new(),
             overflows: BTreeMap::new(),
+            transfers: Transfers::default(),
             next_id: 0,
             hedge_budget: TokenBucket::new(HEDGE_RATE, HEDGE_BURST),
             answer_clock: Time::ZERO,
@@ -151,6 +162,7 @@ impl<T: Copy + Ord> Puller<T> {
     fn remove(&mut self, id: u64) -> PendingRequest<T> {
         let request = self.requests.remove(&id).expect("only asks that exist are removed");
         self.by_tag.remove(&(request.tag, id));
+        self.transfers.close(id);
         request.route.undealt.map(|frame| self.undealt.remove(&(frame, id)));
         self.queues
             .entry(queue_of(&request.route))
@@ -177,21 +189,60 @@ impl<T: Copy + Ord> Puller<T> {
         *self = Puller { next_id: self.next_id, ..Puller::new() };
     }
 
-    /// Returns the value unless it is a repeat or damaged.
+    /// Grants the offered answers that the link has room for. Call after each batch of messages.
+    pub fn grant(&mut self, agent: &mut Agent) {
+        self.transfers.grant(agent);
+    }
+
+    /// While input is behind, answers leave most of the link to it.
+    pub fn yield_to_input(&mut self, is_input_behind: bool) {
+        self.transfers.yield_to_input(is_input_behind);
+    }
+
+    /// Takes an answer, or the offer or a part of one. Returns the value once it is whole, unless it is a repeat or
+    /// damaged. `sum` is the checksum of a body that came from elsewhere.
     pub fn answer(
         &mut self,
         agent: &mut Agent,
         from: NodeId,
-        id: u64,
-        is_intact: bool,
+        message: Message,
         body: Bytes,
-    ) -> Option<(T, PackedValue)> {
+        sum: Option<u32>,
+    ) -> Option<Answered<T>> {
+        let (id, epoch, is_intact, body) = match message {
+            Message::Answer { id, crc, epoch } => {
+                self.requests.get_mut(&id)?.forget(from);
+                (id, epoch, sum.is_none_or(|sum| sum == crc), body)
+            }
+            Message::AnswerPart { id, part } => {
+                let Assembled { offer, body, checksum } =
+                    self.transfers.receive(from, id, part, body, sum?)?;
+                // Otherwise it may keep parts that others have sent, until it is told to cancel.
+                if offer.parts == 1 {
+                    self.requests.get_mut(&id)?.forget(from);
+                }
+                (id, offer.epoch, checksum == offer.crc, body)
+            }
+            Message::AnswerOffer(offer) => {
+                match self.requests.get(&offer.id) {
+                    Some(request) => {
+                        let urgency = request.urgency(agent).unwrap_or(Urgency::Live);
+                        let position = request.position(agent).unwrap_or_default();
+                        self.transfers.offer(from, offer, Rank { urgency, position });
+                    }
+                    // A request that was sent again may have crossed its answer, and then was never cancelled.
+                    None => agent.send(Link::Node(from), Message::Cancel { id: offer.id }),
+                }
+                return None;
+            }
+            _ => return None,
+        };
         let request = self.requests.get_mut(&id)?;
-        request.forget(from);
         let len = agent.resolved.run.as_ref()?.graph.bytes(&request.route.name);
         if !is_intact || !is_sound(&body, len) {
             tracing::warn!(node = agent.view().roster.name(from), "an answer arrived damaged");
-            request.send(agent);
+            self.transfers.close(id);
+            request.restart(agent);
             return None;
         }
         let request = self.remove(id);
@@ -205,7 +256,7 @@ impl<T: Copy + Ord> Puller<T> {
         queue.just_answered = queue.just_answered.max(Some(first));
         queue.lateness.record(request.overtaken.map_or(Duration::ZERO, |since| agent.now - since));
         self.answer_clock += Duration::from_secs(1);
-        Some((request.tag, PackedValue { name: request.route.name, len, body }))
+        Some(Answered { tag: request.tag, value: PackedValue { name: request.route.name, len, body }, epoch })
     }
 
     fn found_overflow(&mut self, agent: &mut Agent, node: NodeId) {
@@ -221,6 +272,9 @@ impl<T: Copy + Ord> Puller<T> {
     }
 
     pub fn hear(&mut self, agent: &mut Agent, news: &News) {
+        if let News::Lost(node) = *news {
+            self.transfers.lose(node);
+        }
         match *news {
             News::Lost(node) | News::Back(node) | News::Silent(node) => {
                 for request in self.requests.values_mut().filter(|request| request.nodes().contains(&node)) {
@@ -281,6 +335,7 @@ impl<T: Copy + Ord> Puller<T> {
     /// Looks only at asks that should have been answered by now. The rest stand ahead of the data.
     pub fn tick(&mut self, agent: &mut Agent) {
         self.reroute(agent);
+        self.transfers.tick(agent);
         let (now, has_controller) = (agent.now, agent.has_controller());
         self.overflows.retain(|_, found| now < *found + OVERFLOW_MEMORY);
         for queue in self.queues.values_mut() {
@@ -323,6 +378,7 @@ impl<T: Copy + Ord> Puller<T> {
                 } else if let Some(Via::Block(Key::Input { frame, .. })) = request.route.via
                     && exists
                     && request.is_overdue(now)
+                    && self.transfers.senders(id).all(|node| agent.peers.is_silent(node))
                 {
                     request.search(agent, frame);
                 }

@@ -62,6 +62,10 @@ impl<T> PendingRequest<T> {
         (name.stream.0 < graph.streams.len()).then(|| graph.position_of(name.stream, name.tokens.start))
     }
 
+    pub fn urgency(&self, agent: &Agent) -> Option<Urgency> {
+        if agent.is_viewer { Some(Urgency::Watch) } else { agent.me.and(self.origin.urgency()) }
+    }
+
     /// Whoever stands in for a task with state must first do all since the snapshot, and so must those that it asks.
     pub fn is_costly(&self, run: &ResolvedRun) -> bool {
         let Some(Via::Job(job)) = self.route.via else { return false };
@@ -163,6 +167,7 @@ impl<T> PendingRequest<T> {
         }
         let answering: Nodes =
             self.nodes.iter().skip(self.given_up).copied().filter(|&node| !is_out(node)).collect();
+        let is_repeat = self.nodes[..self.given_up].iter().any(|&node| !agent.peers.is_lost(node));
         for (rank, &node) in self.nodes.iter().enumerate().take(self.given_up + self.width) {
             // A faulty deal can name a node twice. Told two things in turn, it would be sent requests without end.
             if self.nodes[..rank].contains(&node) {
@@ -181,17 +186,31 @@ impl<T> PendingRequest<T> {
             }
             self.sent.retain(|(other, _)| *other != node);
             self.sent.push(told);
-            let urgency =
-                if agent.is_viewer { Some(Urgency::Watch) } else { agent.me.and(self.origin.urgency()) };
+            let urgency = self.urgency(agent);
             let name = self.route.name.clone();
-            let want =
-                ValueRequest { id: self.id, run, routing: agent.view().routing(), name, via, ahead, urgency };
+            let want = ValueRequest {
+                id: self.id,
+                run,
+                routing: agent.view().routing(),
+                name,
+                via,
+                ahead,
+                urgency,
+                is_repeat,
+            };
             agent.send(Link::Node(node), Message::ValueRequest(want));
         }
     }
 
     pub fn forget(&mut self, node: NodeId) {
         self.sent.retain(|(other, _)| *other != node);
+    }
+
+    /// Has every node drop what it has offered, and answer anew.
+    pub fn restart(&mut self, agent: &mut Agent) {
+        self.cancel(agent);
+        self.sent.clear();
+        self.send(agent);
     }
 
     pub fn cancel(&self, agent: &mut Agent) {

@@ -15,7 +15,7 @@ use retune_graph::{Fault, Graph, Name, Part, Position, Region, Slice, StreamId};
 use self::assembly::Assembly;
 use self::cutover::Cutover;
 use self::scouts::{Scouts, split_axes};
-use crate::agent::pull::Puller;
+use crate::agent::pull::{Answered, Puller};
 use crate::agent::{Agent, DEALER_TIMEOUT, News};
 use crate::client::Client;
 use crate::failure::{Failure, check_run, find_endpoint, granted};
@@ -526,9 +526,9 @@ impl Client for Consumer {
     }
 
     fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
-        if let Message::Answer { id, crc, epoch } = message
-            && let Some((tag, value)) =
-                self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body)
+        let sum = Some(checksum(&body));
+        if let Some(Answered { tag, value, epoch }) =
+            self.puller.answer(&mut self.agent, node, message, body, sum)
         {
             self.accept(tag, value.open(), epoch.unwrap_or(Epoch(0)));
         }
@@ -543,6 +543,7 @@ impl Client for Consumer {
     }
 
     fn act(&mut self) {
+        self.puller.grant(&mut self.agent);
         if self.agent.out.is_empty()
             && self.failure.is_none()
             && let Err(failure) = self.advance()

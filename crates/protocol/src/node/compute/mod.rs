@@ -15,6 +15,7 @@ mod answers;
 mod kernels;
 mod lookahead;
 mod memory;
+mod offers;
 mod pins;
 mod results;
 mod serve;
@@ -32,8 +33,9 @@ use retune_compiler::{Compiled, NodeId};
 
 use self::kernels::Kernels;
 use self::lookahead::Lookahead;
+use self::offers::Offers;
 use self::results::Results;
-use self::serve::Demand;
+use self::serve::{Asker, Demand};
 use self::snapshots::Snapshots;
 use self::spill::Spill;
 use self::tables::Tables;
@@ -42,14 +44,20 @@ pub use self::work::Priority;
 use self::work::{Input, Tag, Work};
 use super::storage::Storage;
 use super::{Context, Effect, Outcome};
+use crate::agent::pull::Answered;
 use crate::agent::{Agent, News};
 use crate::model::block::{Hash, Key};
 use crate::model::view::{Profile, View};
+use crate::settings::ANSWER_PART_BYTES;
 use crate::wire::report::{Meters, NodeReport, Station};
-use crate::{Bid, Link, Net, Time};
+use crate::{Bid, Link, Message, Net, Time};
+
+/// Input is behind once more than a frame waits for the link, and more than this.
+const MIN_INPUT_BACKLOG: usize = 8 << 20;
 
 pub(super) struct Compute {
     demand: Demand,
+    offers: Offers,
     work: Work,
     results: Results,
     spill: Spill,
@@ -64,6 +72,7 @@ impl Compute {
     pub fn new(profile: &Profile) -> Compute {
         Compute {
             demand: Demand::default(),
+            offers: Offers::new(ANSWER_PART_BYTES),
             work: Work::new(profile.cores),
             results: Results::new(profile.footprint),
             spill: Spill::new(profile),
@@ -73,6 +82,10 @@ impl Compute {
             lookahead: Lookahead::default(),
             unread: UnreadState::default(),
         }
+    }
+
+    pub fn with_answer_parts_of(self, bytes: usize) -> Compute {
+        Compute { offers: Offers::new(bytes), ..self }
     }
 
     pub fn standing_requests(&self) -> usize {
@@ -109,21 +122,30 @@ impl Compute {
         self.work.processor.meter(meters, storage.disk().written_bytes, cx.frame_bytes());
     }
 
-    /// A node has answered our request `id`.
+    /// An asker has granted a part of an answer that we offered.
+    pub fn send_part(&mut self, cx: &mut Context, asker: Asker, part: usize) {
+        self.offers.send_part(cx, asker, part);
+    }
+
+    pub fn grant_answers(&mut self, agent: &mut Agent) {
+        self.work.puller.grant(agent);
+    }
+
+    /// A node has sent the answer to one of our requests, or the offer or a part of it.
     pub fn answered(
         &mut self,
         cx: &mut Context,
         storage: &mut Storage,
         from: NodeId,
-        id: u64,
-        is_intact: bool,
+        message: Message,
         body: Bytes,
+        sum: Option<u32>,
     ) {
-        match self.work.puller.answer(&mut cx.agent, from, id, is_intact, body) {
-            Some((Tag::Snapshot(key), value)) => {
+        match self.work.puller.answer(&mut cx.agent, from, message, body, sum) {
+            Some(Answered { tag: Tag::Snapshot(key), value, .. }) => {
                 self.snapshots.arrived(&cx.agent, &self.work.puller, storage, key, value.open())
             }
-            Some((tag, value)) => {
+            Some(Answered { tag, value, .. }) => {
                 let value = value.within(|excess| self.work.bytes() + excess <= self.room_for_tasks(cx));
                 self.work.arrived(&mut cx.agent, tag, value)
             }
@@ -134,6 +156,9 @@ impl Compute {
     /// Another holder of a frame has bid for one of its tasks.
     pub fn hear_bid(&mut self, agent: &mut Agent, bid: Bid) {
         if agent.view().run_id() == Some(bid.run) {
+            if bid.left.is_none() {
+                self.work.askers(bid.job).for_each(|asker| self.demand.mark_as_repeat(asker));
+            }
             self.work.heard(agent, &self.demand, bid)
         }
     }
@@ -315,6 +340,8 @@ impl Compute {
 
     /// `incoming_bytes` is the input that is still on its way to our disk.
     pub fn tick(&mut self, cx: &mut Context, storage: &Storage, incoming_bytes: usize) {
+        let is_input_behind = storage.waiting_bytes(u64::MAX) > cx.frame_bytes().max(MIN_INPUT_BACKLOG);
+        self.work.puller.yield_to_input(is_input_behind);
         let input = Input { block_index: storage.blocks(), link: cx.load.link(), incoming_bytes };
         self.work.tick(&mut cx.agent, &self.demand, &input);
     }

@@ -97,6 +97,11 @@ impl Demand {
     pub fn has_parked(&self) -> bool {
         !self.parked.is_empty()
     }
+
+    /// Another node has the value, and has most likely sent it.
+    pub fn mark_as_repeat(&mut self, asker: Asker) {
+        self.requests.entry(asker).and_modify(|request| request.is_repeat = true);
+    }
 }
 
 impl Compute {
@@ -113,11 +118,16 @@ impl Compute {
             request.urgency = is_watcher.then_some(Urgency::Watch);
         }
         let asker = (link, request.id);
+        if self.offers.contains(asker) {
+            return;
+        }
+        request.is_repeat |= self.demand.requests.get(&asker).is_some_and(|old| old.is_repeat);
         if self.demand.requests.get(&asker).is_some_and(|old| old.via != request.via) {
             self.cancel(cx, asker);
         }
         // An asker sends a request only once on each link, so the only way to refuse one is to hang up.
-        let is_full = self.demand.requests.len() - cx.clients.requests() >= MAX_MEMBER_REQUESTS;
+        let is_full =
+            self.demand.requests.len() + self.offers.len() - cx.clients.requests() >= MAX_MEMBER_REQUESTS;
         if is_full && link != MYSELF && !cx.clients.contains(link) {
             return self.hang_up(cx, storage, link);
         }
@@ -298,11 +308,18 @@ impl Compute {
     }
 
     pub fn cancel(&mut self, cx: &mut Context, asker: Asker) {
+        self.offers.withdraw(cx, asker);
+        if self.demand.requests.contains_key(&asker) {
+            cx.clients.remove_request(asker.0);
+        }
+        self.close_request(cx, asker);
+    }
+
+    fn close_request(&mut self, cx: &mut Context, asker: Asker) {
         self.demand.parked.remove(&asker);
         self.demand.blocked.remove(&asker);
         self.spill.withdraw(asker);
         let Some(request) = self.demand.requests.remove(&asker) else { return };
-        cx.clients.remove_request(asker.0);
         match request.via {
             Via::Block(key) => {
                 let askers = self.demand.by_block.entry(key).or_default();
@@ -317,6 +334,7 @@ impl Compute {
     }
 
     pub(super) fn cancel_all(&mut self, cx: &mut Context, link: Link) {
+        self.offers.withdraw_all(cx, link);
         for asker in self
             .demand
             .requests
@@ -513,8 +531,14 @@ impl Compute {
             _ if cx.clients.contains(link) => cx.clients.charge(cx.agent.now, link, body),
             _ => cx.answer_budget.charge(link, body),
         };
-        cx.agent.send_with(link, Message::Answer { id, crc, epoch }, body);
-        self.cancel(cx, asker);
+        let is_repeat = self.demand.requests.get(&asker).is_some_and(|request| request.is_repeat);
+        if link != MYSELF && !body.is_empty() && (is_repeat || self.offers.is_large(&body)) {
+            self.offers.offer(cx, asker, body, crc, epoch);
+            self.close_request(cx, asker);
+        } else {
+            cx.agent.send_with(link, Message::Answer { id, crc, epoch }, body);
+            self.cancel(cx, asker);
+        }
     }
 }
 
@@ -560,6 +584,7 @@ mod tests {
             via,
             ahead: Default::default(),
             urgency: None,
+            is_repeat: false,
         };
         let requests = askers.iter().map(|&asker| (asker, request.clone())).collect();
         assert_eq!(reviews.next(watcher, &requests), Some((watcher, 0)));

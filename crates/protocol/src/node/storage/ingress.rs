@@ -420,6 +420,7 @@ mod tests {
             via,
             ahead: Default::default(),
             urgency: None,
+            is_repeat: false,
         };
         matches!(tell(node, Message::ValueRequest(request), b""), Some(Message::Answer { .. }))
     }

@@ -396,6 +396,10 @@ impl Work {
         true
     }
 
+    pub fn askers(&self, job: Job) -> impl Iterator<Item = Asker> + '_ {
+        self.entries.get(&job).into_iter().flat_map(|entry| entry.askers.iter().copied())
+    }
+
     pub fn withdraw(&mut self, agent: &mut Agent, job: Job, asker: Asker) {
         let is_last = |entry: &mut Entry| entry.askers.remove(&asker) && entry.askers.is_empty();
         if self.entries.get_mut(&job).is_some_and(is_last) && !self.chains.is_goal(job) {
