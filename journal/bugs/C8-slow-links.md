@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. One slow link that several nodes share is [C38](C38-one-slow-link-to-many-nodes.md), and is open.
+Fixed. One slow link that several nodes share is [C38](C38-one-slow-link-to-many-nodes.md).
 
 ## How it showed
 

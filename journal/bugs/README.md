@@ -14,7 +14,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another host's reboot, a restarted source waits for a person | 2b6f07bf | [a_source_goes_on_beside_a_dead_node_although_it_went_down_in_a_reboot](../../crates/sim/tests/main/machines.rs) | Mended within a host, for restarts of a process, and for sources that restart later. Its file shows that no fix can be complete |
-| [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue gets only a part of what it could carry | 654e2a0f, e9ac94eb | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | Two causes are mended. Asking the reader before an answer is made again helped only in the simulator, and was left out |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
@@ -157,6 +156,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it | ce071257 | [test_a_node_that_restarts_with_too_little_memory_stays_within_it](../../tests/memory/test_small_node.py) | Such a node gets no tasks until the plan is checked; protocol and format |
 | [C36](C36-crawl-on-the-smallest-disks.md) | On the smallest disks that are accepted, input crawled | d21299d1 | [input_does_not_crawl_on_the_smallest_disks](../../crates/sim/tests/main/room.rs) | That of C37 |
 | [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts could stop input for good | d21299d1, 1aebc40e | [the_smallest_disks_still_do_when_sources_restart](../../crates/sim/tests/main/room.rs) | The least disk is up to two frames larger; protocol |
+| [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue got only a part of what it could carry | 654e2a0f, e9ac94eb, [granted answers](../granted-answers.md) | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | A round trip for an answer that may be a second copy; protocol |
 | [C39](C39-units-that-do-not-line-up.md) | A chain of pieces whose spans did not line up stopped for ever on small disks | f624f063 | [test_there_is_room_for_a_chain_of_units_that_do_not_line_up](../../tests/storage/test_room.py) | Such plans need larger disks |
 | [C40](C40-room-for-input-that-had-come.md) | Ingress stopped short of its limit, and status did not say why | 61168d35, 8c5ce66f | [a_long_stream_stays_within_the_allowances](../../crates/cli/tests/main/cluster.rs) | A nearly full disk takes one frame for each commit |
 | [C41](C41-cut-beyond-a-burst.md) | Just after a burst of input, a switch with state took effect only beyond the backlog | 2cad9f92, 1e3148a3 | [a_switch_just_after_a_burst_of_input_is_not_put_off_beyond_the_backlog](../../crates/sim/tests/main/state.rs) | Protocol |

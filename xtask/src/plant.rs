@@ -42,6 +42,13 @@ struct Bug {
 
 const BUGS: &[Bug] = &[
     Bug {
+        name: "put every part of an answer at its start",
+        breaks: "ExactOutput",
+        file: "agent/pull/transfers.rs",
+        sound: "[offer.part(part)].copy_from_slice(&body)",
+        broken: "[..body.len()].copy_from_slice(&body)",
+    },
+    Bug {
         name: "acknowledge on one copy",
         breaks: "TwoCopies",
         file: "client/source/copies.rs",

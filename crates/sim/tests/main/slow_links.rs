@@ -81,6 +81,5 @@ fn a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over() {
         Scenario { faults: vec![(When::After(Duration::ZERO), slow)], ..scenario }
     });
     let (mean, stream) = (tally.simulated / SEEDS, period * FRAMES as u32);
-    eprintln!("{mean:?}");
     assert!(mean < stream * 12 / 10, "{mean:?} for a stream of {stream:?}");
 }
