@@ -140,9 +140,9 @@ Bug {
         name: "no removal of repeats",
         breaks: "ExactOutput",
         file: "client/consumer/mod.rs",
-        sound: "self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body)",
-        broken: "self.puller.answer(&mut self.agent, node, id, checksum(&body) == crc, body.clone()).or_else(|| {
-                let reading = self.reading.as_mut()?;
+        sound: "self.puller.answer(&mut self.agent, node, message, body, sum)",
+        broken: "self.puller.answer(&mut self.agent, node, message.clone(), body.clone(), sum).or_else(|| {
+                let reading = self.reading.as_mut().filter(|_| matches!(message, Message::Answer { .. }))?;
                 let first = reading.delivered.checked_sub(1)?;
                 let again = Delivery { first, count: 1, bytes: body, epoch: crate::Epoch(0) };
                 reading.ready.push_back(again);
