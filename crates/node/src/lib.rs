@@ -16,6 +16,7 @@
 
 mod affinity;
 mod allowance;
+mod batcher;
 mod cores;
 mod meters;
 mod pool;

@@ -50,6 +50,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     let mut links = Links::new(security, &settings.cluster.controllers, settings.limits());
     links.listen(listener);
     let (answers, events) = unbounded_channel();
+    let (outcomes, disk_events) = unbounded_channel();
     let credentials = settings.cluster.credentials.as_ref();
     let receipt_key = credentials.map_or_else(ReceiptKey::default, |it| ReceiptKey(it.receipt_key()));
     let mut node = Node::new(profile, memo, labels, retune_shell::build, rand::random())
@@ -63,9 +64,10 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         node,
         links,
         events,
+        disk_events,
         workers: Workers::start(settings.cores, &store.reader(), &answers),
-        reads: reader::start(store.reader(), answers.clone()),
-        writer: Writer::start(store, memo_file, answers),
+        reads: reader::start(store.reader(), answers),
+        writer: Writer::start(store, memo_file, outcomes),
         settings,
         run: None,
         snapshot_bytes: None,
@@ -155,6 +157,7 @@ struct Shell {
     node: Node,
     links: Links,
     events: UnboundedReceiver<Event>,
+    disk_events: UnboundedReceiver<Vec<Event>>,
     workers: Workers,
     reads: Sender<Label>,
     writer: Writer,
@@ -175,7 +178,14 @@ impl Shell {
                     self.handle(event);
                     None
                 }
+                Some(events) = self.disk_events.recv() => {
+                    events.into_iter().for_each(|event| self.handle(event));
+                    None
+                }
             };
+            while let Ok(events) = self.disk_events.try_recv() {
+                events.into_iter().for_each(|event| self.handle(event));
+            }
             while let Ok(event) = self.events.try_recv() {
                 self.handle(event);
             }
@@ -190,6 +200,7 @@ impl Shell {
                 self.perform(effect);
             }
             self.keep_headroom();
+            self.writer.flush();
             if let Some(why) = changed(&mut self.refusal, self.node.refusal()) {
                 tracing::warn!("not following the controller: {why}");
             }
