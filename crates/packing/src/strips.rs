@@ -192,13 +192,13 @@ impl<'a> Strip<'a> {
         Some(strips)
     }
 
-    /// Unpacks `rows` up to the end of the first one's page, and returns them.
-    pub fn unpack<'r>(&self, rows: Range<usize>, room: &'r mut [u8]) -> &'r [u8] {
+    /// Unpacks `rows` up to the end of the first one's page, and says where in `room` they are.
+    pub fn unpack(&self, rows: Range<usize>, room: &mut [u8]) -> Range<usize> {
         let (page, first) = (rows.start / PAGE_ROWS, rows.start % PAGE_ROWS);
         let wanted = first * self.columns.len()..PAGE_ROWS.min(first + rows.len()) * self.columns.len();
         let whole = wanted.start / GROUP * GROUP..wanted.end.next_multiple_of(GROUP);
         self.pages[page].read(whole.start, &mut room[..whole.len()]);
-        &room[wanted.start - whole.start..][..wanted.len()]
+        wanted.start - whole.start..wanted.end - whole.start
     }
 
     /// The packed bytes that unpacking `rows` will read, for prefetching.

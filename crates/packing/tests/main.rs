@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
@@ -72,7 +74,8 @@ proptest! {
         for strip in Strip::all(&body, len, 0..row).expect("it is in strips") {
             prop_assert!(strip.columns.start == next && (next == 0 || (start + next) % 32 == 0));
             next = strip.columns.end;
-            let got = strip.unpack(first..rows, &mut room);
+            let bytes = strip.unpack(first..rows, &mut room);
+            let got = &room[bytes];
             let expected = plain.chunks(row).skip(first).flat_map(|row| &row[strip.columns.clone()]);
             prop_assert!(!got.is_empty() && expected.take(got.len()).eq(got));
         }
@@ -157,4 +160,35 @@ fn a_body_that_is_far_larger_than_its_bytes_is_sound_but_not_whole() {
     // One page at one bit a byte, with as many patches as it can count.
     let patched = [&[1, 255, 255][..], &[0; 128], &[0; 3 * 65_535]].concat();
     assert!(is_sound(&patched, 1024) && !is_whole(&patched, 1024));
+}
+
+/// Even and bell-shaped noise of every width, with some wild bytes, and last a block of 2,100 rows of six bytes.
+fn stored_signals() -> Vec<Bytes> {
+    let mut state = 1u32;
+    let mut draw = move || {
+        state = state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        state.cast_signed() >> 24
+    };
+    let shapes = (0..8).flat_map(|shift| [(1100, 1, shift), (1100, 4, shift + 2)]).chain([(12_600, 4, 3)]);
+    let signals = shapes.map(|(len, terms, shift)| {
+        let byte = |at: usize| {
+            if at % 500 == 77 { draw() } else { (0..terms).map(|_| draw()).sum::<i32>() >> shift }
+        };
+        (0..len).map(byte).map(|it| it as u8).collect()
+    });
+    signals.collect()
+}
+
+/// The file has each body after two bytes of length. It must never be made again.
+#[test]
+fn bodies_that_the_first_release_packed_are_read() {
+    let (mut rest, mut codes) = (&include_bytes!("bccd3e95.bin")[..], BTreeSet::new());
+    for plain in stored_signals() {
+        let len = u16::from_le_bytes(rest.split_off(..2).unwrap().try_into().unwrap());
+        let body = Bytes::from_static(rest.split_off(..usize::from(len)).unwrap());
+        assert!(is_whole(&body, plain.len()) && unpack(&body, plain.len(), 0..plain.len()) == plain);
+        codes.insert(body[0]);
+    }
+    assert!(rest.is_empty());
+    assert_eq!(codes.len(), 1 + 8 + 6, "strips, each fixed width and each Rice code: {codes:?}");
 }

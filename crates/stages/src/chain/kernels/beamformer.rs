@@ -26,7 +26,7 @@ pub trait Multiplier<'a, S: Simd> {
     /// Turns to the first `tiles` of a channel's voltages, and says how many steps a prefetch takes for a panel.
     fn load(
         &mut self,
-        voltages: &Voltages<S>,
+        voltages: &Voltages,
         channel: usize,
         tiles: usize,
         appraisal: &Self::Appraisal,
@@ -69,7 +69,7 @@ impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
     pub fn run(
         &mut self,
         weights: &Weights<S, M::Appraisal>,
-        voltages: &Voltages<S>,
+        voltages: &Voltages,
         spectra: usize,
         sinks: impl Iterator<Item = (usize, impl BeamSink<S>)>,
         poll: Poll,

@@ -9,7 +9,7 @@
 use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::beamformer::{Multiplier, Sums, combine};
-use super::prefetch::{Prefetch, draw_near};
+use super::prefetch::Prefetch;
 use super::product::{Column, UNROLL, Wide, prefetch_steps, product};
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
@@ -47,16 +47,15 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
         }
     }
 
-    fn load(&mut self, voltages: &Voltages<S>, channel: usize, tiles: usize, weights: &SumsFit) -> usize {
+    fn load(&mut self, voltages: &Voltages, channel: usize, tiles: usize, weights: &SumsFit) -> usize {
+        let [re, im, _] = &mut self.voltages;
+        voltages.gather(channel, tiles, self.quads, [re, im]);
         self.simd.enter(
             #[inline(always)]
             || {
                 self.wrap_count = weights.0.then_some(0);
                 for tile in 0..tiles {
-                    if tile + 1 < tiles {
-                        voltages.stored(tile + 1, channel).for_each(|record| draw_near(record));
-                    }
-                    self.load_tile(voltages, channel, tile);
+                    self.load_tile(tile);
                 }
             },
         );
@@ -100,13 +99,13 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
 
 impl<S: Simd> ByBytes<'_, S> {
     #[inline(always)]
-    fn load_tile(&mut self, voltages: &Voltages<S>, channel: usize, tile: usize) {
-        let (simd, columns) = (self.simd, tile * self.quads..(tile + 1) * self.quads);
-        let [re, im, sums] = &mut self.voltages;
-        let (re, im): (&mut [S::Words], &mut [S::Words]) =
+    fn load_tile(&mut self, tile: usize) {
+        let ([re, im, sums], columns) = (&mut self.voltages, tile * self.quads..(tile + 1) * self.quads);
+        let (re, im): (&mut [u8], &mut [u8]) =
             (cast_slice_mut(&mut re[columns.clone()]), cast_slice_mut(&mut im[columns.clone()]));
-        let bias = simd.splat_word(i32::from_le_bytes([BIAS; QUAD]));
-        voltages.load(simd, tile, channel, bias, [re, im]);
+        for (re, im) in re.iter_mut().zip(&mut *im) {
+            (*re, *im) = (*re ^ BIAS, *im ^ BIAS);
+        }
 
         let Some(count) = self.wrap_count else { return };
         let (re, im): (&[u8], &[u8]) = (cast_slice(re), cast_slice(im));

@@ -1,7 +1,7 @@
 //! Fast ways to the chain's bits.
 //!
-//! The whole chain goes through a `pipeline` in two phases. The `filter_bank` gathers `samples` for as many
-//! antennas as a vector has lanes, filters them, does their `fft` and stores 8-bit `voltages`. Then the
+//! The whole chain goes through a `pipeline` in two phases. The `filter_bank` takes one antenna at a time,
+//! filters its samples, does their FFT and stores 8-bit `voltages`. Then the
 //! `beamformer` takes one channel at a time through a matrix `product` with the `weights`, and detects the
 //! `beams`. Cores share both phases as `tiles`. Shorter stretches of the chain are the same code with other ends.
 //! `journal/kernels.md` has the measurements behind each choice. The `correlator` is a kernel by itself.
@@ -16,19 +16,16 @@ mod by_pairs;
 mod correlator;
 mod costs;
 mod factor;
-mod fft;
 mod filter_bank;
 mod multipliers;
 mod pipeline;
 mod prefetch;
 mod product;
 mod recipe;
-mod samples;
 mod scratch;
 mod simd;
 mod tiles;
 mod tokenwise;
-mod tracker;
 mod variant;
 mod voltages;
 mod weights;

@@ -10,11 +10,12 @@ use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe, Window};
 use super::beamformer::{BeamSink, Beamformer, TILE_CHANNELS};
 use super::beams::{BeamWriter, Detection, Detector, Power, Powers, Sum};
 use super::costs::KernelCosts;
-use super::filter_bank::{Filter, FilterBank, SpectraSink, SpectraWriter};
+use super::filter_bank::{Corrector, Filter, FilterBank, GROUP, Gains, SpectraSink, SpectraWriter};
 use super::multipliers::Multiplies;
 use super::scratch::Scratch;
+use super::simd::QUAD;
 use super::tiles::{Abandoned, COLUMNS, Sharers, matrix};
-use super::voltages::{Corrector, Gains, Voltages};
+use super::voltages::Voltages;
 use super::weights::{Geometry, Weights};
 use crate::chain::channelize::Channelize;
 use crate::chain::detect::Products;
@@ -96,8 +97,13 @@ impl<S: Multiplies> Pipeline<S> {
         cores_for(self.sweep(firings) as f64 * self.phase_seconds().iter().sum::<f64>())
     }
 
-    fn filter_bank<'a>(&self, scratch: &mut Scratch<'a>) -> Option<FilterBank<'a, S>> {
-        self.channelize().map(|op| FilterBank::new(self.simd, op, scratch))
+    /// It comes with the room that a [`Corrector`] needs.
+    fn filter_bank<'a>(&self, scratch: &mut Scratch<'a>) -> Option<(FilterBank<'a, S>, &'a mut [S::Words])> {
+        let bank = FilterBank::new(self.simd, self.channelize()?, self.feeds(), scratch);
+        Some((
+            bank,
+            Corrector::<S>::waiting(if self.corrects { self.pols } else { 0 }, self.channels, scratch),
+        ))
     }
 
     fn beamformer<'a>(
@@ -105,20 +111,19 @@ impl<S: Multiplies> Pipeline<S> {
         spectra: usize,
         scratch: &mut Scratch<'a>,
     ) -> Option<Beamformer<'a, S, S::Multiplier<'a>>> {
-        let rows = Voltages::<S>::rows(self.pols, spectra);
+        let rows = Voltages::rows(self.pols, spectra);
         Some(Beamformer::new(self.simd, self.geometry()?, rows, self.detection.is_none(), scratch))
     }
 
     fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Appraisal>>> {
-        Some(Arc::new(Weights::new(self.simd, rows, self.channels, self.antennas, self.pols, self.beams?)))
+        Some(Arc::new(Weights::new(self.simd, rows, self.channels, self.antennas, self.beams?)))
     }
 
     fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S, S::Appraisal>>>) -> Box<dyn Kernel> {
         let mut tables = tables.iter().map(|table| &table[..]);
-        let filter = self.channelize().map(|op| Filter::new(op, &mut tables));
+        let filter = self.channelize().map(|op| Filter::new(self.simd, op, &mut tables));
         let corrected = filter.as_ref().filter(|_| self.corrects).zip(tables.next());
-        let gains = corrected
-            .map(|(filter, table)| Gains::new::<S>(table, self.feeds(), self.channels, filter.greatest));
+        let gains = corrected.map(|(filter, table)| Gains::new(table, filter));
         Box::new(Built { pipeline: self.clone(), filter, gains, weights })
     }
 }
@@ -145,7 +150,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     fn scratch_bytes(&self, firings: u64) -> usize {
         let phases = [
             Scratch::measure(|scratch| self.filter_bank(scratch)),
-            Scratch::measure(|scratch| Voltages::<S>::staging(self.channels, scratch)),
+            Scratch::measure(|scratch| Voltages::staging(self.pols, self.channels, scratch)),
             Scratch::measure(|scratch| self.beamformer(self.sweep(firings), scratch)),
         ];
         let shared = Scratch::measure(|scratch| Workspace::new(self, firings, scratch));
@@ -155,8 +160,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     fn speedup(&self, firings: u64, cores_for: &dyn Fn(f64) -> usize) -> f64 {
         let (cores, [front, back]) = (self.cores(firings, cores_for), self.phase_seconds());
         let shared = |seconds: f64, tiles: usize| seconds * tiles.div_ceil(cores) as f64 / tiles as f64;
-        let (groups, bands) =
-            (self.feeds().div_ceil(self.costs.lanes), self.channels.div_ceil(TILE_CHANNELS));
+        let (groups, bands) = (self.feeds().div_ceil(GROUP), self.channels.div_ceil(TILE_CHANNELS));
         (front + back) / (shared(front, groups) + shared(back, bands))
     }
 
@@ -165,8 +169,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     }
 
     fn resident_bytes(&self) -> usize {
-        let filter =
-            self.channelize().map_or(0, |op| op.samples_per_tap() * (op.taps + 3) * size_of::<f32>());
+        let filter = self.channelize().map_or(0, Filter::<S>::bytes);
         let gains = if self.corrects { Gains::bytes::<S>(self.feeds(), self.channels) } else { 0 };
         self.geometry()
             .map_or(0, |geometry| geometry.bytes::<S>(self.channels))
@@ -193,14 +196,14 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
 
 struct Built<S: Multiplies> {
     pipeline: Pipeline<S>,
-    filter: Option<Filter>,
+    filter: Option<Filter<S>>,
     gains: Option<Gains>,
     weights: Option<Arc<Weights<S, S::Appraisal>>>,
 }
 
 /// What the cores of a batch share. What a pipeline does not need is empty.
 struct Workspace<'a, S: Multiplies> {
-    voltages: Voltages<'a, S>,
+    voltages: Voltages<'a>,
     unfinished: &'a mut [Powers<S>],
 }
 
@@ -249,16 +252,20 @@ impl<S: Multiplies> Built<S> {
 
             match (&self.filter, &self.gains) {
                 (None, _) => voltages.read(simd, window, spectra, sharers)?,
-                (Some(_), Some(gains)) => {
-                    let mut records = voltages.by_tile();
-                    let bands = records.axis_chunks_iter_mut(COLUMNS, channels + 1).enumerate();
-                    let sinks = bands.map(|(group, records)| Corrector { simd, gains, group, records });
-                    self.channelize(window, spectra, sinks, sharers)?;
+                (Some(filter), Some(gains)) => {
+                    let mut records = voltages.by_run();
+                    let bands = records.axis_chunks_iter_mut(COLUMNS, GROUP / QUAD * (channels + 1));
+                    self.channelize(window, spectra, bands, sharers, |records, waiting, run| {
+                        let records = records.reborrow();
+                        run(&mut Corrector { simd, filter, gains, feeds, pols, channels, waiting, records })
+                    })?;
                 }
-                (Some(_), None) => {
+                (Some(filter), None) => {
                     let mut tokens = matrix(&mut cast_slice_mut(output)[span(feeds)], feeds * channels);
-                    let bands = tokens.axis_chunks_iter_mut(COLUMNS, S::LANES * channels);
-                    self.channelize(window, spectra, bands.map(|tokens| SpectraWriter { tokens }), sharers)?;
+                    let bands = tokens.axis_chunks_iter_mut(COLUMNS, GROUP * channels);
+                    self.channelize(window, spectra, bands, sharers, |tokens, _, run| {
+                        run(&mut SpectraWriter { filter, tokens: tokens.reborrow() })
+                    })?;
                     continue;
                 }
             }
@@ -290,7 +297,7 @@ impl<S: Multiplies> Built<S> {
 
     /// Cuts spectra into sweeps. One ends early where a coarse delay steps, since its spectra share their samples.
     fn sweeps(&self, mut spectra: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        let delays = self.filter.as_ref().and_then(|filter| filter.delays.as_ref());
+        let delays = self.filter.as_ref().and_then(Filter::delays);
         std::iter::from_fn(move || {
             let (first, end) = (spectra.start, spectra.end.min(spectra.start + SWEEP as u64));
             spectra.start = delays.map_or(end, |delays| delays.next_step(first, end));
@@ -298,20 +305,21 @@ impl<S: Multiplies> Built<S> {
         })
     }
 
-    /// The first phase, with a sink for each group of antennas.
-    fn channelize(
+    /// The first phase. Each group of feeds has a band, for which `with_sink` makes a sink and runs the filter bank.
+    fn channelize<B>(
         &self,
         window: &Window,
         spectra: Range<u64>,
-        sinks: impl ExactSizeIterator<Item = impl SpectraSink<S>> + Send,
+        bands: impl ExactSizeIterator<Item = B> + Send,
         sharers: &mut Sharers,
+        with_sink: impl Fn(B, &mut [S::Words], &mut dyn FnMut(&mut dyn SpectraSink<S>)) + Sync,
     ) -> Result<(), Abandoned> {
-        sharers.share(sinks.enumerate(), |sinks, scratch, poll| {
+        sharers.share(bands.enumerate(), |bands, scratch, poll| {
             let parts = self.pipeline.filter_bank(scratch).zip(self.filter.as_ref());
-            let (mut bank, filter) = parts.expect("this pipeline channelizes");
-            for (group, mut sink) in sinks {
+            let ((mut bank, waiting), filter) = parts.expect("this pipeline channelizes");
+            for (group, band) in bands {
                 poll.check()?;
-                bank.run(filter, window, group, &spectra, &mut sink);
+                with_sink(band, waiting, &mut |sink| bank.run(filter, window, group, &spectra, sink));
             }
             Ok(())
         })
@@ -320,7 +328,7 @@ impl<S: Multiplies> Built<S> {
     /// Takes a sweep's voltages through the beamformer, and sums their powers into `output`.
     fn detect<P: Power>(
         &self,
-        voltages: &Voltages<'_, S>,
+        voltages: &Voltages,
         sums: &[Sum],
         unfinished: &mut [Powers<S>],
         output: &mut [u8],
@@ -339,7 +347,7 @@ impl<S: Multiplies> Built<S> {
     /// The second phase, with a sink for each tile of channels.
     fn beamform(
         &self,
-        voltages: &Voltages<S>,
+        voltages: &Voltages,
         spectra: usize,
         sinks: impl ExactSizeIterator<Item = impl BeamSink<S>> + Send,
         sharers: &mut Sharers,
@@ -347,7 +355,7 @@ impl<S: Multiplies> Built<S> {
         sharers.share(sinks.enumerate(), |sinks, scratch, poll| {
             let parts = self.pipeline.beamformer(spectra, scratch).zip(self.weights.as_ref());
             let (mut beamformer, weights) = parts.expect("this pipeline forms beams");
-            beamformer.run(weights, voltages, Voltages::<S>::rows(self.pipeline.pols, spectra), sinks, poll)
+            beamformer.run(weights, voltages, Voltages::rows(self.pipeline.pols, spectra), sinks, poll)
         })
     }
 }

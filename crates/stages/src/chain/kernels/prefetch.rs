@@ -27,16 +27,19 @@ pub struct Prefetch {
     /// The last comes next.
     waiting: Vec<Run>,
     pace: usize,
+    /// The steps in a burst.
+    repeats: usize,
 }
 
 impl Prefetch {
-    /// Drops what has not been fetched, and spreads what `ask` asks for over the next `steps`.
+    /// Drops what has not been fetched, and spreads what `ask` asks for over the next `steps` or bursts.
     pub fn plan(&mut self, steps: usize, ask: impl FnOnce(&mut Prefetch)) {
         self.current = Run::default();
         self.waiting.clear();
         ask(self);
         self.waiting.reverse();
         let total: usize = self.waiting.iter().map(|run| run.end).sum();
+        self.repeats = total.div_ceil(steps.max(1) << FRACTION);
         self.pace = total.div_ceil(steps.max(1)).min(1 << FRACTION);
     }
 
@@ -49,6 +52,14 @@ impl Prefetch {
     pub fn all<T>(&mut self, values: &[T]) {
         let pair = 2 * CACHE_LINE;
         self.strided(values.as_ptr(), CACHE_LINE + 1, pair, size_of_val(values).div_ceil(pair));
+    }
+
+    /// For loops that turn too seldom for a single step to keep up.
+    #[inline(always)]
+    pub fn burst(&mut self) {
+        for _ in 0..self.repeats {
+            self.step();
+        }
     }
 
     #[inline(always)]
@@ -64,6 +75,12 @@ impl Prefetch {
         hint::<false>(address.wrapping_add(reach));
         self.current.done = done.wrapping_add(self.pace);
     }
+}
+
+/// Moves a byte's line from memory to the core's large cache. It need not exist.
+#[inline(always)]
+pub fn draw_in(byte: *const u8) {
+    hint::<false>(byte.addr());
 }
 
 /// Moves `value` from the core's large cache to its nearest. It need not exist.

@@ -2,13 +2,12 @@
 
 use std::marker::PhantomData;
 
-use bytemuck::{bytes_of, bytes_of_mut, cast_slice, cast_slice_mut};
+use bytemuck::{cast_slice, cast_slice_mut};
 use bytes::Bytes;
 use retune_buffer::Buffer;
 
 use super::product::{UNROLL, Wide, width};
 use super::simd::{QUAD, Simd};
-use super::voltages::antenna_in_lane;
 use crate::chain::Complex;
 
 /// One part of the weights of a panel: as many beams as [`Wide`] has words, in one channel.
@@ -114,7 +113,6 @@ impl<S: Simd, V: Appraisal<S>> Weights<S, V> {
         runs: impl Iterator<Item = Bytes>,
         channels: usize,
         antennas: usize,
-        pols: usize,
         beams: usize,
     ) -> Self {
         let geometry = Geometry::new::<S>(antennas, beams);
@@ -129,7 +127,7 @@ impl<S: Simd, V: Appraisal<S>> Weights<S, V> {
                 for (table, planes) in panels {
                     simd.enter(
                         #[inline(always)]
-                        || pack_panel::<S>(table, antennas, pols, &mut rows, planes),
+                        || pack_panel::<S>(table, antennas, &mut rows, planes),
                     );
                 }
                 appraisals.push(V::new(simd, Channel { geometry, planes }));
@@ -156,7 +154,6 @@ impl<S: Simd, V: Appraisal<S>> Weights<S, V> {
 fn pack_panel<S: Simd>(
     table: &[Complex<i8>],
     antennas: usize,
-    pols: usize,
     rows: &mut Complex<Vec<i8>>,
     planes: &mut [Wide<S>],
 ) {
@@ -168,9 +165,6 @@ fn pack_panel<S: Simd>(
         for ((re, im), weight) in all_re.iter_mut().zip(all_im).zip(weights) {
             [*re, *im] = *weight;
         }
-        if pols == 2 {
-            rows.iter_mut().for_each(|row| interleave_halves::<S>(row, antennas));
-        }
         for (row, plane) in rows.iter().zip(planes.chunks_mut(planes.len() / 2)) {
             let (unbias, quads) = plane.split_last_mut().expect("a plane is never empty");
             for (quad, bytes) in quads.iter_mut().zip(row.as_chunks::<QUAD>().0) {
@@ -178,18 +172,6 @@ fn pack_panel<S: Simd>(
             }
             let sum = row.iter().fold(0i32, |sum, &weight| sum.wrapping_add(weight.into()));
             cast_slice_mut(unbias)[beam] = sum.wrapping_mul(-128);
-        }
-    }
-}
-
-/// Puts the first `antennas` of a row in the order that voltages of two polarisations have, with zeros for the rest.
-#[inline(always)]
-fn interleave_halves<S: Simd>(row: &mut [i8], antennas: usize) {
-    row[antennas..].fill(0);
-    for group in cast_slice_mut::<i8, S::Bytes>(row) {
-        let before = *group;
-        for (lane, weight) in bytes_of_mut(group).iter_mut().enumerate() {
-            *weight = bytes_of(&before)[antenna_in_lane::<S>(lane)];
         }
     }
 }

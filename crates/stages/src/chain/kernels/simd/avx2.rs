@@ -4,7 +4,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{Simd, TILE, align_stack, intrinsics};
+use super::{Simd, align_stack, intrinsics};
 
 pub type Avx2 = Bits256<false>;
 pub type AvxVnni = Bits256<true>;
@@ -118,6 +118,42 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     }
 
     #[inline(always)]
+    fn exchange(self, bit: usize, [a, b]: [__m256; 2]) -> [__m256; 2] {
+        // SAFETY: as above.
+        unsafe {
+            match bit {
+                0 => [_mm256_shuffle_ps::<0x88>(a, b), _mm256_shuffle_ps::<0xdd>(a, b)],
+                1 => [_mm256_shuffle_ps::<0x44>(a, b), _mm256_shuffle_ps::<0xee>(a, b)],
+                _ => [_mm256_permute2f128_ps::<0x20>(a, b), _mm256_permute2f128_ps::<0x31>(a, b)],
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn reverse(self, x: __m256) -> __m256 {
+        // SAFETY: as above.
+        unsafe { _mm256_permutevar8x32_ps(x, _mm256_set_epi32(0, 1, 2, 3, 4, 5, 6, 7)) }
+    }
+
+    #[inline(always)]
+    fn interleave(self, bytes: usize, [a, b]: [__m256i; 2]) -> [__m256i; 2] {
+        // SAFETY: as above.
+        unsafe {
+            match bytes {
+                1 => [_mm256_unpacklo_epi8(a, b), _mm256_unpackhi_epi8(a, b)],
+                2 => [_mm256_unpacklo_epi16(a, b), _mm256_unpackhi_epi16(a, b)],
+                _ => [_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b)],
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn load_segments(self, first: *const u8, stride: usize) -> __m256i {
+        // SAFETY: as above, and the caller vouches for the addresses.
+        unsafe { _mm256_loadu2_m128i(first.add(stride).cast(), first.cast()) }
+    }
+
+    #[inline(always)]
     fn limit(self, x: __m256) -> __m256 {
         // SAFETY: as above.
         unsafe {
@@ -127,7 +163,7 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     }
 
     #[inline(always)]
-    fn quantize(self, [a, b, c, d]: [__m256; TILE]) -> __m256i {
+    fn quantize(self, [a, b, c, d]: [__m256; 4]) -> __m256i {
         // SAFETY: as above.
         unsafe {
             let (a, b) = (_mm256_cvtps_epi32(a), _mm256_cvtps_epi32(b));

@@ -4,7 +4,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{Simd, TILE, align_stack, intrinsics};
+use super::{Simd, align_stack, intrinsics};
 
 #[derive(Clone, Copy)]
 pub struct Avx512(());
@@ -114,6 +114,49 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn exchange(self, bit: usize, [a, b]: [__m512; 2]) -> [__m512; 2] {
+        // SAFETY: as above.
+        unsafe {
+            match bit {
+                0 => [_mm512_shuffle_ps::<0x88>(a, b), _mm512_shuffle_ps::<0xdd>(a, b)],
+                1 => [_mm512_shuffle_ps::<0x44>(a, b), _mm512_shuffle_ps::<0xee>(a, b)],
+                2 => [_mm512_shuffle_f32x4::<0x88>(a, b), _mm512_shuffle_f32x4::<0xdd>(a, b)],
+                _ => [_mm512_shuffle_f32x4::<0x44>(a, b), _mm512_shuffle_f32x4::<0xee>(a, b)],
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn reverse(self, x: __m512) -> __m512 {
+        // SAFETY: as above.
+        unsafe {
+            _mm512_permutexvar_ps(_mm512_set_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15), x)
+        }
+    }
+
+    #[inline(always)]
+    fn interleave(self, bytes: usize, [a, b]: [__m512i; 2]) -> [__m512i; 2] {
+        // SAFETY: as above.
+        unsafe {
+            match bytes {
+                1 => [_mm512_unpacklo_epi8(a, b), _mm512_unpackhi_epi8(a, b)],
+                2 => [_mm512_unpacklo_epi16(a, b), _mm512_unpackhi_epi16(a, b)],
+                _ => [_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b)],
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn load_segments(self, first: *const u8, stride: usize) -> __m512i {
+        // SAFETY: as above, and the caller vouches for the addresses.
+        unsafe {
+            let low = _mm256_loadu2_m128i(first.add(stride).cast(), first.cast());
+            let high = _mm256_loadu2_m128i(first.add(3 * stride).cast(), first.add(2 * stride).cast());
+            _mm512_inserti64x4::<1>(_mm512_castsi256_si512(low), high)
+        }
+    }
+
+    #[inline(always)]
     fn limit(self, x: __m512) -> __m512 {
         // SAFETY: as above.
         unsafe {
@@ -123,7 +166,7 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn quantize(self, [a, b, c, d]: [__m512; TILE]) -> __m512i {
+    fn quantize(self, [a, b, c, d]: [__m512; 4]) -> __m512i {
         // SAFETY: as above.
         unsafe {
             let (a, b) = (_mm512_cvtps_epi32(a), _mm512_cvtps_epi32(b));

@@ -19,11 +19,14 @@ pub use portable::{Portable, voltage};
 
 use bytemuck::Pod;
 
-/// Spectra that are computed together. Four of 32 bits pack into one of bytes.
+/// Spectra whose words of voltages share a segment, and which the beamformer multiplies together.
 pub const TILE: usize = 4;
 
 /// Antennas whose bytes share a 32-bit word.
 pub const QUAD: usize = 4;
+
+/// The bytes of a vector within which shuffles are cheapest.
+pub const SEGMENT: usize = 16;
 
 pub trait Simd: Copy + Send + Sync + 'static {
     /// Lanes of 32 bits in a vector.
@@ -37,7 +40,7 @@ pub trait Simd: Copy + Send + Sync + 'static {
     /// The same for beamforming.
     const DOT_COST: f64;
 
-    type Floats: Pod;
+    type Floats: Pod + Send + Sync;
     type Words: Pod + Send + Sync;
     /// A byte for each lane.
     type Bytes: Pod;
@@ -62,10 +65,14 @@ pub trait Simd: Copy + Send + Sync + 'static {
     fn floats_of_nibbles(self, signed: &Self::Bytes) -> [Self::Floats; 2];
     /// The even lanes of both vectors, and the odd lanes.
     fn unzip(self, pair: [Self::Floats; 2]) -> [Self::Floats; 2];
+    /// The lanes of both vectors whose number lacks this bit, and their partners that have it. The lowest two bits
+    /// move lanes within segments, and the others move segments. Either way the first vector's come first.
+    fn exchange(self, bit: usize, pair: [Self::Floats; 2]) -> [Self::Floats; 2];
+    fn reverse(self, x: Self::Floats) -> Self::Floats;
     /// Clamps to ±127, and turns NaN into zero.
     fn limit(self, x: Self::Floats) -> Self::Floats;
-    /// Rounds values that fit words to voltages, as `correct` does, in the order `[quad][spectrum][antenna]`.
-    fn quantize(self, spectra: [Self::Floats; TILE]) -> Self::Words;
+    /// Rounds values that fit words to voltages, as `correct` does, in the order `[segment][vector][lane]`.
+    fn quantize(self, vectors: [Self::Floats; 4]) -> Self::Words;
 
     fn splat_word(self, word: i32) -> Self::Words;
     /// Wraps, as do all operations on words.
@@ -84,12 +91,41 @@ pub trait Simd: Copy + Send + Sync + 'static {
     /// Adds the products of the even words to the 64-bit lanes of `sums[0]`, and of the odd ones to `sums[1]`.
     fn add_products(self, sums: [Self::Words; 2], a: Self::Words, b: Self::Words) -> [Self::Words; 2];
 
+    /// Within each segment, the elements of both vectors in turn. They have 1, 2 or 4 `bytes`.
+    fn interleave(self, bytes: usize, pair: [Self::Words; 2]) -> [Self::Words; 2];
+
+    /// Within each segment, the first element of each vector, then the second of each, and so on. `N` is 4, 8 or 16.
+    #[inline(always)]
+    fn transpose_segments<const N: usize>(self, bytes: usize, x: [Self::Words; N]) -> [Self::Words; N] {
+        let x = riffle(self, bytes, riffle(self, bytes, x));
+        let x = if N > 4 { riffle(self, bytes, x) } else { x };
+        if N > 8 { riffle(self, bytes, x) } else { x }
+    }
+
+    /// A vector of segments that lie `stride` bytes apart.
+    ///
+    /// # Safety
+    ///
+    /// All of them must be readable.
+    #[allow(unsafe_code)]
+    unsafe fn load_segments(self, first: *const u8, stride: usize) -> Self::Words;
+
     /// Stores past the caches, where it can. [`Simd::end_streaming`] must come before any other use of `to`.
     fn stream(self, to: &mut Self::Words, words: Self::Words) {
         *to = words;
     }
 
     fn end_streaming(self) {}
+}
+
+/// A perfect shuffle of the first half of the vectors with the second.
+#[inline(always)]
+fn riffle<S: Simd, const N: usize>(simd: S, bytes: usize, x: [S::Words; N]) -> [S::Words; N] {
+    let mut riffled = x;
+    for at in 0..N / 2 {
+        [riffled[2 * at], riffled[2 * at + 1]] = simd.interleave(bytes, [x[at], x[at + N / 2]]);
+    }
+    riffled
 }
 
 /// Defines operations that are one intrinsic each.

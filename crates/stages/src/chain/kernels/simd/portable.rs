@@ -2,10 +2,10 @@
 
 use std::array::from_fn;
 
-use bytemuck::cast;
+use bytemuck::{Pod, cast};
 use wide::{i16x8, i32x4};
 
-use super::{QUAD, Simd, TILE};
+use super::{SEGMENT, Simd};
 
 #[derive(Clone, Copy)]
 pub struct Portable;
@@ -85,8 +85,39 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
-    fn quantize(self, spectra: [Floats; TILE]) -> Words {
-        cast::<[[i8; QUAD]; TILE], _>(spectra.map(|spectrum| spectrum.map(voltage)))
+    fn exchange(self, bit: usize, pair @ [a, b]: [Floats; 2]) -> [Floats; 2] {
+        if bit == 0 { self.unzip(pair) } else { [[a[0], a[1], b[0], b[1]], [a[2], a[3], b[2], b[3]]] }
+    }
+
+    #[inline(always)]
+    fn reverse(self, [a, b, c, d]: Floats) -> Floats {
+        [d, c, b, a]
+    }
+
+    #[inline(always)]
+    fn interleave(self, bytes: usize, pair: [Words; 2]) -> [Words; 2] {
+        #[inline(always)]
+        fn in_turn<T: Pod, const N: usize>(pair: [Words; 2]) -> [Words; 2] {
+            let all: [T; N] = cast(pair);
+            cast::<[T; N], _>(from_fn(|at| all[at % 2 * N / 2 + at / 2]))
+        }
+        match bytes {
+            1 => in_turn::<u8, { 2 * SEGMENT }>(pair),
+            2 => in_turn::<u16, SEGMENT>(pair),
+            _ => self.zip(pair),
+        }
+    }
+
+    #[allow(unsafe_code)]
+    #[inline(always)]
+    unsafe fn load_segments(self, first: *const u8, _: usize) -> Words {
+        // SAFETY: the caller vouches for the address.
+        unsafe { first.cast::<Words>().read_unaligned() }
+    }
+
+    #[inline(always)]
+    fn quantize(self, vectors: [Floats; 4]) -> Words {
+        cast(vectors.map(|vector| vector.map(voltage)))
     }
 
     #[inline(always)]

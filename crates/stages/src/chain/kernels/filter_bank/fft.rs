@@ -1,0 +1,381 @@
+//! The plain definition's butterflies, regrouped so that several rounds happen in registers.
+//!
+//! Neighbours in time meet only in the last rounds. So the early rounds pair whole vectors, with one twiddle for all
+//! lanes. Before each late round, two vectors exchange lanes so that one has the partners of the other's points.
+//! Nothing puts the lanes back: [`Fft::channels`] says where each channel ends up.
+
+use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
+
+use super::Points;
+use crate::chain::Complex;
+use crate::chain::channelize::{Channelize, reversed};
+use crate::chain::kernels::prefetch::Prefetch;
+use crate::chain::kernels::simd::Simd;
+use crate::chain::kernels::voltages::RUN;
+
+/// How far apart the vectors of the input are. A spare one after each run spreads them over cache sets.
+pub const INPUT_STRIDE: usize = RUN + 1;
+
+/// In one pass. Their points overflow 16 registers, but that costs less than another pass.
+const MOST_ROUNDS: u32 = 3;
+
+/// The vectors that hold a spectrum. There must be two to exchange lanes, so few channels leave lanes unused.
+pub fn vectors<S: Simd>(channels: usize) -> usize {
+    (channels / S::LANES).max(2)
+}
+
+/// What a round does. The definition's first two only add and subtract, which rounds differently.
+#[derive(Clone, Copy, PartialEq)]
+enum Round {
+    /// It would pair a point with an unused lane.
+    Skipped,
+    Exact,
+    Fused,
+}
+
+/// Rounds that pair whole vectors, `len` at a time, from the round whose pairs are `half` vectors apart.
+struct Pass {
+    len: usize,
+    half: usize,
+    /// `len` for each offset below `half`. Entry `h + k` is for pair `k` of the round whose pairs are `h` apart.
+    twiddles: Vec<Complex<f32>>,
+}
+
+pub struct Fft<S: Simd> {
+    simd: S,
+    /// For each block of the first pass, its first vector of input.
+    starts: Vec<usize>,
+    first: Pass,
+    middle: Vec<Pass>,
+    /// It goes on with the rounds across lanes.
+    last: Pass,
+    /// Those of a last pass that has only two vectors, as in a small FFT. Longer ones have only fused rounds.
+    last_rounds: Vec<Round>,
+    /// `[offset][round][pair]`.
+    lane_twiddles: Vec<Points<S>>,
+    channels: Vec<Option<u32>>,
+    places: Vec<usize>,
+    /// For real samples: each lane's factor, and the place of the opposite frequency.
+    untangling: Vec<Points<S>>,
+    opposites: Vec<usize>,
+}
+
+impl<S: Simd> Fft<S> {
+    const LANE_ROUNDS: usize = S::LANES.ilog2() as usize;
+
+    pub fn new(simd: S, op: &Channelize) -> Self {
+        let (channels, vectors, with) = (op.channels, vectors::<S>(op.channels), op.coefficients());
+        // With unused lanes this is a longer FFT without its first rounds, of which we want every `spacing`th point.
+        let spacing = vectors * S::LANES / channels;
+        let kind = |half: usize| match half / spacing {
+            0 => Round::Skipped,
+            1 | 2 => Round::Exact,
+            _ => Round::Fused,
+        };
+        let twiddle = |point: usize, half: usize| match (kind(half), point % half / spacing) {
+            (Round::Fused, k) => with.twiddles[k * (channels * spacing / (2 * half))],
+            (_, 0) => [1.0, 0.0],
+            _ => [0.0, -1.0],
+        };
+        let pass = |len: usize, half: usize| {
+            let entry = |at: usize| {
+                let (offset, entry) = (at / len, (at % len).max(1));
+                let apart = 1 << entry.ilog2();
+                twiddle(offset + (entry - apart) * half, apart * half)
+            };
+            Pass { len, half, twiddles: (0..half * len).map(entry).collect() }
+        };
+
+        let longest = if S::MANY_REGISTERS { 8 } else { 4 };
+        let last =
+            if vectors >= 4 * longest { pass(longest, vectors / longest) } else { pass(2, vectors / 2) };
+        let next = |half: usize| {
+            let rounds = (last.half / half).ilog2();
+            pass(1 << rounds.div_ceil(rounds.div_ceil(MOST_ROUNDS).max(1)), half)
+        };
+        let after = |pass: &Pass| Some(pass.half * pass.len).filter(|&half| half < last.half).map(next);
+        let first = next(1);
+        let middle = std::iter::successors(after(&first), after).collect();
+
+        // We follow the points' numbers through the last pass, to learn each lane's twiddles and channel.
+        let (mut lane_twiddles, mut order, mut places) =
+            (Vec::new(), vec![None; vectors * S::LANES], vec![0; channels]);
+        for offset in 0..last.half {
+            let mut x = vec![S::Floats::zeroed(); last.len];
+            for (at, number) in cast_slice_mut::<_, u32>(&mut x).iter_mut().enumerate() {
+                *number =
+                    (reversed(at % S::LANES, S::LANES) * vectors + at / S::LANES * last.half + offset) as u32;
+            }
+            for round in 0..Self::LANE_ROUNDS {
+                for (a, b) in (0..).zip(last.len / 2..last.len) {
+                    [x[a], x[b]] = simd.exchange(Self::LANE_ROUNDS - 1 - round, [x[a], x[b]]);
+                    let points: &[u32] = cast_slice(&x[a..]);
+                    lane_twiddles.push(by_lane::<S>(|lane| twiddle(points[lane] as usize, vectors << round)));
+                }
+            }
+            for (at, &number) in cast_slice::<_, u32>(&x).iter().enumerate() {
+                let (vector, lane) = (at / S::LANES * last.half + offset, at % S::LANES);
+                if number.is_multiple_of(spacing as u32) {
+                    order[vector * S::LANES + lane] = Some(number / spacing as u32);
+                    places[number as usize / spacing] = 2 * vector * S::LANES + lane;
+                }
+            }
+        }
+
+        let (mut untangling, mut opposites) = (Vec::new(), Vec::new());
+        if op.encoding.is_real() {
+            let order = Vec::from_iter(order.iter().map(|channel| channel.unwrap_or(0) as usize));
+            opposites.extend(order.iter().map(|channel| places[(channels - channel) % channels]));
+            untangling
+                .extend(order.chunks(S::LANES).map(|it| by_lane::<S>(|lane| with.untangling[it[lane]])));
+        }
+        let blocks = vectors / first.len;
+        Fft {
+            simd,
+            starts: (0..blocks).map(|block| reversed(block, blocks) * INPUT_STRIDE).collect(),
+            first,
+            middle,
+            last,
+            last_rounds: (0..=Self::LANE_ROUNDS).map(|round| kind((vectors / 2) << round)).collect(),
+            lane_twiddles,
+            channels: order,
+            places,
+            untangling,
+            opposites,
+        }
+    }
+
+    /// The channel in each lane of each vector of a spectrum, unless the lane is unused.
+    pub fn channels(&self) -> &[Option<u32>] {
+        &self.channels
+    }
+
+    /// Which float of a spectrum is each channel's real part.
+    pub fn places(&self) -> &[usize] {
+        &self.places
+    }
+
+    /// How often a transform lets a prefetch make a burst.
+    pub fn bursts(&self) -> usize {
+        self.starts.len() + self.last.half
+    }
+
+    pub fn transform(&self, input: &[Points<S>], points: &mut [Points<S>], prefetch: &mut Prefetch) {
+        match self.first.len {
+            1 => self.first_pass::<1>(input, points, prefetch),
+            2 => self.first_pass::<2>(input, points, prefetch),
+            4 => self.first_pass::<4>(input, points, prefetch),
+            _ => self.first_pass::<8>(input, points, prefetch),
+        }
+        for pass in &self.middle {
+            match pass.len {
+                4 => self.middle_pass::<4>(pass, points),
+                8 => self.middle_pass::<8>(pass, points),
+                _ => unreachable!("rounds are shared evenly among passes"),
+            }
+        }
+        match self.last.len {
+            2 => self.last_pass::<2>(points, prefetch),
+            _ if S::MANY_REGISTERS => self.last_pass::<8>(points, prefetch),
+            _ => self.last_pass::<4>(points, prefetch),
+        }
+    }
+
+    fn first_pass<const N: usize>(
+        &self,
+        input: &[Points<S>],
+        points: &mut [Points<S>],
+        prefetch: &mut Prefetch,
+    ) {
+        let (simd, starts) = (self.simd, &self.starts[..]);
+        simd.enter(
+            #[inline(always)]
+            move || {
+                let stride = starts.len() * INPUT_STRIDE;
+                for (block, &start) in points.as_chunks_mut::<N>().0.iter_mut().zip(starts) {
+                    prefetch.burst();
+                    let mut x = [[simd.splat(0.0); 2]; N];
+                    for (index, x) in x.iter_mut().enumerate() {
+                        *x = input[start + reversed(index, N) * stride];
+                    }
+                    rounds::<S, N, true>(simd, &mut x, &self.first.twiddles.as_chunks().0[0]);
+                    *block = x;
+                }
+            },
+        )
+    }
+
+    fn middle_pass<const N: usize>(&self, pass: &Pass, points: &mut [Points<S>]) {
+        let (simd, half, twiddles) = (self.simd, pass.half, pass.twiddles.as_chunks().0);
+        simd.enter(
+            #[inline(always)]
+            move || {
+                for block in points.chunks_mut(N * half) {
+                    let mut rows = rows::<_, N>(block, half);
+                    for (offset, twiddles) in twiddles[..half].iter().enumerate() {
+                        let mut x = column(&rows, offset);
+                        rounds::<S, N, false>(simd, &mut x, twiddles);
+                        set_column(&mut rows, offset, &x);
+                    }
+                }
+            },
+        )
+    }
+
+    fn last_pass<const N: usize>(&self, points: &mut [Points<S>], prefetch: &mut Prefetch) {
+        let (simd, half, twiddles) = (self.simd, self.last.half, self.last.twiddles.as_chunks::<N>().0);
+        simd.enter(
+            #[inline(always)]
+            move || {
+                let (mut rows, kinds) = (rows::<_, N>(points, half), &self.last_rounds[..=Self::LANE_ROUNDS]);
+                let lane_twiddles = self.lane_twiddles.chunks_exact(Self::LANE_ROUNDS * N / 2);
+                for ((offset, twiddles), lane_twiddles) in (0..half).zip(twiddles).zip(lane_twiddles) {
+                    prefetch.burst();
+                    let mut x = column(&rows, offset);
+                    match &mut x[..] {
+                        [a, b] => [*a, *b] = butterfly(simd, kinds[0], [*a, *b], splat(simd, twiddles[1])),
+                        _ => rounds::<S, N, false>(simd, &mut x, twiddles),
+                    }
+                    lane_round::<S, N, 0>(simd, &mut x, kinds, lane_twiddles);
+                    lane_round::<S, N, 1>(simd, &mut x, kinds, lane_twiddles);
+                    lane_round::<S, N, 2>(simd, &mut x, kinds, lane_twiddles);
+                    lane_round::<S, N, 3>(simd, &mut x, kinds, lane_twiddles);
+                    set_column(&mut rows, offset, &x);
+                }
+            },
+        )
+    }
+
+    /// Turns the FFT of pairs of real samples into their spectrum.
+    pub fn untangle(&self, points: &[Points<S>], spectrum: &mut [Points<S>]) {
+        let (simd, half, floats) = (self.simd, self.last.half, cast_slice::<_, f32>(points));
+        simd.enter(
+            #[inline(always)]
+            move || {
+                for (vector, (value, &w)) in spectrum.iter_mut().zip(&self.untangling).enumerate() {
+                    // Negating a number inverts all its bits above the lowest that is set. Unless the offset is
+                    // zero, those include the bits that choose the lane.
+                    let [br, bi] = if vector & (half - 1) == 0 {
+                        let places = &self.opposites[vector * S::LANES..][..S::LANES];
+                        by_lane::<S>(|lane| [floats[places[lane]], floats[places[lane] + S::LANES]])
+                    } else {
+                        let [re, im] = points[points.len() - vector];
+                        [simd.reverse(re), simd.reverse(im)]
+                    };
+                    let [ar, ai] = points[vector];
+                    let halves = [[simd.add(ar, br), simd.sub(ai, bi)], [simd.sub(ar, br), simd.add(ai, bi)]];
+                    [*value, _] = butterfly(simd, Round::Fused, halves, w);
+                }
+            },
+        )
+    }
+}
+
+#[inline(always)]
+pub fn by_lane<S: Simd>(value: impl Fn(usize) -> Complex<f32>) -> Points<S> {
+    let mut points = Points::<S>::zeroed();
+    let floats: &mut [f32] = cast_slice_mut(&mut points);
+    for lane in 0..S::LANES {
+        [floats[lane], floats[S::LANES + lane]] = value(lane);
+    }
+    points
+}
+
+#[inline(always)]
+pub fn splat<S: Simd>(simd: S, [re, im]: Complex<f32>) -> Points<S> {
+    [simd.splat(re), simd.splat(im)]
+}
+
+#[inline(always)]
+fn rows<T, const N: usize>(mut values: &mut [T], len: usize) -> [&mut [T]; N] {
+    let mut rows: [&mut [T]; N] = std::array::from_fn(|_| Default::default());
+    for row in &mut rows {
+        (*row, values) = values.split_at_mut(len);
+    }
+    rows
+}
+
+#[inline(always)]
+fn column<T: Copy, const N: usize>(rows: &[&mut [T]; N], at: usize) -> [T; N] {
+    let mut column = [rows[0][at]; N];
+    for (value, row) in column.iter_mut().zip(rows) {
+        *value = row[at];
+    }
+    column
+}
+
+#[inline(always)]
+fn set_column<T: Copy, const N: usize>(rows: &mut [&mut [T]; N], at: usize, column: &[T; N]) {
+    for (value, row) in column.iter().zip(rows) {
+        row[at] = *value;
+    }
+}
+
+/// The log₂ N rounds among `x`.
+#[inline(always)]
+fn rounds<S: Simd, const N: usize, const FIRST: bool>(
+    simd: S,
+    x: &mut [Points<S>; N],
+    twiddles: &[Complex<f32>; N],
+) {
+    round::<S, N, 1, FIRST>(simd, x, twiddles);
+    round::<S, N, 2, FIRST>(simd, x, twiddles);
+    round::<S, N, 4, FIRST>(simd, x, twiddles);
+}
+
+#[inline(always)]
+fn round<S: Simd, const N: usize, const HALF: usize, const FIRST: bool>(
+    simd: S,
+    x: &mut [Points<S>; N],
+    twiddles: &[Complex<f32>; N],
+) {
+    if HALF >= N {
+        return;
+    }
+    for pair in 0..N / 2 {
+        let k = pair % HALF;
+        let at = 2 * (pair - k) + k;
+        let both @ [[ar, ai], [br, bi]] = [x[at], x[at + HALF]];
+        [x[at], x[at + HALF]] = match (FIRST, HALF, k) {
+            (true, 1 | 2, 0) => [[simd.add(ar, br), simd.add(ai, bi)], [simd.sub(ar, br), simd.sub(ai, bi)]],
+            (true, 2, 1) => [[simd.add(ar, bi), simd.sub(ai, br)], [simd.sub(ar, bi), simd.add(ai, br)]],
+            _ => butterfly(simd, Round::Fused, both, splat(simd, twiddles[HALF + k])),
+        };
+    }
+}
+
+/// One of the rounds whose pairs lie in the same vector.
+#[inline(always)]
+fn lane_round<S: Simd, const N: usize, const ROUND: usize>(
+    simd: S,
+    x: &mut [Points<S>; N],
+    kinds: &[Round],
+    twiddles: &[Points<S>],
+) {
+    let Some(bit) = Fft::<S>::LANE_ROUNDS.checked_sub(ROUND + 1) else { return };
+    let kind = if N == 2 { kinds[ROUND + 1] } else { Round::Fused };
+    for pair in 0..N / 2 {
+        let (a, b) = (x[pair], x[pair + N / 2]);
+        let ([ar, br], [ai, bi]) = (simd.exchange(bit, [a[0], b[0]]), simd.exchange(bit, [a[1], b[1]]));
+        [x[pair], x[pair + N / 2]] =
+            butterfly(simd, kind, [[ar, ai], [br, bi]], twiddles[ROUND * N / 2 + pair]);
+    }
+}
+
+/// `a + w·b` and `a - w·b`.
+#[inline(always)]
+fn butterfly<S: Simd>(simd: S, kind: Round, both: [Points<S>; 2], [wr, wi]: Points<S>) -> [Points<S>; 2] {
+    let ([[ar, ai], [br, bi]], two) = (both, simd.splat(2.0));
+    let re = simd.neg_mul_add(wi, bi, simd.mul_add(wr, br, ar));
+    let im = simd.mul_add(wi, br, simd.mul_add(wr, bi, ai));
+    match kind {
+        Round::Skipped => both,
+        // Here `w` is 1 or -i, so one product is exact and the other is zero. That zero's sign could matter only
+        // if a part of `a` were -0, which neither the filter nor these rounds can make.
+        Round::Exact => {
+            let other_re = simd.mul_add(wi, bi, simd.neg_mul_add(wr, br, ar));
+            [[re, im], [other_re, simd.neg_mul_add(wi, br, simd.neg_mul_add(wr, bi, ai))]]
+        }
+        Round::Fused => [[re, im], [simd.mul_sub(two, ar, re), simd.mul_sub(two, ai, im)]],
+    }
+}

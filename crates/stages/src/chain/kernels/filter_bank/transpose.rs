@@ -1,0 +1,65 @@
+//! Turns tokens, in which feeds lie side by side, into a series for each feed.
+
+use bytemuck::{Zeroable, bytes_of};
+
+use crate::chain::kernels::simd::{SEGMENT, Simd};
+
+/// Tokens are read a segment at a time. The last few go one by one, unless this many bytes follow them.
+pub const OVERREACH: usize = SEGMENT;
+
+/// Copies `bytes` for each of `feeds` from each of `tokens`. Each side comes with its stride.
+pub fn transpose<S: Simd>(
+    simd: S,
+    [tokens, feeds, bytes]: [usize; 3],
+    from: (&[u8], usize),
+    to: (&mut [u8], usize),
+) {
+    match (bytes, feeds) {
+        _ if from.1 == bytes => to.0[..tokens * bytes].copy_from_slice(&from.0[..tokens * bytes]),
+        (1, _) => in_squares::<S, 16, 16>(simd, tokens, feeds, from, to),
+        (2, ..=4) => in_squares::<S, 8, 4>(simd, tokens, feeds, from, to),
+        (2, _) => in_squares::<S, 8, 8>(simd, tokens, feeds, from, to),
+        _ => in_squares::<S, 4, 4>(simd, tokens, feeds, from, to),
+    }
+}
+
+/// Each segment of `N` vectors holds a square of `N` tokens and `N` feeds, of which the first `KEPT` may be wanted.
+#[allow(unsafe_code)] // A bounds check for each load would take longer than the load.
+fn in_squares<S: Simd, const N: usize, const KEPT: usize>(
+    simd: S,
+    tokens: usize,
+    feeds: usize,
+    (from, stride): (&[u8], usize),
+    (to, pitch): (&mut [u8], usize),
+) {
+    simd.enter(
+        #[inline(always)]
+        move || {
+            let (bytes, step, mut done) = (SEGMENT / N, size_of::<S::Words>() / SEGMENT * N, 0);
+            let reach = stride.saturating_mul(step - 1).saturating_add(SEGMENT);
+            while done + step <= tokens && done * stride + (feeds - 1) * bytes + reach <= from.len() {
+                for first in (0..feeds).step_by(KEPT) {
+                    let (square, mut x) =
+                        (&from[done * stride + first * bytes..][..reach], [Zeroable::zeroed(); N]);
+                    for (row, x) in x.iter_mut().enumerate() {
+                        // SAFETY: the last segment of the last row is that of token `step - 1`, and ends at `reach`.
+                        *x = unsafe { simd.load_segments(square.as_ptr().add(row * stride), N * stride) };
+                    }
+                    for (index, series) in simd.transpose_segments::<N>(bytes, x)[..KEPT].iter().enumerate() {
+                        if first + index < feeds {
+                            to[(first + index) * pitch + done * bytes..][..step * bytes]
+                                .copy_from_slice(bytes_of(series));
+                        }
+                    }
+                }
+                done += step;
+            }
+            for token in done..tokens {
+                for feed in 0..feeds {
+                    let sample = &from[token * stride + feed * bytes..][..bytes];
+                    to[feed * pitch + token * bytes..][..bytes].copy_from_slice(sample);
+                }
+            }
+        },
+    )
+}
