@@ -6,10 +6,10 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use retune_packing::{Packing, Strips, unpack};
 
-const BLOCK: usize = 8 << 20;
-/// Of a source with 64 antennas.
-const ROW: usize = 128;
-const BLOCKS: usize = 64;
+/// A standard frame from a source with three antennas.
+const ROW: usize = 6;
+const BLOCK: usize = ROW << 16;
+const BLOCKS: usize = 256;
 
 fn main() {
     let mut random = rand::rngs::SmallRng::seed_from_u64(1);
@@ -29,6 +29,8 @@ fn report(name: &str, mut sample: impl FnMut() -> f32) {
     let blocks: Vec<Bytes> = (0..BLOCKS).map(|_| block.clone().into()).collect();
     retune_buffer::reserve(2 * BLOCK * BLOCKS);
     let timed = |blocks: &[Bytes], work: &dyn Fn(&Bytes) -> Bytes| {
+        // A first round has the operating system provide the memory.
+        drop(Vec::from_iter(blocks.iter().map(work)));
         let start = Instant::now();
         let done: Vec<Bytes> = blocks.iter().map(work).collect();
         (done, start.elapsed().as_secs_f64() * 1e9 / (BLOCK * BLOCKS) as f64)

@@ -16,6 +16,7 @@
 
 mod bits;
 mod groups;
+mod hint;
 mod page;
 mod rice;
 mod strips;

@@ -5,6 +5,7 @@
 //! and by those tails. Other numbers have two bytes, the low one first. A short last group is filled up with zeros.
 
 use crate::groups::{self, GROUP, Group, misfits, packed_bytes};
+use crate::hint::{CACHE_LINE, draw_near};
 use crate::{bits, rice};
 
 pub const PAGE: usize = 1 << 16;
@@ -14,6 +15,10 @@ const PATCH: usize = 3;
 const RICE: u8 = 0x10;
 /// A Rice code takes longer to unpack, so it must save this many bytes in each group.
 const MIN_RICE_SAVING: usize = 24;
+
+/// How far ahead of their use pages' numbers and groups' bytes are fetched from memory.
+const PAGES_AHEAD: usize = 4;
+const BYTES_AHEAD: usize = 2 * GROUP;
 
 /// How a page keeps the values that fit in so many bits.
 #[derive(Clone, Copy)]
@@ -70,7 +75,14 @@ impl<'a> Page<'a> {
         let half_lengths = body.split_off(..count * code.sizes().1)?;
         let tails = body.split_off(..tail_bytes(half_lengths))?;
         let patches = body.split_off(..usize::from(u16::from_le_bytes([low, high])) * PATCH)?.as_chunks().0;
-        Some(Page { code, bytes: &bytes[..bytes.len() - body.len()], groups, half_lengths, tails, patches })
+        let bytes = &bytes[..bytes.len() - body.len()];
+        // Each page says where the next begins, so a walk over them would wait for memory twice a page. Those of
+        // one signal have nearly the same length, so we can guess where a later one has its numbers.
+        for number in [bytes, half_lengths] {
+            let guess = PAGES_AHEAD * (HEAD + bytes.len());
+            draw_near(number, guess - CACHE_LINE..guess + 2 * CACHE_LINE);
+        }
+        Some(Page { code, bytes, groups, half_lengths, tails, patches })
     }
 
     pub fn bytes(&self) -> &'a [u8] {
@@ -87,6 +99,7 @@ impl<'a> Page<'a> {
                 let (before, halves) = self.half_lengths.split_at(skipped);
                 let mut tails = &self.tails[tail_bytes(before)..];
                 for ((fixed, &half), plain) in packed.chunks_exact(group_bytes).zip(halves).zip(groups) {
+                    draw_near(fixed, BYTES_AHEAD..BYTES_AHEAD + group_bytes);
                     rice::unpack(fixed, tails, width, plain);
                     tails = &tails[tail_bytes(&[half])..];
                 }
@@ -149,6 +162,9 @@ fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
     let (mut patches, mut spare, mut tail) = (Vec::with_capacity(GROUP), [0; GROUP], bits::Tail::EMPTY);
     for (index, (group, packed)) in plain.chunks(GROUP).zip(packed.chunks_exact_mut(group_bytes)).enumerate()
     {
+        // A narrow source's next page follows this one.
+        draw_near(group, plain.len()..plain.len() + GROUP);
+        draw_near(packed, BYTES_AHEAD..BYTES_AHEAD + group_bytes);
         let group = padded(group, &mut spare);
         match code {
             Code::Fixed(width) => groups::pack(group, width, packed),

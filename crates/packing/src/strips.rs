@@ -177,13 +177,14 @@ impl<'a> Strip<'a> {
     /// What [`Strip::unpack`] needs.
     pub const ROOM: usize = PAGE;
 
-    /// The strips of a sound `body` for `len` bytes that have some of these columns. `None` if it is not in strips.
-    pub fn all(body: &'a [u8], len: usize, columns: Range<usize>) -> Option<Vec<Strip<'a>>> {
+    /// The strips of a sound `body` for `len` bytes that have some of these columns, as far as the first `rows`.
+    /// `None` if it is not in strips.
+    pub fn all(body: &'a [u8], len: usize, rows: usize, columns: Range<usize>) -> Option<Vec<Strip<'a>>> {
         let mut rest = body;
         let layout = Layout::take_strips(&mut rest, len)?;
         let wanted = layout.columns().filter(|all| all.start < columns.end && columns.start < all.end);
         let mut strips = Vec::from_iter(wanted.map(|columns| Strip { columns, pages: Vec::new() }));
-        for cell in layout.pages(len) {
+        for cell in layout.pages(len.min(rows * layout.row_bytes())) {
             let page = Page::take(&mut rest, cell.len()).expect("a sound body");
             if let Some(strip) = strips.iter_mut().find(|strip| strip.columns == cell.columns) {
                 strip.pages.push(page);

@@ -71,7 +71,7 @@ proptest! {
         prop_assert!(unpack(&body, len, a.min(b)..a.max(b)) == plain[a.min(b)..a.max(b)]);
 
         let (first, mut room, mut next) = (a / row % rows, vec![0; Strip::ROOM], 0);
-        for strip in Strip::all(&body, len, 0..row).expect("it is in strips") {
+        for strip in Strip::all(&body, len, rows, 0..row).expect("it is in strips") {
             prop_assert!(strip.columns.start == next && (next == 0 || (start + next) % 32 == 0));
             next = strip.columns.end;
             let bytes = strip.unpack(first..rows, &mut room);

@@ -49,7 +49,7 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
 
     fn load(&mut self, voltages: &Voltages, channel: usize, tiles: usize, weights: &SumsFit) -> usize {
         let [re, im, _] = &mut self.voltages;
-        voltages.gather(channel, tiles, self.quads, [re, im]);
+        voltages.gather(self.simd, channel, tiles, self.quads, [re, im]);
         self.simd.enter(
             #[inline(always)]
             || {
@@ -59,7 +59,7 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
                 }
             },
         );
-        3 * prefetch_steps::<S>(self.quads, tiles)
+        prefetch_steps::<S>(self.quads, tiles) * if self.wrap_count.is_some() { 3 } else { 4 }
     }
 
     fn multiply(&mut self, [wr, wi]: &Complex<Plane<S>>, [re, im, spare]: Sums<S>, prefetch: &mut Prefetch) {
@@ -98,6 +98,11 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByBytes<'a, S> {
 }
 
 impl<S: Simd> ByBytes<'_, S> {
+    /// The voltages that were loaded, with their bias.
+    pub fn parts(&self) -> Complex<&[Column]> {
+        [self.voltages[0], self.voltages[1]]
+    }
+
     #[inline(always)]
     fn load_tile(&mut self, tile: usize) {
         let ([re, im, sums], columns) = (&mut self.voltages, tile * self.quads..(tile + 1) * self.quads);

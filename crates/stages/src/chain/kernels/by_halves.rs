@@ -69,7 +69,8 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByHalves<'a, S> {
 
     fn load(&mut self, voltages: &Voltages, channel: usize, tiles: usize, (): &()) -> usize {
         let [re, im] = &mut self.voltages;
-        let parts = voltages.gather(channel, tiles, self.halves.quads, [re, im]).map(|part| &*part);
+        let parts =
+            voltages.gather(self.halves.simd, channel, tiles, self.halves.quads, [re, im]).map(|part| &*part);
         FACTORS.into_iter().map(|factor| self.halves.load(factor, parts)).sum()
     }
 

@@ -13,6 +13,8 @@ mod by_bytes;
 mod by_halves;
 #[cfg(target_arch = "x86_64")]
 mod by_pairs;
+#[cfg(target_arch = "x86_64")]
+mod by_tables;
 mod correlator;
 mod costs;
 mod factor;

@@ -19,13 +19,14 @@ impl Multiplies for Portable {
 mod x86 {
     use super::super::by_bytes::ByBytes;
     use super::super::by_pairs::{self, ByPairs};
+    use super::super::by_tables::ByTables;
     use super::super::simd::{Avx2, Avx512, AvxVnni};
     use super::super::weights::SumsFit;
     use super::Multiplies;
 
     impl Multiplies for Avx512 {
         type Appraisal = SumsFit;
-        type Multiplier<'a> = ByBytes<'a, Self>;
+        type Multiplier<'a> = ByTables<'a>;
     }
 
     impl Multiplies for AvxVnni {

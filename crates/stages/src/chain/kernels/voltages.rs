@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable, bytes_of};
+use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut};
 use retune_graph::{Name, Window, gather};
 
 use super::prefetch::Prefetch;
@@ -71,23 +71,42 @@ impl<'a> Voltages<'a> {
     }
 
     /// Copies a channel's first `tiles` to the start of `parts`, as `[tile][quad]`, and returns that much of them.
-    pub fn gather<'p>(
+    #[allow(unsafe_code)] // A bounds check for each load would take longer than the load.
+    pub fn gather<'p, S: Simd>(
         &self,
+        simd: S,
         channel: usize,
         tiles: usize,
         quads: usize,
         parts: Complex<&'p mut [Column]>,
     ) -> Complex<&'p mut [Column]> {
         let [re, im] = parts.map(|part| &mut part[..tiles * quads]);
-        let (used, stride) = (self.quads(), self.start(0, 1, 0));
-        for (index, (re, im)) in re.chunks_mut(quads).zip(im.chunks_mut(quads)).enumerate() {
-            let (tile, pol) = (index >> (self.pols - 1), index & (self.pols - 1));
-            let records = &self.records[self.start(tile * TILE / RUN, 0, pol) + channel..];
-            for (quad, (re, im)) in re.iter_mut().zip(im).enumerate() {
-                let column = |part: usize| records[quad * stride][part].0[tile % (RUN / TILE)];
-                [*re, *im] = if quad < used { [column(0), column(1)] } else { Zeroable::zeroed() };
-            }
-        }
+        let (used, stride) = (self.quads(), self.start(0, 1, 0) * size_of::<Record>() / size_of::<Column>());
+        simd.enter(
+            #[inline(always)]
+            || {
+                let together = S::LANES / TILE;
+                for (part, columns) in [&mut *re, &mut *im].into_iter().enumerate() {
+                    for (index, columns) in columns.chunks_mut(quads).enumerate() {
+                        let (tile, pol) = (index >> (self.pols - 1), index & (self.pols - 1));
+                        let records = &self.records[self.start(tile * TILE / RUN, 0, pol) + channel..];
+                        let stored =
+                            &cast_slice::<_, Column>(records)[part * RUN / TILE + tile % (RUN / TILE)..];
+                        let (stored, whole) = (&stored[..=(used - 1) * stride], used / together * together);
+                        for (vector, words) in cast_slice_mut(&mut columns[..whole]).iter_mut().enumerate() {
+                            // SAFETY: `stored` reaches to the last quad's column.
+                            *words = unsafe {
+                                let first = stored.as_ptr().add(vector * together * stride);
+                                simd.load_segments(first.cast(), stride * size_of::<Column>())
+                            };
+                        }
+                        for quad in whole..quads {
+                            columns[quad] = stored.get(quad * stride).copied().unwrap_or_default();
+                        }
+                    }
+                }
+            },
+        );
         [re, im]
     }
 

@@ -66,7 +66,8 @@ impl<'a> Multiplier<'a, S> for ByPairs<'a> {
 
     fn load(&mut self, voltages: &Voltages, channel: usize, tiles: usize, appraisal: &Appraisal) -> usize {
         let (quads, [re, im]) = (self.quads, &mut self.voltages);
-        let (parts, mut steps) = (voltages.gather(channel, tiles, quads, [re, im]).map(|part| &*part), 0);
+        let (parts, mut steps) =
+            (voltages.gather(self.simd, channel, tiles, quads, [re, im]).map(|part| &*part), 0);
         for factor in FACTORS {
             let trimmed = &mut self.trimmed[factor as usize];
             let limits = appraisal.of(factor);

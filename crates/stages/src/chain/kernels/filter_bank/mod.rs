@@ -75,7 +75,8 @@ pub struct FilterBank<'a, S: Simd> {
     pop: usize,
     taps: usize,
     encoding: Encoding,
-    /// For each feed of a group, `pitch` bytes: the samples under one run of spectra, in order of time.
+    /// For each feed of a bundle, `pitch` bytes: the samples under one run of spectra, in order of time. After them
+    /// is room for those that each feed of the group keeps for its next run.
     series: &'a mut [u8],
     pitch: usize,
     /// Where packed samples are unpacked, a page at a time.
@@ -89,9 +90,10 @@ pub struct FilterBank<'a, S: Simd> {
 impl<'a, S: Simd> FilterBank<'a, S> {
     pub fn new(simd: S, op: &Channelize, feeds: usize, scratch: &mut Scratch<'a>) -> Self {
         let Channelize { channels, taps, encoding, .. } = *op;
-        let tokens = (RUN + taps - 1) * op.pop() + op.tracking.map_or(0, |geometry| 2 * geometry.max_delay);
+        let shared = (taps - 1) * op.pop() + op.tracking.map_or(0, |geometry| 2 * geometry.max_delay);
+        let lines = |tokens: usize| (tokens * encoding.bytes() + fir::OVERREACH).div_ceil(CACHE_LINE);
         // An odd number of lines spreads the feeds over cache sets.
-        let pitch = ((tokens * encoding.bytes() + fir::OVERREACH).div_ceil(CACHE_LINE) | 1) * CACHE_LINE;
+        let pitch = (lines(RUN * op.pop() + shared) | 1) * CACHE_LINE;
         let vectors = fft::vectors::<S>(channels);
         FilterBank {
             simd,
@@ -99,7 +101,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             pop: op.pop(),
             taps,
             encoding,
-            series: scratch.take(feeds.min(GROUP) * pitch),
+            series: scratch.take(feeds.min(GROUP) * (pitch + shared * encoding.bytes())),
             pitch,
             unpacked: scratch.take(Strip::ROOM + transpose::OVERREACH),
             fir: Fir::new(simd, op, scratch),
@@ -119,8 +121,8 @@ impl<'a, S: Simd> FilterBank<'a, S> {
     ) {
         let FilterBank { simd, pop, pitch, .. } = *self;
         let (feeds, bytes) = (group * GROUP..self.feeds.min((group + 1) * GROUP), self.encoding.bytes());
-        let mut tracker = self.tracker.as_mut().zip(filter.tracking.as_ref());
-        let offset = |feed| tracker.as_ref().map_or(0, |(it, with)| it.offset(with, feed, spectra.start));
+        let tracker = self.tracker.as_ref().zip(filter.tracking.as_ref());
+        let offset = |feed| tracker.map_or(0, |(it, with)| it.offset(with, feed, spectra.start));
         let offsets = Vec::from_iter(feeds.clone().map(offset));
         let least = offsets.iter().copied().fold(usize::MAX, usize::min);
         // The tokens that one run of spectra shares with the next.
@@ -129,36 +131,81 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         let end_of = |spectrum: u64| start_of(spectrum.min(spectra.end)) + shared as u64;
         let samples =
             Group::new(window, feeds.clone(), bytes, &(start_of(spectra.start)..end_of(spectra.end)));
-        let mut prefetch = Prefetch::default();
+        let first_of = |run: usize| spectra.start + (run * RUN) as u64;
+        let new_in = |run: usize| {
+            (if run == 0 { start_of(spectra.start) } else { end_of(first_of(run)) })
+                ..end_of(first_of(run + 1))
+        };
 
-        for (run, first) in spectra.clone().step_by(RUN).enumerate() {
-            let (count, kept) = (RUN.min((spectra.end - first) as usize), if run == 0 { 0 } else { shared });
-            let new = start_of(first) + kept as u64..end_of(first + RUN as u64);
-            let next = new.end..end_of(first + 2 * RUN as u64);
-            prefetch.plan(feeds.len() * count * filter.fft.bursts(), |it| samples.prefetch(next, it));
+        // Bundles take turns in the same series, which then stay in the cache. A lone one keeps its samples in place.
+        let (bundles, mut prefetch) = (samples.bundles(), Prefetch::default());
+        let kept_by = |member: usize| {
+            let start = if bundles.len() == 1 {
+                member * pitch
+            } else {
+                feeds.len() * pitch + member * shared * bytes
+            };
+            start..start + shared * bytes
+        };
+        let turn = |index: usize| (index / bundles.len(), &bundles[index % bundles.len()]);
+        for index in 0..((spectra.end - spectra.start) as usize).div_ceil(RUN) * bundles.len() {
+            let ((run, bundle), (next_run, next_bundle)) = (turn(index), turn(index + 1));
+            let of_run = first_of(run)..first_of(run + 1).min(spectra.end);
+            let count = (of_run.end - of_run.start) as usize;
+            prefetch.plan(bundle.len() * count * filter.fft.bursts(), |prefetch| {
+                samples.prefetch(next_bundle, &new_in(next_run), prefetch);
+                if next_run > 0 && bundles.len() > 1 {
+                    prefetch
+                        .all(&self.series[kept_by(next_bundle.start).start..kept_by(next_bundle.end).start]);
+                }
+            });
+            let new = &mut self.series[if run == 0 { 0 } else { shared * bytes }..];
+            samples.transpose(simd, bundle, &new_in(run), (new, pitch), self.unpacked);
 
-            for (member, (feed, &offset)) in feeds.clone().zip(&offsets).enumerate() {
-                let series = &mut self.series[member * pitch..];
-                samples.transpose(simd, member, &new, (&mut series[kept * bytes..], pitch), self.unpacked);
-                self.fir.run(&filter.taps, &series[(offset - least) * bytes..], count);
-                series.copy_within(count * pop * bytes..(count * pop + shared) * bytes, 0);
-                if let Some((tracker, tracking)) = &mut tracker {
-                    tracker.prepare(tracking, feed, first..first + count as u64, offset);
+            for (member, start) in bundle.clone().zip((0..).step_by(pitch)) {
+                if run > 0 && bundles.len() > 1 {
+                    self.series.copy_within(kept_by(member), start);
                 }
-                for index in 0..count {
-                    let [spectrum, spare] = &mut self.spectra;
-                    filter.fft.transform(self.fir.output(index), spectrum, &mut prefetch);
-                    if self.encoding.is_real() {
-                        filter.fft.untangle(spectrum, spare);
-                        std::mem::swap(spectrum, spare);
-                    }
-                    if let Some((tracker, tracking)) = &mut tracker {
-                        tracker.rotate(tracking, index, spectrum);
-                    }
-                    sink.take(feed, run * RUN + index, spectrum);
+                self.fir.run(&filter.taps, &self.series[start + (offsets[member] - least) * bytes..], count);
+                if of_run.end < spectra.end {
+                    let left = start + RUN * pop * bytes;
+                    self.series.copy_within(left..left + shared * bytes, kept_by(member).start);
                 }
-                sink.end_run(feed, run);
+                if let Some((tracker, tracking)) = self.tracker.as_mut().zip(filter.tracking.as_ref()) {
+                    tracker.prepare(tracking, feeds.start + member, of_run.clone(), offsets[member]);
+                }
+                self.transform(
+                    filter,
+                    feeds.start + member,
+                    run * RUN..run * RUN + count,
+                    sink,
+                    &mut prefetch,
+                );
+                sink.end_run(feeds.start + member, run);
             }
+        }
+    }
+
+    /// Takes the `spectra` that have just been filtered the rest of the way.
+    fn transform(
+        &mut self,
+        filter: &Filter<S>,
+        feed: usize,
+        spectra: Range<usize>,
+        sink: &mut dyn SpectraSink<S>,
+        prefetch: &mut Prefetch,
+    ) {
+        let [points, spare] = &mut self.spectra;
+        for (index, spectrum) in spectra.enumerate() {
+            filter.fft.transform(self.fir.output(index), points, prefetch);
+            if self.encoding.is_real() {
+                filter.fft.untangle(points, spare);
+                std::mem::swap(points, spare);
+            }
+            if let Some((tracker, tracking)) = self.tracker.as_mut().zip(filter.tracking.as_ref()) {
+                tracker.rotate(tracking, index, points);
+            }
+            sink.take(feed, spectrum, points);
         }
     }
 }

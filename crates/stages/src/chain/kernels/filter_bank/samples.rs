@@ -76,14 +76,27 @@ impl<'a> Group<'a> {
         Group { feed_bytes, strips, packed }
     }
 
-    /// Asks for `tokens`.
-    pub fn prefetch(&self, tokens: Range<u64>, prefetch: &mut Prefetch) {
-        for packed in &self.packed {
-            let Some(held) = overlap(&packed.tokens, &tokens) else { continue };
+    /// Cuts the members into the smallest ranges that share no strip, and so can be read one after another.
+    pub fn bundles(&self) -> Vec<Range<usize>> {
+        let all = self.strips.iter().map(|it| &it.members).chain(self.packed.iter().map(|it| &it.members));
+        let mut bundles = Vec::from_iter(all.cloned());
+        bundles.sort_unstable_by_key(|members| members.start);
+        bundles.dedup_by(|later, earlier| {
+            let joins = later.start < earlier.end;
+            earlier.end = if joins { earlier.end.max(later.end) } else { earlier.end };
+            joins
+        });
+        bundles
+    }
+
+    /// Asks for `tokens` of a bundle.
+    pub fn prefetch(&self, bundle: &Range<usize>, tokens: &Range<u64>, prefetch: &mut Prefetch) {
+        for packed in self.packed.iter().filter(|packed| bundle.contains(&packed.members.start)) {
+            let Some(held) = overlap(&packed.tokens, tokens) else { continue };
             packed.strip.packed(packed.rows(&held)).for_each(|bytes| prefetch.all(bytes));
         }
-        for strip in &self.strips {
-            let Some(held) = overlap(&strip.tokens, &tokens) else { continue };
+        for strip in self.strips.iter().filter(|strip| bundle.contains(&strip.members.start)) {
+            let Some(held) = overlap(&strip.tokens, tokens) else { continue };
             let (bytes, count) = (strip.bytes_from(held.start), (held.end - held.start) as usize);
             let width = strip.members.len() * self.feed_bytes;
             match strip.stride < width + CACHE_LINE {
@@ -93,31 +106,36 @@ impl<'a> Group<'a> {
         }
     }
 
-    /// Writes `tokens` of the strips that begin with `member` to the series of all their feeds. The first series
-    /// is that member's, and the others follow `pitch` bytes apart.
+    /// Writes `tokens` of a bundle to a series for each of its feeds, which lie `pitch` bytes apart.
     pub fn transpose<S: Simd>(
         &self,
         simd: S,
-        member: usize,
+        bundle: &Range<usize>,
         tokens: &Range<u64>,
         (series, pitch): (&mut [u8], usize),
         room: &mut [u8],
     ) {
-        let mut write = |held: Range<u64>, feeds: usize, from: (&[u8], usize)| {
-            let to = &mut series[(held.start - tokens.start) as usize * self.feed_bytes..];
-            transpose(simd, [(held.end - held.start) as usize, feeds, self.feed_bytes], from, (to, pitch));
+        let mut write = |held: Range<u64>, members: &Range<usize>, from: (&[u8], usize)| {
+            let to = &mut series[(members.start - bundle.start) * pitch
+                + (held.start - tokens.start) as usize * self.feed_bytes..];
+            transpose(
+                simd,
+                [(held.end - held.start) as usize, members.len(), self.feed_bytes],
+                from,
+                (to, pitch),
+            );
         };
-        for strip in self.strips.iter().filter(|strip| strip.members.start == member) {
+        for strip in self.strips.iter().filter(|strip| bundle.contains(&strip.members.start)) {
             let Some(held) = overlap(&strip.tokens, tokens) else { continue };
-            write(held.clone(), strip.members.len(), (strip.bytes_from(held.start), strip.stride));
+            write(held.clone(), &strip.members, (strip.bytes_from(held.start), strip.stride));
         }
-        for packed in self.packed.iter().filter(|packed| packed.members.start == member) {
+        for packed in self.packed.iter().filter(|packed| bundle.contains(&packed.members.start)) {
             let (mut left, stride) =
                 (overlap(&packed.tokens, tokens).unwrap_or(0..0), packed.strip.columns.len());
             while !left.is_empty() {
                 let bytes = packed.strip.unpack(packed.rows(&left), room);
                 let end = left.start + (bytes.len() / stride) as u64;
-                write(left.start..end, packed.members.len(), (&room[bytes.start + packed.skipped..], stride));
+                write(left.start..end, &packed.members, (&room[bytes.start + packed.skipped..], stride));
                 left.start = end;
             }
         }
@@ -150,7 +168,8 @@ impl<'a> PackedStrip<'a> {
         members: Range<usize>,
         tokens: Range<u64>,
     ) -> impl Iterator<Item = PackedStrip<'a>> {
-        let strips = retune_packing::Strip::all(&block.body, block.len, columns.clone());
+        let rows = (tokens.end - block.name.tokens.start) as usize;
+        let strips = retune_packing::Strip::all(&block.body, block.len, rows, columns.clone());
         strips.expect("kernels are given only strips").into_iter().filter_map(move |strip| {
             let ours = overlap(&strip.columns, &columns)?;
             let member =
