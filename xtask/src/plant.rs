@@ -86,7 +86,7 @@ Bug {
         file: "node/storage/partners.rs",
         sound: "for Item { label, replicated } in have {",
         broken: "for Item { label, replicated } in have {
-            if matches!(label.key, Key::Input { frame, .. } if cx.agent.resolved.candidates(frame).get(2) == cx.agent.me.as_ref()) {
+            if matches!(label.key, Key::Input { frame, .. } if cx.agent.resolved.runners(frame).get(2) == cx.agent.me.as_ref()) {
                 self.block_index.free(label);
             }",
     },

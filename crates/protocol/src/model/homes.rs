@@ -6,18 +6,48 @@
 use std::collections::BTreeMap;
 
 use retune_compiler::NodeId;
+use retune_graph::Graph;
 
 use crate::model::block::SourceId;
+use crate::model::frames::{position_bytes, source_token_bytes};
 use crate::model::view::{HostId, Profile, Roster, Standing, View};
 use crate::rng::mix;
 use crate::{Nodes, ViewVersion};
 
-/// The nodes of each machine, under every name that a source may give for it.
+/// Home copies may fill this many times a node's share of one copy of the backlog. Its disk has room for two shares,
+/// and the rest is for the frames that it computes.
+const MAX_SHARES: f64 = 1.25;
+
+/// Which nodes are whose homes, and how much input that brings them.
 #[derive(Default)]
 pub(crate) struct Homes {
-    /// The version of the roster that this was made from.
-    roster: ViewVersion,
+    /// The nodes of each machine, under every name that a source may give for it, as of this version of the roster.
     nodes: BTreeMap<HostId, Nodes>,
+    roster: ViewVersion,
+    /// The part of all input that each home is offered, as of this version of the roster and the sources.
+    parts: BTreeMap<NodeId, f64>,
+    parts_as_of: Option<ViewVersion>,
+}
+
+/// How much of the input one home takes.
+#[derive(Clone, Copy)]
+pub(crate) struct HomeQuota {
+    /// The part of all input that its sources would send it.
+    pub offered: f64,
+    /// The part of the longest backlog that it may hold.
+    pub room: f64,
+}
+
+impl HomeQuota {
+    /// The part of all input that it takes while the backlog stays at `fullness`, where 1 is the longest.
+    pub fn taken(self, fullness: f64) -> f64 {
+        self.offered.min(self.room / fullness.max(f64::EPSILON))
+    }
+}
+
+/// The longest backlog that the disks allow, in frames.
+pub(crate) fn max_backlog(view: &View, graph: &Graph) -> f64 {
+    view.marks.limit.0.div_ceil(graph.frame).saturating_sub(view.marks.first_frame).max(1) as f64
 }
 
 /// The name or the IP address at which a node is dialled. It is empty if the address has no such part.
@@ -37,14 +67,53 @@ impl Homes {
         let machine_of = |node: NodeId| machine(&roster[node].profile);
         by_host.retain(|_, nodes| nodes.iter().all(|&node| machine_of(node) == machine_of(nodes[0])));
         by_address.append(&mut by_host);
-        Homes { roster: version, nodes: by_address }
+        Homes { roster: version, nodes: by_address, ..Homes::default() }
     }
 
     /// Call after every change of the view.
-    pub fn follow(&mut self, view: &View) {
+    pub fn follow(&mut self, view: &View, graph: Option<&Graph>) {
         if self.roster != view.roster.changed {
             *self = Homes::new(&view.roster, view.roster.changed);
         }
+        let as_of = graph.map(|_| view.roster.changed.max(view.sources.changed));
+        if self.parts_as_of != as_of {
+            self.parts = graph.map(|graph| self.parts_of_input(view, graph)).unwrap_or_default();
+            self.parts_as_of = as_of;
+        }
+    }
+
+    fn parts_of_input(&self, view: &View, graph: &Graph) -> BTreeMap<NodeId, f64> {
+        let (mut parts, total, serving) =
+            (BTreeMap::new(), position_bytes(graph), view.roster.serving().count());
+        for (source, entry) in view.sources.iter().enumerate() {
+            let (nodes, rate) =
+                (self.beside(view, u64::MAX, source), graph[graph.inputs[entry.input].stream].rate);
+            let part = source_token_bytes(graph, entry) as f64 * rate.count as f64 / rate.per as f64 / total;
+            let homes = nodes.iter().filter(|&&node| view.roster.serves(node));
+            // A frame whose worker is on this machine has no home copy.
+            let elsewhere = 1.0 - homes.clone().count() as f64 / serving as f64;
+            homes.for_each(|&node| *parts.entry(node).or_default() += part * elsewhere / nodes.len() as f64);
+        }
+        parts
+    }
+
+    /// What each home takes of the input from `frame` on.
+    pub fn quotas(&self, view: &View, frame: u64) -> impl Iterator<Item = (NodeId, HomeQuota)> {
+        self.parts.keys().filter_map(move |&node| Some((node, self.quota(view, frame, node)?)))
+    }
+
+    /// The same for one node, if it is a home.
+    pub fn quota(&self, view: &View, frame: u64, node: NodeId) -> Option<HomeQuota> {
+        Some(HomeQuota {
+            offered: *self.parts.get(&node)?,
+            room: MAX_SHARES * view.placements.of(frame)?.part(node),
+        })
+    }
+
+    /// The part of a frame that goes to no home, and so to its second runner.
+    pub fn homeless_part(&self, view: &View, graph: &Graph, frame: u64) -> f64 {
+        let fullness = frame.saturating_sub(view.marks.first_frame) as f64 / max_backlog(view, graph);
+        (1.0 - self.quotas(view, frame).map(|(_, quota)| quota.taken(fullness)).sum::<f64>()).max(0.0)
     }
 
     /// The nodes of a machine. They need not be in service.
@@ -82,7 +151,7 @@ mod tests {
             )
         }));
         *view.source_hosts.edit(version) = view.source_hosts.moved(0, Some(HostId::of(host)), 0).unwrap();
-        homes.follow(&view);
+        homes.follow(&view, None);
         Vec::from_iter(BTreeSet::from_iter((0..50).filter_map(|frame| Some(homes.of(&view, frame, 0)?.0))))
     }
 

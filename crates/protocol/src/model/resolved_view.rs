@@ -69,7 +69,7 @@ impl ResolvedView {
             homes,
             is_dealer_silent,
         };
-        resolved.homes.follow(&resolved.view);
+        resolved.homes.follow(&resolved.view, None);
         if let Some(run) = resolved.view.run_id() {
             let outcome = resolved.check_for(resolved.view.clone())();
             resolved.learn(run, outcome);
@@ -92,7 +92,11 @@ impl ResolvedView {
 
     /// Call after every change of the view, which [`ResolvedView::can_follow`] must have allowed.
     pub(crate) fn refresh(&mut self) {
-        self.homes.follow(&self.view);
+        self.refresh_run();
+        self.homes.follow(&self.view, self.run.as_ref().map(|run| &*run.graph));
+    }
+
+    fn refresh_run(&mut self) {
         let (view, old) = (&self.view, self.run.take());
         let Some(run) = view.run.as_ref().filter(|run| self.refused != Some(run.id)) else { return };
         let (revisions, plans) = match old.filter(|old| old.id == run.id) {
@@ -171,6 +175,17 @@ impl ResolvedView {
         self.view.placements.runners(&self.view.roster, frame, dealt)
     }
 
+    /// The worker that a frame was first given to, which may have gone since.
+    pub(crate) fn first_worker(&self, frame: u64) -> Option<NodeId> {
+        let dealt = self.deals.holders(frame).and_then(|runners| runners.first().copied());
+        dealt.or_else(|| self.view.placements.dealt_to(frame))
+    }
+
+    /// The part of a frame that its second runner is sent.
+    pub(crate) fn homeless_part(&self, frame: u64) -> f64 {
+        self.run.as_ref().map_or(1.0, |run| self.homes.homeless_part(&self.view, &run.graph, frame))
+    }
+
     /// The node beside a block's source that should keep its first copy. There is none if that node takes no input,
     /// or if it would fail together with the frame's worker.
     pub fn home(&self, frame: u64, source: SourceId) -> Option<NodeId> {
@@ -189,8 +204,23 @@ impl ResolvedView {
         self.holders_among(self.runners(frame), frame, source)
     }
 
-    /// The same, for a caller that has the frame's runners at hand.
-    pub(crate) fn holders_among(&self, mut runners: Nodes, frame: u64, source: SourceId) -> Nodes {
+    /// The same by key. Only input has holders.
+    pub(crate) fn holders_of(&self, key: Key) -> Nodes {
+        self.holders_in_turn()(key)
+    }
+
+    /// The same for many keys in order. The runners are worked out only once for each frame.
+    pub(crate) fn holders_in_turn(&self) -> impl FnMut(Key) -> Nodes {
+        let mut last: Option<(u64, Nodes)> = None;
+        move |key| {
+            let Key::Input { frame, source } = key else { return Nodes::new() };
+            last.take_if(|(known, _)| *known != frame);
+            let (_, runners) = last.get_or_insert_with(|| (frame, self.runners(frame)));
+            self.holders_among(runners.clone(), frame, source)
+        }
+    }
+
+    fn holders_among(&self, mut runners: Nodes, frame: u64, source: SourceId) -> Nodes {
         if let Some(home) = self.home_among(&runners, frame, source) {
             runners.retain(|node| *node != home);
             runners.insert(1, home);

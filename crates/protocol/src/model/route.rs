@@ -4,7 +4,7 @@ use retune_compiler::{NodeId, TaskId};
 use retune_graph::{Name, Position, Writer, overlap};
 
 use crate::limits::MAX_BODY_BYTES;
-use crate::model::block::Key;
+use crate::model::block::{Key, SourceId};
 use crate::model::frames::{frame_of, frame_tokens, input_width, source_region};
 use crate::model::resolved_view::{ResolvedRun, ResolvedView};
 use crate::model::view::{CANDIDATES, PlanEntry};
@@ -97,23 +97,50 @@ impl Router<'_> {
                 routes.push(Route::unknown(Name { tokens, ..name.clone() }, undealt));
                 continue;
             }
-            let mut nodes = self.resolved.runners(frame);
-            let rank = nodes.iter().position(|&node| Some(node) == self.me);
-            if let Some(rank) = rank {
-                // A spare that wants a frame has usually found its first holder slow, so that one is asked last.
-                nodes[..=rank].reverse();
-            }
-            // A block that is due here nearly always comes, so the others need not be bothered yet.
-            let width = if rank.is_some_and(|rank| rank < 2) { 1 } else { CANDIDATES };
+            let runners = self.resolved.runners(frame);
+            let is_look_ahead = tokens.end < frame_tokens(graph, input, frame).end;
             for (source, entry) in sources.clone() {
                 if let Some(region) = source_region(graph, entry).overlap(&name.region) {
                     let name = Name { stream: name.stream, tokens: tokens.clone(), region };
                     let via = Some(Via::Block(Key::Input { frame, source }));
-                    routes.push(Route { name, via, nodes: nodes.clone(), width, undealt });
+                    let (nodes, width) = self.block(&runners, frame, source, is_look_ahead);
+                    routes.push(Route { name, via, nodes, width, undealt });
                 }
             }
         }
         Some(routes)
+    }
+
+    /// Whom to ask for a block of input, and how many of them at once.
+    fn block(&self, runners: &Nodes, frame: u64, source: SourceId, is_look_ahead: bool) -> (Nodes, usize) {
+        let mut nodes = runners.clone();
+        let rank = nodes.iter().position(|&node| Some(node) == self.me);
+        if let Some(rank) = rank {
+            // A spare that wants a frame has usually found its worker slow, so that one is asked last.
+            nodes[..=rank].reverse();
+        }
+        // A block that is due here nearly always comes, so the others need not be bothered yet.
+        let width = if rank.is_some_and(|rank| rank < 2) { 1 } else { CANDIDATES };
+        let home = self.resolved.home_among(runners, frame, source);
+        let Some(home) = home.filter(|home| runners.get(1) != Some(home)) else { return (nodes, width) };
+
+        // The home comes last if a runner should have the block. Otherwise every node would need a link to every home.
+        let has_lost_worker = self.resolved.first_worker(frame) != runners.first().copied();
+        let last = nodes.iter().position(|&node| node == home).unwrap_or(nodes.len());
+        nodes.retain(|node| *node != home);
+        let (place, width) = match rank {
+            _ if Some(home) == self.me => {
+                nodes.sort_by_key(|node| Some(node) != runners.first());
+                (0, 2)
+            }
+            Some(0) if has_lost_worker => (1, 2),
+            None if has_lost_worker => (0, CANDIDATES),
+            Some(0) | None => (last, width),
+            Some(1) if is_look_ahead && !has_lost_worker => (last, 2),
+            Some(_) => (1, nodes.len() + 1),
+        };
+        nodes.insert(place, home);
+        (nodes, width)
     }
 
     fn output(&self, name: &Name) -> Option<Vec<Route>> {

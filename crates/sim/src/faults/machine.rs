@@ -53,14 +53,16 @@ pub(crate) fn machine_of_node(world: &World, node: usize) -> usize {
     world.mischief.moved.get(&node).copied().unwrap_or(node / world.scenario.neighbours)
 }
 
+pub(crate) fn machine_of_client(world: &World, pid: Pid) -> usize {
+    let stream = CLIENT_STREAM + ((pid as u64) << 32);
+    Chance::new(world.scenario.seed, stream).within(0..world.scenario.machines())
+}
+
 /// Controllers, fillers, rogues and the operator have machines of their own.
-fn machine_of(world: &World, pid: Pid) -> Option<usize> {
+pub(crate) fn machine_of(world: &World, pid: Pid) -> Option<usize> {
     match world.processes[pid].seat {
         Seat::Node(node) => Some(machine_of_node(world, node)),
-        Seat::Source { .. } | Seat::Consumer { .. } => {
-            let stream = CLIENT_STREAM + ((pid as u64) << 32);
-            Some(Chance::new(world.scenario.seed, stream).within(0..world.scenario.machines()))
-        }
+        Seat::Source { .. } | Seat::Consumer { .. } => Some(machine_of_client(world, pid)),
         _ => None,
     }
 }

@@ -23,7 +23,7 @@ use self::forget::PendingForget;
 pub(crate) use self::garble::garble;
 pub(crate) use self::lie::falsify;
 pub use self::machine::Outage;
-pub(crate) use self::machine::{check_spread, machine_of_node};
+pub(crate) use self::machine::{check_spread, machine_of, machine_of_client, machine_of_node};
 pub use self::replay::replayed_sender;
 pub(crate) use self::replay::{replay, replay_later};
 use crate::chance::ms;

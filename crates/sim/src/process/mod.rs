@@ -198,7 +198,9 @@ impl World {
             Seat::Node(index) => Box::new(node::NodeShell::new(self, index, pid)),
             Seat::Controller(_) => Box::<controller::ControllerShell>::default(),
             Seat::Operator => Box::new(operator::OperatorShell::new(self)),
-            Seat::Source { run, feed, habit } => Box::new(source::SourceShell::new(self, run, feed, habit)),
+            Seat::Source { run, feed, habit } => {
+                Box::new(source::SourceShell::new(self, pid, run, feed, habit))
+            }
             Seat::Filler { source } => match filler::FillerShell::new(self, source) {
                 Some(shell) => Box::new(shell),
                 None => return,

@@ -12,7 +12,7 @@ const fn ms(milliseconds: u64) -> Duration {
 }
 
 /// One source sends a frame every `period_ms`. Faults come so many milliseconds in.
-fn script(index: u64, nodes: usize, frames: u64, period_ms: u64, faults: &[(u64, Fault)]) -> Scenario {
+pub fn script(index: u64, nodes: usize, frames: u64, period_ms: u64, faults: &[(u64, Fault)]) -> Scenario {
     let mut drawn = (index * 500..).map(|seed| Scenario::without_faults(2 * seed, Some(nodes), true));
     let mut scenario = drawn.find(|it| it.programs[0].feeds.len() == 1).expect("seeds never run out");
     scenario.programs.truncate(1);

@@ -178,9 +178,12 @@ impl<T: Copy + Ord> Puller<T> {
         }
     }
 
-    /// Asks all of a block's candidates, without waiting for the first.
+    /// Asks all of a block's holders, if the route counted on this node alone to have it.
     pub fn widen(&mut self, agent: &mut Agent, id: u64) {
-        self.requests.get_mut(&id).into_iter().for_each(|request| request.widen(agent));
+        if let Some(request) = self.requests.get_mut(&id).filter(|request| request.route.width == 1) {
+            request.width = request.width.max(request.route.nodes.len());
+            request.widen(agent);
+        }
     }
 
     /// Ids go on rising, so that a late answer from an earlier run matches nothing.

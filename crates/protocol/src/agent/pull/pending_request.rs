@@ -165,6 +165,11 @@ impl<T> PendingRequest<T> {
         while self.given_up + 1 < self.nodes.len() && is_out(self.nodes[self.given_up]) {
             self.given_up += 1;
         }
+        // A silent holder's partner may be the block's home, which is often the last of the route.
+        if self.is_for_input() && self.nodes.iter().take(self.given_up + self.width).any(|&node| is_out(node))
+        {
+            self.width = self.width.max(self.route.nodes.len());
+        }
         let answering: Nodes =
             self.nodes.iter().skip(self.given_up).copied().filter(|&node| !is_out(node)).collect();
         let is_repeat = self.nodes[..self.given_up].iter().any(|&node| !agent.peers.is_lost(node));

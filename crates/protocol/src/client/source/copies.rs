@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::ballots::Ballots;
 use super::choice::{Chooser, STUCK_TIMEOUT, Vacancy, is_gone};
+use super::home_use::{HOME_TIMEOUT, home_of};
 use crate::agent::Agent;
 use crate::estimate::Lateness;
 use crate::model::block::{Key, Label, Refusal};
@@ -358,8 +359,13 @@ impl Copies {
         let under_way = view.count_copies(&possible);
         // A copy beyond the candidates must later be moved by repair, so it is waited for longer.
         let has_spare = under_way < CANDIDATES;
-        let timeout = self.lateness.timeout() + if has_spare { Duration::ZERO } else { STUCK_TIMEOUT };
+        let home = home_of(agent, block.label.key).filter(|home| possible.contains(home));
+        let usual = self.lateness.timeout().max(home.map_or(Duration::ZERO, |_| HOME_TIMEOUT));
+        let timeout = usual + if has_spare { Duration::ZERO } else { STUCK_TIMEOUT };
         let is_late = block.overtaken.is_some_and(|since| now >= since.max(block.offered) + timeout);
+        if let Some(home) = home.filter(|_| is_late) {
+            self.chooser.home.was_late(now, home, &holders_unless(&|_| true));
+        }
         let needs_spare = is_late || (has_spare && view.count_copies(&expected) < 2);
         let wanted = if under_way < 2 { 2 - under_way } else { usize::from(needs_spare) };
         if wanted == 0 {

@@ -8,6 +8,7 @@ mod choice;
 mod copies;
 mod draft;
 mod filling;
+mod home_use;
 mod mark;
 mod opening;
 mod recovery_scan;

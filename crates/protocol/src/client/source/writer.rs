@@ -425,7 +425,8 @@ impl Writer {
         let next_try = self.fetching.entry(frame).or_default();
         if next_try.is_zero() || (agent.now >= *next_try && !agent.peers.is_any_transferring(agent.now)) {
             let is_first = std::mem::replace(next_try, agent.now + RETRY_INTERVAL).is_zero();
-            let candidates = if is_first { Default::default() } else { agent.resolved.runners(frame) };
+            let candidates =
+                if is_first { Default::default() } else { agent.resolved.holders(frame, self.id.source) };
             let nodes = self.found[&frame].nodes.iter().chain(&candidates).copied();
             let nodes: Vec<_> = nodes.filter(|&node| !agent.peers.is_lost(node)).collect();
             if let Some(node) = agent.rng.pick(nodes.into_iter()) {

@@ -45,10 +45,14 @@ impl Ingest {
         let placement = view.placements.of(dealer.next_frame())?;
         let (frame, marks) = (run.graph.frame, &view.marks);
         let pieces = run.plans.values().flat_map(|plan| &plan.plan.pieces);
+        let draft = &seen.log.draft;
+        let quotas = draft.homes.quotas(&draft.view, dealer.next_frame());
         let table = Table {
             roster: &view.roster,
             shares: &placement.shares,
             circuit: placement.circuit,
+            homes: &quotas.map(|(node, quota)| (node, quota.taken(1.0))).collect(),
+            homeless: draft.homeless_part(dealer.next_frame()),
             first_frame: marks.first_frame,
             ingested: marks.ingested.0.div_ceil(frame),
             asked: (marks.delivered.0 + marks.window) / frame,

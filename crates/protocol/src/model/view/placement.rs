@@ -33,6 +33,8 @@ pub struct Placement {
     pub circuit: Option<Circuit>,
     #[serde(skip)]
     ring: Arc<OnceLock<Vec<NodeId>>>,
+    #[serde(skip)]
+    total: OnceLock<u64>,
 }
 
 /// By rising frame. The first also covers all before it.
@@ -41,16 +43,27 @@ pub struct Placements(pub Vec<Placement>);
 
 impl Placement {
     pub fn new(from_frame: u64, shares: Vec<(NodeId, u32)>, circuit: Option<Circuit>) -> Placement {
-        Placement { from_frame, shares, circuit, ring: Arc::default() }
+        Placement { from_frame, shares, circuit, ring: Arc::default(), total: OnceLock::new() }
     }
 
     fn includes(&self, node: NodeId) -> bool {
         self.shares.binary_search_by_key(&node, |&(node, _)| node).is_ok()
     }
 
+    /// A node's part of all the shares.
+    pub(crate) fn part(&self, node: NodeId) -> f64 {
+        let share =
+            self.shares.binary_search_by_key(&node, |&(node, _)| node).map_or(0, |at| self.shares[at].1);
+        f64::from(share) / self.total().max(1) as f64
+    }
+
+    fn total(&self) -> u64 {
+        *self.total.get_or_init(|| self.shares.iter().map(|&(_, share)| u64::from(share)).sum())
+    }
+
     fn ring(&self) -> &[NodeId] {
         self.ring.get_or_init(|| {
-            let total: u64 = self.shares.iter().map(|&(_, share)| u64::from(share)).sum();
+            let total = self.total();
             let places = (TURNS * self.shares.len()) as u64;
             let turns = self.shares.iter().filter(|&&(_, share)| share > 0);
             let turns: Vec<_> = turns
@@ -130,7 +143,7 @@ impl Placements {
         self.of(frame).map_or(&[], Placement::ring)
     }
 
-    fn dealt_to(&self, frame: u64) -> Option<NodeId> {
+    pub(crate) fn dealt_to(&self, frame: u64) -> Option<NodeId> {
         let ring = self.ring(frame);
         ring.get(frame.checked_rem(ring.len() as u64)? as usize).copied()
     }

@@ -97,7 +97,7 @@ impl ExcessReplicas {
 
     /// The same, unless this node is one of the two that should have it.
     pub fn suspect(&mut self, agent: &Agent, key: Key) {
-        if matches!(key, Key::Input { frame, .. } if !is_preferred(agent, &agent.resolved.runners(frame))) {
+        if !is_preferred(agent, &agent.resolved.holders_of(key)) {
             self.check(agent.now, key);
         }
     }
@@ -108,12 +108,9 @@ impl ExcessReplicas {
         for (_, suspect) in self.suspects.range_mut(keys(frames.clone())) {
             (suspect.answered, suspect.holders) = Default::default();
         }
-        let mut verdict = None;
+        let mut holders_of = agent.resolved.holders_in_turn();
         for &key in block_index.held.range(keys(frames)).map(|(key, _)| key) {
-            let Key::Input { frame, .. } = key else { break };
-            verdict.take_if(|(judged, _)| *judged != frame);
-            if !verdict.get_or_insert_with(|| (frame, is_preferred(agent, &agent.resolved.runners(frame)))).1
-            {
+            if !is_preferred(agent, &holders_of(key)) {
                 self.check(agent.now, key);
             }
         }
@@ -159,7 +156,7 @@ impl ExcessReplicas {
                 self.schedule(key, agent.now + CHECK_INTERVAL);
                 continue;
             };
-            let (suspect, candidates) = (&self.suspects[&key], agent.resolved.runners(frame));
+            let (suspect, candidates) = (&self.suspects[&key], agent.resolved.holders_of(key));
             let others = || candidates.iter().copied().filter(|&node| node != receipt.holder.node);
             let holders: Nodes = others().filter(|node| suspect.holders.contains(node)).collect();
             let keepers = best_pair(&agent.view().roster, &holders, &candidates)

@@ -306,6 +306,7 @@ impl Storage {
         if is_new_run
             || view.roster.changed != old.roster.changed
             || view.placements.changed != old.placements.changed
+            || view.source_hosts.changed != old.source_hosts.changed
         {
             self.review(&cx.agent, 0..u64::MAX);
         }

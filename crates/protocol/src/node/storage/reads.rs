@@ -65,11 +65,13 @@ impl Storage {
 
     /// Asks the nodes that may have a block for it, if it is input.
     pub(super) fn fetch_input(&mut self, cx: &mut Context, run: RunId, key: Key) {
-        let (Key::Input { frame, .. }, agent) = (key, &mut cx.agent) else { return };
+        let (Key::Input { frame, source }, agent) = (key, &mut cx.agent) else { return };
         // The other copy may lie outside the candidates, if it was placed by an old view.
         let anyone = agent.rng.pick(agent.resolved.view.roster.readable());
         let me = agent.me;
-        for node in agent.resolved.runners(frame).into_iter().chain(anyone).filter(|&node| Some(node) != me) {
+        for node in
+            agent.resolved.holders(frame, source).into_iter().chain(anyone).filter(|&node| Some(node) != me)
+        {
             agent.send(Link::Node(node), Message::Fetch { run, key });
         }
     }

@@ -1,4 +1,5 @@
-//! Keeps every input block on two of its frame's candidates, on different hosts if they allow.
+//! Keeps every input block on two of its candidates, on different hosts if they allow. The candidates are the block's
+//! [holders](crate::model::resolved_view::ResolvedView::holders): its frame's runners and its source's home.
 //!
 //! This one loop restores copies after a loss, finds out what is replicated after a restart or a source's death,
 //! hands over blocks that were placed by an old view, and empties a draining node.
@@ -184,16 +185,13 @@ impl Repair {
 
     /// Looks at the blocks of these frames again, because their candidates may have changed.
     pub fn review(&mut self, agent: &Agent, block_index: &BlockIndex, frames: Range<u64>) {
-        let mut candidates = (u64::MAX, Nodes::new());
+        let mut holders_of = agent.resolved.holders_in_turn();
         for (&key, held) in block_index.held.range(keys(frames)) {
-            let Some(frame) = frame(key) else { break };
-            if frame != candidates.0 {
-                candidates = (frame, agent.resolved.runners(frame));
-            }
-            if is_safe(agent, held, &candidates.1) {
+            let candidates = holders_of(key);
+            if is_safe(agent, held, &candidates) {
                 self.forget(key);
             } else if !self.repair_tasks.contains_key(&key) {
-                let wait = if is_urgent(agent, held, &candidates.1) { Duration::ZERO } else { REPAIR_DELAY };
+                let wait = if is_urgent(agent, held, &candidates) { Duration::ZERO } else { REPAIR_DELAY };
                 self.schedule(key, agent.now + wait);
             }
         }
@@ -208,8 +206,8 @@ impl Repair {
         partner: Holder,
         settles: bool,
     ) {
-        let (Some(frame), Some(held)) = (frame(label.key), block_index.record(label)) else { return };
-        let candidates = agent.resolved.runners(frame);
+        let Some(held) = frame(label.key).and(block_index.record(label)) else { return };
+        let candidates = agent.resolved.holders_of(label.key);
         if settles && agent.resolved.standing_bytes(held.item) == label.len {
             held.item.replicated = label.len;
         }
@@ -281,7 +279,7 @@ impl Repair {
     fn destination(&self, agent: &Agent, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
         let is_willing = |node: &NodeId| !self.backoff.contains(*node);
         let mut willing = lacking.iter().copied().filter(is_willing);
-        let candidates = agent.resolved.runners(frame);
+        let candidates = agent.resolved.holders_of(held.item.label.key);
         let apart = willing.clone().find(|&node| !is_too_near(agent, node, &candidates));
         let is_candidate = |node: Option<NodeId>| node.is_some_and(|node| candidates.contains(&node));
         let chosen = match held.live_partner(agent) {
@@ -331,11 +329,13 @@ impl Repair {
                 self.await_source(key, agent.now + RETRY_INTERVAL, until);
                 continue;
             }
-            let candidates = agent.resolved.runners(frame);
+            let (candidates, runners) = (agent.resolved.holders_of(key), agent.resolved.runners(frame));
             let others: Nodes = candidates.iter().copied().filter(|&node| Some(node) != agent.me).collect();
             let mut lacking =
                 std::mem::take(&mut self.repair_tasks.get_mut(&key).expect("it is due").lacking);
-            lacking.sort_by_key(|node| others.iter().position(|other| other == node));
+            // A runner may compute from its copy, so a block goes back home only if no runner will take it.
+            lacking
+                .sort_by_key(|node| runners.iter().position(|runner| runner == node).unwrap_or(usize::MAX));
             lacking.retain(|node| others.contains(node));
             match block_index.held.get(&key) {
                 Some(held) if is_safe(agent, held, &candidates) => self.forget(key),
@@ -426,8 +426,7 @@ impl Repair {
         self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(agent.now));
         let is_overdue = |held: &&Held| held.item.replicated > 0 || held.arrived < roster;
         let is_single = |held: &&Held| {
-            let candidates =
-                agent.resolved.runners(frame(held.item.label.key).expect("only input is repaired"));
+            let candidates = agent.resolved.holders_of(held.item.label.key);
             held.live_partner(agent).is_none_or(|partner| is_needlessly_near(agent, partner, &candidates))
         };
         let singles = under_repair().filter(is_overdue).filter(is_single).count();

@@ -213,8 +213,7 @@ impl Storage {
     }
 
     fn fetch_to_compare(&mut self, cx: &mut Context, Label { run, key, .. }: Label, found_on: &Nodes) {
-        let Key::Input { frame, .. } = key else { return };
-        let candidates = cx.agent.resolved.runners(frame);
+        let candidates = cx.agent.resolved.holders_of(key);
         for &node in found_on.iter().filter(|node| !candidates.contains(node)) {
             if Some(node) != cx.agent.me && cx.agent.view().roster.is_readable(node) {
                 cx.agent.send(Link::Node(node), Message::Fetch { run, key });

@@ -27,6 +27,8 @@ pub(super) struct Forecast {
     unanswered: VecDeque<(DealCursor, Time)>,
     /// The time that a frame takes. Where the node has measured nothing yet, it is taken to be like the others.
     service: Seconds,
+    /// The part that it is sent of a frame which it does not compute.
+    homeless: f64,
     /// The deals that its report does not cover.
     pending: VecDeque<Pending>,
     last_dealt: Time,
@@ -50,6 +52,7 @@ impl Forecast {
             heard: now,
             unanswered: VecDeque::new(),
             service: [MIN_SERVICE; 3],
+            homeless: 1.0,
             pending: VecDeque::new(),
             last_dealt: now,
             recent_frames: (0.0, now),
@@ -105,7 +108,8 @@ impl Forecast {
     }
 
     /// Call before each round. Frames before `ingested` are stored, if not here then on a spare.
-    pub fn update(&mut self, now: Time, ingested: u64, usual: Seconds) {
+    pub fn update(&mut self, now: Time, ingested: u64, usual: Seconds, homeless: f64) {
+        self.homeless = homeless;
         let measured = self.load.as_ref().map(stations).unwrap_or_default().map(|station| station.per_frame);
         self.service = std::array::from_fn(|index| {
             measured[index].map_or(usual[index], |time| time.as_secs_f64()).max(MIN_SERVICE)
@@ -147,7 +151,8 @@ impl Forecast {
 
     /// The link and the disk work on a frame side by side, block by block. The processor needs all of it.
     fn serve(&self, free: &mut Seconds, due: Time, frames: u64, computes: bool) {
-        let [link, disk, processor] = self.service.map(|seconds| seconds * frames as f64);
+        let frames = frames as f64 * if computes { 1.0 } else { self.homeless };
+        let [link, disk, processor] = self.service.map(|seconds| seconds * frames);
         free[0] = free[0].max(due.as_secs_f64()) + link;
         free[1] = free[1].max(due.as_secs_f64()) + disk;
         if computes {

@@ -2,7 +2,7 @@
 //!
 //! Nodes say how many seconds of work wait at their link, disk and processor, and how long each takes for a frame.
 //! The dealer adds what it has dealt since, and chooses the earliest finish. The previous frame's node is the second
-//! holder, because that one needs the start of this frame as look-ahead.
+//! runner, because it needs the start of this frame as look-ahead. It holds the blocks that no home takes.
 //!
 //! It hears only from nodes, and speaks once a round, so its load does not grow with frames times sources. In a large
 //! cluster a round goes to the clients and to the nodes that it concerns. The others catch up with their next heartbeat.
@@ -46,6 +46,10 @@ pub(in crate::controller) struct Table<'a> {
     /// The nodes that should get new input, in order, with the sizes of their disks.
     pub shares: &'a [(NodeId, u32)],
     pub circuit: Option<Circuit>,
+    /// The part of the longest backlog that each home would hold as such, whatever is dealt to it.
+    pub homes: &'a BTreeMap<NodeId, f64>,
+    /// The part of each frame that goes to no home, and so to its second runner.
+    pub homeless: f64,
     /// Frames: the first that is kept, the first that is not acknowledged, the first that no consumer has asked
     /// for, and the first that sources may not send.
     pub first_frame: u64,
@@ -74,8 +78,10 @@ pub(in crate::controller) struct Dealer {
     /// Since when it has kept quiet, in order to learn how far sources have got by the ring.
     listening: Option<Time>,
     last_round: Time,
-    /// The frames that each node holds, and those that it is to compute once somebody asks.
+    /// The frames that each node holds as either of their first two runners, and those that it holds as the first.
     held: Tally,
+    held_as_worker: Tally,
+    /// The frames that it is to compute once somebody asks.
     unasked: Tally,
 }
 
@@ -141,6 +147,7 @@ impl Dealer {
             listening: Some(now),
             last_round: now,
             held: Tally::new(2, &log),
+            held_as_worker: Tally::new(1, &log),
             unasked: Tally::new(1, &log),
             log,
         }
@@ -208,6 +215,7 @@ impl Dealer {
             self.listening = Some(now);
         }
         self.held.advance(&self.log, table.first_frame);
+        self.held_as_worker.advance(&self.log, table.first_frame);
         self.unasked.advance(&self.log, table.asked.max(table.first_frame));
         self.log.trim(table.first_frame);
         let (frontier, rate) = self.measure(now, table);
@@ -285,6 +293,7 @@ impl Dealer {
     fn deal(&mut self, holders: Nodes, end: u64) {
         let frames = end - self.log.cursor().end;
         self.held.add(&holders, frames);
+        self.held_as_worker.add(&holders, frames);
         self.unasked.add(&holders, frames);
         self.log.deal(holders, end);
     }
@@ -321,7 +330,9 @@ impl Dealer {
         for &node in &seated {
             self.nodes.entry(node).or_insert_with(|| Forecast::new(now));
         }
-        self.nodes.values_mut().for_each(|forecast| forecast.update(now, table.ingested, usual));
+        self.nodes
+            .values_mut()
+            .for_each(|forecast| forecast.update(now, table.ingested, usual, table.homeless));
         seated
     }
 
@@ -342,12 +353,14 @@ impl Dealer {
         table: &Table,
     ) -> Nodes {
         let from = self.log.cursor().end;
-        let copies = 2.0 * table.limit.saturating_sub(table.first_frame) as f64;
+        let backlog = table.limit.saturating_sub(table.first_frame) as f64;
         let bidder = |node: NodeId| {
             let share =
                 table.shares.binary_search_by_key(&node, |&(node, _)| node).map(|at| table.shares[at].1);
-            let (forecast, quota) =
-                (&self.nodes[&node], copies * f64::from(share.unwrap_or(0)) / total_share as f64);
+            let (forecast, at_home) = (&self.nodes[&node], table.homes.get(&node).unwrap_or(&0.0));
+            let quota = backlog * (2.0 * f64::from(share.unwrap_or(0)) / total_share as f64 - at_home);
+            let as_worker = self.held_as_worker.of(node);
+            let held = as_worker as f64 + (self.held.of(node) - as_worker) as f64 * table.homeless;
             let (stored, finished) = forecast.finish(due, frames, self.unasked.of(node));
             let absent = (self.silence(now, node, table) * SILENCE_FACTOR).as_secs_f64();
             // Without the jitter, equal nodes would always come in one order, and each would have only two partners.
@@ -357,7 +370,7 @@ impl Dealer {
             Bidder {
                 node,
                 is_excluded: share.is_err(),
-                is_full: self.held.of(node) as f64 > quota,
+                is_full: held > quota,
                 // A time before the frame is due would make all the others look late.
                 stored: (stored + absent - credit).max(due.as_secs_f64()),
                 finished: finished + absent - credit,

@@ -71,6 +71,8 @@ impl Cluster {
         let table = Table {
             roster: &self.roster,
             shares: &Vec::from_iter(self.roster.serving().map(|node| (node, 1))),
+            homes: &BTreeMap::new(),
+            homeless: 1.0,
             circuit: None,
             first_frame: 0,
             ingested: 0,

@@ -1,0 +1,46 @@
+//! Counts the copies of input that are sent, by who sends them and how far.
+
+use retune_protocol::Message;
+use retune_protocol::block::Key;
+
+use super::{Host, World};
+use crate::faults::{machine_of, machine_of_node};
+use crate::process::Pid;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct BlockTraffic {
+    /// Copies that sources sent to their own machines, and to others.
+    pub at_home: u64,
+    pub crossed: u64,
+    /// Copies that repair sent.
+    pub repaired: u64,
+}
+
+impl BlockTraffic {
+    pub(crate) fn add(&mut self, other: &BlockTraffic) {
+        self.at_home += other.at_home;
+        self.crossed += other.crossed;
+        self.repaired += other.repaired;
+    }
+
+    /// How many of a block's two copies a source sent over the network, on average.
+    pub fn crossings(&self) -> f64 {
+        2.0 * self.crossed as f64 / (self.crossed + self.at_home) as f64
+    }
+}
+
+impl World {
+    pub(super) fn count_block(&mut self, pid: Pid, to: Host, message: &Message) {
+        let Host::Node(node) = to else { return };
+        match message {
+            Message::Write { .. } if machine_of(self, pid) == Some(machine_of_node(self, node)) => {
+                self.tally.blocks.at_home += 1
+            }
+            Message::Write { .. } => self.tally.blocks.crossed += 1,
+            Message::Put(item) if matches!(item.label.key, Key::Input { .. }) => {
+                self.tally.blocks.repaired += 1
+            }
+            _ => {}
+        }
+    }
+}

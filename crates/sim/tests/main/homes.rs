@@ -1,0 +1,75 @@
+//! A source's first copy stays on its own machine, unless the node there is slow, full, draining or dead.
+
+use std::time::Duration;
+
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Outage, Return, Scenario, Tally, Target};
+
+use crate::holds;
+
+const NODES: usize = 6;
+const FRAMES: u64 = 120;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// One source with a home sends whole frames for six seconds. Faults come so many milliseconds in.
+fn script(index: u64, faults: &[(u64, Fault)]) -> Scenario {
+    let mut scenario = crate::copies::script(index, NODES, FRAMES, 50, faults);
+    scenario.programs[0].feeds[0].is_uneven = false;
+    Scenario { neighbours: 1, has_homes: true, has_short_delays: true, ..scenario }
+}
+
+fn run(faults: &[(u64, Fault)]) -> Tally {
+    let tally = holds(0..8, |index| script(index, faults));
+    println!("{:?}", tally.blocks);
+    tally
+}
+
+const BACKLOG: (u64, Fault) = (200, Fault::StopReading(0, ms(14_000)));
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn the_first_seeds_send_each_block_across_once_and_repair_leaves_it_there() {
+    let Tally { blocks, surplus_freed, .. } = run(&[BACKLOG]);
+    assert!(blocks.crossings() < 1.01 && blocks.repaired == 0 && surplus_freed == 0, "{blocks:?}");
+}
+
+#[test]
+fn the_backlog_stays_where_it_is_when_a_source_moves() {
+    let Tally { blocks, longest_takeover, .. } =
+        run(&[BACKLOG, (4000, Fault::RestartSource { feed: 0, contradicts: false, zombie: None })]);
+    assert!(!longest_takeover.is_zero() && blocks.crossings() < 1.01, "{blocks:?}");
+    assert!(blocks.repaired * 50 < blocks.crossed, "{blocks:?}");
+}
+
+#[test]
+fn blocks_go_round_a_home_that_cannot_take_them() {
+    let faults: [fn(usize) -> Fault; 4] = [
+        |node| Fault::StuckDisk(node, ms(3000)),
+        |node| Fault::FullDisk(node, ms(3000)),
+        |node| Fault::Pause(Target::Node(node), ms(3000)),
+        |node| Fault::Crash {
+            target: Target::Node(node),
+            has_power: true,
+            disk: Return::Empty,
+            duration: ms(3000),
+        },
+    ];
+    for fault in faults {
+        // One seed with each node in turn, so that the home is among them.
+        let tally = holds(0..NODES as u64, |node| script(0, &[(1000, fault(node as usize))]));
+        let Tally { blocks, worst_delay, .. } = tally;
+        assert!(blocks.crossed > blocks.at_home + FRAMES / 2, "{:?}: {blocks:?}", fault(0));
+        assert!(worst_delay < ms(2000), "{:?} delayed output by {worst_delay:?}", fault(0));
+    }
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn the_first_seeds_restore_a_backlog_that_has_lost_its_home_and_then_a_worker() {
+    let lose = |of| Fault::LoseMachine { of, outage: Outage::PowerLoss, duration: None };
+    let tally = run(&[BACKLOG, (3000, lose(Target::Source(0))), (12_000, lose(Target::Node(1)))]);
+    assert!(tally.machines_lost > tally.seeds && tally.blocks.repaired > tally.seeds * FRAMES / 3);
+}
