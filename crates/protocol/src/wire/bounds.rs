@@ -64,9 +64,16 @@ impl Message {
                 at_most("the number of nodes that have a block", found_on.len(), CANDIDATES)?;
                 check_key(label.key).and(at_most("the length of a block", label.len, MAX_OFFERED_BYTES))
             }
-            Grant { label } | Stored { label, .. } | Refused { label, .. } | Replicated { label, .. } => {
-                check_key(label.key)
-            }
+            OfferCopy { item, .. } => check_key(item.label.key).and(at_most(
+                "the length of a block",
+                item.label.len,
+                MAX_OFFERED_BYTES,
+            )),
+            Grant { label }
+            | WithdrawCopy { label }
+            | Stored { label, .. }
+            | Refused { label, .. }
+            | Replicated { label, .. } => check_key(label.key),
             Write { label, votes, .. } => {
                 check_key(label.key).and(at_most("the number of votes", votes.len(), MAX_JURORS))
             }

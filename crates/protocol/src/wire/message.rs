@@ -291,6 +291,16 @@ pub enum Message {
         id: u64,
         part: usize,
     },
+
+    /// Repair has a copy for the node, and sends it with `Put` once it is granted. A calm one holds up no output.
+    OfferCopy {
+        item: Item,
+        is_calm: bool,
+    },
+    /// That copy will not come.
+    WithdrawCopy {
+        label: Label,
+    },
 }
 
 impl Message {

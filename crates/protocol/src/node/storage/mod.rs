@@ -13,6 +13,7 @@
 //! up. Methods that may take in a block are given `room`: the bytes of memory that blocks, tasks and results share.
 
 mod block_index;
+mod copying;
 mod disk_health;
 mod disk_reserve;
 mod excess_replicas;
@@ -35,6 +36,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 pub(super) use self::block_index::BlockIndex;
+use self::copying::CalmOffers;
 use self::disk_health::DiskHealth;
 use self::disk_reserve::DiskReserve;
 pub use self::excess_replicas::RELEASE_TIMEOUT;
@@ -80,6 +82,7 @@ pub(super) struct Storage {
 
     // Keeping two copies.
     repair: Repair,
+    calm_offers: CalmOffers,
     /// Limits the copies that repair has sent and others have yet to read, so that they do not crowd out answers.
     copies: SendBudget,
     excess_replicas: ExcessReplicas,
@@ -107,6 +110,7 @@ impl Storage {
             respondent: Respondent::default(),
             receipt_key: ReceiptKey::default(),
             repair: Repair::default(),
+            calm_offers: CalmOffers::default(),
             copies: SendBudget::new(profile.memory_bytes),
             excess_replicas: ExcessReplicas::default(),
             keeper: Keeper::default(),
@@ -165,6 +169,7 @@ impl Storage {
 
     pub fn is_idle(&self) -> bool {
         self.repair.is_idle()
+            && self.calm_offers.is_empty()
             && self.excess_replicas.is_idle()
             && self.keeper.is_idle()
             && self.grant_queue.is_idle()
@@ -248,6 +253,16 @@ impl Storage {
                 Write { label, secret, votes, is_intact: is_intact(label.body_crc), body },
             ),
             (Message::Acknowledged { label, receipts }, _) => self.acknowledged(cx, link, label, receipts),
+            (Message::OfferCopy { item, is_calm }, Link::Caller(_)) => {
+                self.copy_offered(cx, room, link, item, is_calm)
+            }
+            (Message::WithdrawCopy { label }, _) => {
+                self.calm_offers.withdraw(link, label.key);
+                self.grant_queue.close(link, label);
+            }
+            (Message::Grant { label }, Link::Node(node)) => {
+                self.repair.sender.granted(&mut cx.agent, node, label)
+            }
             (Message::Put(item), _) => {
                 self.received(cx, link, item.label, body.len());
                 self.put(cx, room, Some(link), item, is_intact(item.label.body_crc), body);
@@ -320,13 +335,14 @@ impl Storage {
 
     /// Forgets the copies that were on their way to a node.
     pub fn lost_peer(&mut self, node: NodeId) {
-        self.repair.lost(node);
+        self.repair.sender.lost(node);
     }
 
     /// Forgets what a caller has offered and asked for.
     pub fn lost_caller(&mut self, link: Link) {
         self.grant_queue.lost(link);
         self.deferred.lost(link);
+        self.calm_offers.lost(link);
         self.early_scans.remove(&link);
         self.fetches.lost(link);
     }
@@ -341,6 +357,7 @@ impl Storage {
             cx.agent.send(sender, Message::Pong { version: cx.agent.view().version() });
         }
         self.resume_offers(cx, room);
+        self.queue_calm_copies(cx);
         self.retry_reads(cx);
     }
 

@@ -7,7 +7,7 @@ use retune_compiler::NodeId;
 
 use super::Storage;
 use super::excess_replicas::Request;
-use crate::model::block::{Holder, Item, Key, Label, Receipt};
+use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal};
 use crate::model::frames::block_name;
 use crate::node::Context;
 use crate::wire::message::Release;
@@ -38,9 +38,38 @@ impl Storage {
         settles
     }
 
+    /// Another holder offers us a copy.
+    pub(super) fn copy_offered(
+        &mut self,
+        cx: &mut Context,
+        room: usize,
+        from: Link,
+        item: Item,
+        is_calm: bool,
+    ) {
+        match self.admit(cx, room, item, 0, true) {
+            Ok(()) if is_calm => self.calm_offers.add(from, item.label),
+            Ok(()) => self.queue_copy(cx, from, item.label),
+            Err(why) => cx.agent.send(from, Message::Refused { label: item.label, why }),
+        }
+        self.queue_calm_copies(cx);
+    }
+
+    pub(super) fn queue_calm_copies(&mut self, cx: &mut Context) {
+        while let Some((from, label)) = self.calm_offers.take(cx.agent.now) {
+            self.queue_copy(cx, from, label);
+        }
+    }
+
+    fn queue_copy(&mut self, cx: &mut Context, from: Link, label: Label) {
+        if !self.grant_queue.offer(from, label) {
+            cx.agent.send(from, Message::Refused { label, why: Refusal::NotNow });
+        }
+    }
+
     /// A copy that we sent has been stored.
     pub(super) fn stored(&mut self, cx: &mut Context, node: NodeId, label: Label, theirs: Receipt) {
-        self.repair.copied(label.key);
+        self.repair.sender.answered(label.key);
         let from = Link::Node(node);
         if self.believes(cx, from, theirs)
             && self.learn(cx, label, theirs.holder)

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use retune_buffer::PAGE;
 use retune_compiler::NodeId;
 
 use super::block_index::{BlockIndex, Held, keys};
+use super::copying::CopySender;
 use crate::agent::Agent;
 use crate::backoff::Backoff;
 use crate::machine::ms;
@@ -19,7 +19,6 @@ use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::model::view::State;
 use crate::node::send_budget::SendBudget;
 use crate::settings::{MAX_ITEMS_PER_TICK, OTHER_HOST_TIMEOUT, RETRY_INTERVAL};
-use crate::token_bucket::TokenBucket;
 use crate::{Link, Message, Nodes, Time, ViewVersion};
 
 /// How long a new block's source has to say that it is replicated.
@@ -29,43 +28,18 @@ const BUSY_SETTLE_TIMEOUT: Duration = ms(8000);
 /// Most blocks that lose a partner are consumed within this time, and copying them would only add load.
 const REPAIR_DELAY: Duration = ms(700);
 const COMPARE_DELAY: Duration = ms(60);
-const COPY_TIMEOUT: Duration = ms(4000);
 /// A node that has refused a copy is probably full, so others are tried for this long.
 const REFUSAL_TIMEOUT: Duration = ms(3000);
-const COPY_BYTES: usize = 24 << 20;
-/// How many blocks are looked at for one whose link is not full.
-const COPY_LOOKAHEAD: usize = 64;
-/// For blocks that can be computed from as they are.
-const BYTES_PER_SECOND: f64 = 150e6;
-const BURST: Duration = ms(100);
 
+#[derive(Default)]
 pub(super) struct Repair {
     repair_tasks: BTreeMap<Key, RepairTask>,
     due: BTreeSet<(Time, Key)>,
-    /// Blocks to copy and where to, those that hold up output first.
-    to_copy: BTreeMap<(bool, Key), NodeId>,
-    copying: BTreeMap<Label, (NodeId, Time)>,
+    pub sender: CopySender,
     backoff: Backoff,
-    /// Limits the rate of the copies that hold up no output.
-    bandwidth: TokenBucket,
     repaired: ViewVersion,
     /// Since when `repaired` has waited only for blocks whose partners are on our own host.
     stranded_since: Option<Time>,
-}
-
-impl Default for Repair {
-    fn default() -> Repair {
-        Repair {
-            repair_tasks: BTreeMap::new(),
-            due: BTreeSet::new(),
-            to_copy: BTreeMap::new(),
-            copying: BTreeMap::new(),
-            backoff: Backoff::default(),
-            bandwidth: TokenBucket::new(BYTES_PER_SECOND, BURST),
-            repaired: ViewVersion(0),
-            stranded_since: None,
-        }
-    }
 }
 
 struct RepairTask {
@@ -265,13 +239,8 @@ impl Repair {
         }
     }
 
-    /// The copy of `key` has been answered, one way or the other.
-    pub fn copied(&mut self, key: Key) {
-        self.copying.retain(|label, _| label.key != key);
-    }
-
     pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
-        self.copied(key);
+        self.sender.answered(key);
         self.backoff.begin(node, now + REFUSAL_TIMEOUT, ());
     }
 
@@ -298,10 +267,6 @@ impl Repair {
                 |node: &NodeId| Some(*node) != agent.me && is_willing(node) && !agent.peers.is_silent(*node);
             (worth(agent, held.partner, &candidates) <= Worth::Passing).then(|| anywhere.find(is_fit))?
         })
-    }
-
-    pub fn lost(&mut self, node: NodeId) {
-        self.copying.retain(|_, &mut (to, _)| to != node);
     }
 
     pub fn tick(
@@ -341,13 +306,12 @@ impl Repair {
                 Some(held) if is_safe(agent, held, &candidates) => self.forget(key),
                 Some(held) if !lacking.is_empty() => {
                     if let Some(to) = self.destination(agent, held, frame, &lacking) {
-                        self.to_copy.insert((!is_urgent(agent, held, &candidates), key), to);
+                        self.sender.queue(key, to, !is_urgent(agent, held, &candidates));
                     }
                     self.schedule(key, agent.now + RETRY_INTERVAL);
                 }
                 Some(held) => {
-                    let is_queued = [false, true].iter().any(|&calm| self.to_copy.contains_key(&(calm, key)));
-                    if !is_queued && !self.copying.contains_key(&held.item.label) {
+                    if !self.sender.contains(key) {
                         others.iter().for_each(|&node| compare.entry(node).or_default().push(held.item));
                     }
                     self.schedule(key, agent.now + RETRY_INTERVAL);
@@ -359,17 +323,11 @@ impl Repair {
             agent.send(Link::Node(node), Message::Compare { items, receipt });
             agent.watch(node);
         }
-        self.copying.retain(|_, &mut (_, since)| agent.now < since + COPY_TIMEOUT);
+        self.sender.expire(agent);
         self.copy(agent, block_index, unsent, receipt.holder);
     }
 
-    /// Whether the copies for a node wait until it has read those before. Once they are overdue, the next are given up
-    /// instead, so that they hold up no others. Their blocks are still due for repair.
-    fn waits_for(&self, node: NodeId, unsent: &SendBudget) -> bool {
-        !unsent.has_room(Link::Node(node)) && self.copying.values().any(|&(to, _)| to == node)
-    }
-
-    /// `unsent` counts the copies that are still in memory, which on a slow link outlast their timeout.
+    /// Offers the copies that are queued, and sends those that have been granted.
     pub fn copy(
         &mut self,
         agent: &mut Agent,
@@ -377,32 +335,8 @@ impl Repair {
         unsent: &mut SendBudget,
         me: Holder,
     ) {
-        while let Some((&(is_calm, key), &to)) =
-            self.to_copy.iter().take(COPY_LOOKAHEAD).find(|&(_, &to)| !self.waits_for(to, unsent))
-            && self.copying.keys().map(|label| label.len.max(PAGE)).sum::<usize>() < COPY_BYTES
-            && (!is_calm || self.bandwidth.has_credit(agent.now))
-        {
-            if let Some(item) = block_index
-                .held
-                .get(&key)
-                .map(|held| held.item)
-                .filter(|_| self.repair_tasks.contains_key(&key))
-                && unsent.has_room(Link::Node(to))
-            {
-                let Some(bytes) = block_index.body(key) else { return };
-                // Urgent copies exceed the rate, which must not hold up the others afterwards.
-                self.bandwidth.forgive_debt(agent.now);
-                self.bandwidth.spend(agent.now, bytes.len());
-                self.copying.insert(item.label, (to, agent.now));
-                agent.send_with(Link::Node(to), Message::Put(item), unsent.charge(Link::Node(to), bytes));
-                // The receiver would otherwise count its copy as the only one, until it hears from us again.
-                if item.replicated == item.label.len {
-                    agent.send(Link::Node(to), Message::Replicated { label: item.label, holders: [me, me] });
-                }
-                agent.watch(to);
-            }
-            self.to_copy.remove(&(is_calm, key));
-        }
+        self.sender.offer(agent, block_index, |key| self.repair_tasks.contains_key(&key));
+        self.sender.send(agent, block_index, unsent, me);
     }
 
     /// Returns the newest roster under which all older blocks are safe, and how many have no partner or only one
@@ -509,34 +443,6 @@ mod tests {
             node.hear_of_copy(2, longer);
             assert_eq!(node.report(), (ViewVersion(2), 0));
         }
-    }
-
-    #[test]
-    fn copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others() {
-        let (mut node, mut unsent) = (Holder0::new(&["a", "b", "c"]), SendBudget::new(128 << 20));
-        let (bytes, me) = (Bytes::from(vec![7; 1 << 20]), Holder { node: NodeId(0), since: ViewVersion(1) });
-        let keys = Vec::from_iter((0..100).map(|frame| Key::Input { frame, source: 0 }));
-        for &key in &keys {
-            let label = Label::new(RunId(1), key, Incarnation(1), &bytes);
-            node.block_index.put(Item { label, replicated: 0 }, bytes.clone(), None).unwrap();
-            node.block_index.written(label, true, ViewVersion(1));
-            node.repair.expect(Time::ZERO, key);
-        }
-        let mut copy = |node: &mut Holder0, keys: &[Key], to| {
-            node.repair.to_copy.extend(keys.iter().map(|&key| ((false, key), NodeId(to))));
-            node.repair.copy(&mut node.agent, &mut node.block_index, &mut unsent, me);
-            let sent = node.agent.out.iter().filter_map(|net| match net {
-                Net::Send { link, body, .. } if *link == Link::Node(NodeId(to)) => Some(body.len()),
-                _ => None,
-            });
-            sent.sum::<usize>() >> 20
-        };
-        assert_eq!(copy(&mut node, &keys[..40], 1), 5);
-        assert_eq!(copy(&mut node, &keys[98..99], 2), 1);
-        // They have timed out.
-        node.repair.copying.clear();
-        assert_eq!(copy(&mut node, &keys[..98], 1), 5);
-        assert_eq!(copy(&mut node, &keys[99..], 2), 2);
     }
 
     #[test]

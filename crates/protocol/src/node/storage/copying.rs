@@ -1,0 +1,266 @@
+//! Carries the copies that repair has decided on, through offers and grants.
+//!
+//! The blocks of a dead worker's frame lie on all the homes, which all turn to the same replacement. So a copy waits
+//! for its receiver's grant as a source's block does, and both ends pace the *calm* ones, which hold up no output.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+
+use super::block_index::BlockIndex;
+use crate::agent::Agent;
+use crate::machine::ms;
+use crate::model::block::{Holder, Key, Label};
+use crate::node::send_budget::SendBudget;
+use crate::token_bucket::TokenBucket;
+use crate::{Link, Message, Time};
+
+/// An offer waits this long for its grant, and a granted copy for its receipt. Repair then starts afresh.
+const COPY_TIMEOUT: Duration = ms(4000);
+/// The urgent copies that may be under way to one node, and likewise the calm ones: in bytes, and in number.
+const WINDOW_BYTES: usize = 4 << 20;
+const WINDOW_COPIES: usize = 256;
+/// How many blocks are looked at for one whose window is not full.
+const LOOKAHEAD: usize = 64;
+/// The rate at which a node sends calm copies, and at which it takes them from all others together.
+const BYTES_PER_SECOND: f64 = 150e6;
+const BURST: Duration = ms(100);
+/// Beyond these the youngest offers are dropped. Their senders repeat them after the timeout.
+const MAX_CALM_OFFERS: usize = 4096;
+
+/// The copies that this node is to send.
+pub(super) struct CopySender {
+    /// Blocks to copy and where to, by whether they are calm.
+    queued: BTreeMap<(bool, Key), NodeId>,
+    transfers: BTreeMap<Key, Transfer>,
+    bandwidth: TokenBucket,
+}
+
+struct Transfer {
+    label: Label,
+    to: NodeId,
+    is_calm: bool,
+    step: Step,
+    deadline: Time,
+}
+
+#[derive(PartialEq)]
+enum Step {
+    Offered,
+    Granted,
+    Sent,
+}
+
+fn window_bytes(label: Label) -> usize {
+    label.len.max(WINDOW_BYTES / WINDOW_COPIES)
+}
+
+impl Default for CopySender {
+    fn default() -> CopySender {
+        let bandwidth = TokenBucket::new(BYTES_PER_SECOND, BURST);
+        CopySender { queued: BTreeMap::new(), transfers: BTreeMap::new(), bandwidth }
+    }
+}
+
+impl CopySender {
+    pub fn queue(&mut self, key: Key, to: NodeId, is_calm: bool) {
+        self.queued.insert((is_calm, key), to);
+    }
+
+    pub fn contains(&self, key: Key) -> bool {
+        self.transfers.contains_key(&key)
+            || [false, true].iter().any(|&calm| self.queued.contains_key(&(calm, key)))
+    }
+
+    /// The copy of `key` has been stored or refused.
+    pub fn answered(&mut self, key: Key) {
+        self.transfers.remove(&key);
+    }
+
+    pub fn lost(&mut self, node: NodeId) {
+        self.transfers.retain(|_, transfer| transfer.to != node);
+    }
+
+    pub fn granted(&mut self, agent: &mut Agent, node: NodeId, label: Label) {
+        match self.transfers.get_mut(&label.key).filter(|it| (it.label, it.to) == (label, node)) {
+            Some(transfer) if transfer.step == Step::Offered => {
+                (transfer.step, transfer.deadline) = (Step::Granted, agent.now + COPY_TIMEOUT)
+            }
+            Some(_) => {}
+            None => agent.send(Link::Node(node), Message::WithdrawCopy { label }),
+        }
+    }
+
+    /// Gives up the overdue copies, and those that are queued behind them, so that they hold up no others.
+    pub fn expire(&mut self, agent: &mut Agent) {
+        let now = agent.now;
+        let mut late = Vec::new();
+        for (_, Transfer { label, to, .. }) in self.transfers.extract_if(.., |_, it| now >= it.deadline) {
+            agent.send(Link::Node(to), Message::WithdrawCopy { label });
+            late.extend(Some(to).filter(|to| !late.contains(to)));
+        }
+        if !late.is_empty() {
+            self.queued.retain(|_, to| !late.contains(to));
+        }
+    }
+
+    /// Offers as many of the queued copies as the windows allow, if their blocks still `need_repair`.
+    pub fn offer(&mut self, agent: &mut Agent, block_index: &BlockIndex, need_repair: impl Fn(Key) -> bool) {
+        if self.queued.is_empty() {
+            return;
+        }
+        let mut windows: BTreeMap<(bool, NodeId), usize> = BTreeMap::new();
+        for transfer in self.transfers.values() {
+            *windows.entry((transfer.is_calm, transfer.to)).or_default() += window_bytes(transfer.label);
+        }
+        while let Some((&(is_calm, key), &to)) = self
+            .queued
+            .iter()
+            .take(LOOKAHEAD)
+            .find(|&(&(is_calm, _), &to)| windows.get(&(is_calm, to)) < Some(&WINDOW_BYTES))
+            && (!is_calm || self.bandwidth.has_credit(agent.now))
+        {
+            self.queued.remove(&(is_calm, key));
+            let is_due = need_repair(key) && !self.transfers.contains_key(&key);
+            let Some(item) = block_index.held.get(&key).map(|held| held.item).filter(|_| is_due) else {
+                continue;
+            };
+            let (label, deadline) = (item.label, agent.now + COPY_TIMEOUT);
+            // Urgent copies exceed the rate, which must not hold up the others afterwards.
+            self.bandwidth.forgive_debt(agent.now);
+            self.bandwidth.spend(agent.now, label.len);
+            *windows.entry((is_calm, to)).or_default() += window_bytes(label);
+            self.transfers.insert(key, Transfer { label, to, is_calm, step: Step::Offered, deadline });
+            agent.send(Link::Node(to), Message::OfferCopy { item, is_calm });
+            agent.watch(to);
+        }
+    }
+
+    /// Sends the copies that have been granted. `unsent` counts those that are still in memory, which on a slow link
+    /// outlast their timeout.
+    pub fn send(
+        &mut self,
+        agent: &mut Agent,
+        block_index: &mut BlockIndex,
+        unsent: &mut SendBudget,
+        me: Holder,
+    ) {
+        for (&key, transfer) in self.transfers.iter_mut().filter(|(_, it)| it.step == Step::Granted) {
+            let (link, label) = (Link::Node(transfer.to), transfer.label);
+            let Some(item) = block_index.held.get(&key).map(|held| held.item).filter(|it| it.label == label)
+            else {
+                transfer.deadline = agent.now;
+                continue;
+            };
+            if !unsent.has_room(link) {
+                continue;
+            }
+            let Some(body) = block_index.body(key) else { return };
+            transfer.step = Step::Sent;
+            agent.send_with(link, Message::Put(item), unsent.charge(link, body));
+            // The receiver would otherwise count its copy as the only one, until it hears from us again.
+            if item.replicated == label.len {
+                agent.send(link, Message::Replicated { label, holders: [me, me] });
+            }
+        }
+    }
+}
+
+/// Offers of calm copies that wait for their turn to join the grant queue. That queue serves the oldest frame first,
+/// so the repair of a backlog would otherwise shut out all new input.
+pub(super) struct CalmOffers {
+    waiting: BTreeMap<(Key, Link), Label>,
+    bandwidth: TokenBucket,
+}
+
+impl Default for CalmOffers {
+    fn default() -> CalmOffers {
+        CalmOffers { waiting: BTreeMap::new(), bandwidth: TokenBucket::new(BYTES_PER_SECOND, BURST) }
+    }
+}
+
+impl CalmOffers {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn add(&mut self, from: Link, label: Label) {
+        self.waiting.insert((label.key, from), label);
+        if self.waiting.len() > MAX_CALM_OFFERS {
+            self.waiting.pop_last();
+        }
+    }
+
+    pub fn withdraw(&mut self, from: Link, key: Key) {
+        self.waiting.remove(&(key, from));
+    }
+
+    pub fn lost(&mut self, link: Link) {
+        self.waiting.retain(|&(_, from), _| from != link);
+    }
+
+    /// The oldest offer, if the rate allows another.
+    pub fn take(&mut self, now: Time) -> Option<(Link, Label)> {
+        let oldest = self.waiting.first_entry().filter(|_| self.bandwidth.has_credit(now))?;
+        let ((_, from), label) = oldest.remove_entry();
+        self.bandwidth.spend(now, label.len);
+        Some((from, label))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::model::block::Item;
+    use crate::model::view::RunId;
+    use crate::{Incarnation, Net, ViewVersion, fixture};
+
+    fn label(frame: u64, source: usize, bytes: &[u8]) -> Label {
+        Label::new(RunId(1), Key::Input { frame, source }, Incarnation(1), bytes)
+    }
+
+    #[test]
+    fn copies_that_a_node_grants_but_does_not_read_take_little_memory_and_hold_up_no_others() {
+        let (mut agent, mut unsent) = (Agent::new(fixture::build, 0), SendBudget::new(128 << 20));
+        let (mut sender, mut block_index) = (CopySender::default(), BlockIndex::default());
+        agent.resolved.view = fixture::view();
+        let (bytes, me) = (Bytes::from(vec![7; 1 << 20]), Holder { node: NodeId(0), since: ViewVersion(1) });
+        let labels = Vec::from_iter((0..100).map(|frame| label(frame, 0, &bytes)));
+        for &label in &labels {
+            block_index.put(Item { label, replicated: 0 }, bytes.clone(), None).unwrap();
+            block_index.written(label, true, ViewVersion(1));
+        }
+        // Returns the megabytes that the node has been sent so far.
+        let mut copy = |now, labels: &[Label], to, grants: usize| {
+            agent.now = now;
+            sender.expire(&mut agent);
+            labels.iter().for_each(|label| sender.queue(label.key, NodeId(to), false));
+            sender.offer(&mut agent, &block_index, |_| true);
+            labels.iter().take(grants).for_each(|&label| sender.granted(&mut agent, NodeId(to), label));
+            sender.send(&mut agent, &mut block_index, &mut unsent, me);
+            let sent = agent.out.iter().filter_map(|net| match net {
+                Net::Send { link, body, .. } if *link == Link::Node(NodeId(to)) => Some(body.len()),
+                _ => None,
+            });
+            sent.sum::<usize>() >> 20
+        };
+        assert_eq!(copy(Time::ZERO, &labels[..40], 1, 0), 0);
+        assert_eq!(copy(Time::ZERO, &labels[..40], 1, 40), 4);
+        assert_eq!(copy(Time::ZERO, &labels[98..99], 2, 1), 1);
+        assert_eq!(copy(COPY_TIMEOUT, &labels[..98], 1, 98), 5);
+        assert_eq!(copy(2 * COPY_TIMEOUT, &labels[99..], 2, 1), 2);
+    }
+
+    #[test]
+    fn a_crowd_of_homes_sends_calm_copies_no_faster_than_one_would() {
+        let mut offers = CalmOffers::default();
+        for home in 0..1000 {
+            offers.add(Link::Caller(home as u64), Label { len: 1_000_000, ..label(0, home, &[]) });
+        }
+        let taken = (0..100).map(|tick| std::iter::from_fn(|| offers.take(ms(10 * tick))).count());
+        assert!((140..=170).contains(&taken.sum::<usize>()));
+    }
+}
