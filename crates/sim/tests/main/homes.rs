@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use retune_sim::scenario::When;
 use retune_sim::{Fault, Outage, Return, Scenario, Tally, Target};
 
 use crate::holds;

@@ -379,7 +379,7 @@ mod tests {
 
     use super::*;
     use crate::model::view::{Member, Profile, RunId};
-    use crate::{Incarnation, Net};
+    use crate::Incarnation;
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
 
