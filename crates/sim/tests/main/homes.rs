@@ -37,9 +37,10 @@ fn the_first_seeds_send_each_block_across_once_and_repair_leaves_it_there() {
 
 #[test]
 fn the_backlog_stays_where_it_is_when_a_source_moves() {
-    let Tally { blocks, longest_takeover, .. } =
+    let Tally { blocks, longest_takeover, seeds, .. } =
         run(&[BACKLOG, (4000, Fault::RestartSource { feed: 0, contradicts: false, zombie: None })]);
-    assert!(!longest_takeover.is_zero() && blocks.crossings() < 1.01, "{blocks:?}");
+    // Two thirds of the frames come before the move. A node that joined after the run began is no home.
+    assert!(!longest_takeover.is_zero() && blocks.at_home > seeds * FRAMES * 9 / 10, "{blocks:?}");
     assert!(blocks.repaired * 50 < blocks.crossed, "{blocks:?}");
 }
 
