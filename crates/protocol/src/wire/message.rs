@@ -195,6 +195,8 @@ pub enum Message {
         source: SourceId,
         incarnation: Incarnation,
         from_frame: u64,
+        /// The version of the source's roster. The node answers once it has one as new.
+        roster: ViewVersion,
     },
     Scanned {
         incarnation: Incarnation,

@@ -43,10 +43,6 @@ fn survives(layout: (usize, usize), seeds: u64, faults: &[(f64, Fault)]) -> Tall
 
 #[test]
 fn a_standby_takes_over_within_a_second_of_the_death_of_its_machine() {
-    retune_sim::open_bug("C64", every_takeover_is_within_a_second);
-}
-
-fn every_takeover_is_within_a_second() {
     for layout in [(6, 2), (9, 3), (12, 4)] {
         for outage in [Outage::Crash, Outage::PowerLoss] {
             let faults = [(2.0, lose(Target::Source(0), outage, None))];

@@ -113,7 +113,13 @@ impl RecoveryScan {
                     self.asked.insert(node, agent.now);
                     agent.send(
                         Link::Node(node),
-                        Message::RecoveryScan { run, source, incarnation, from_frame },
+                        Message::RecoveryScan {
+                            run,
+                            source,
+                            incarnation,
+                            from_frame,
+                            roster: roster.changed,
+                        },
                     );
                 }
             }

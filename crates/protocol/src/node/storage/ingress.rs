@@ -11,7 +11,7 @@ use crate::model::view::{RunId, SourceEntry, TableEntry};
 use crate::node::{Context, WriteError};
 use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::wire::inventory::{Condition, Page};
-use crate::{Incarnation, Link, Message, timeline};
+use crate::{Incarnation, Link, Message, ViewVersion, timeline};
 
 /// How many restarts a source may be ahead of all that a node has heard of.
 const UNSEEN_INCARNATIONS: u32 = 16;
@@ -19,12 +19,14 @@ const UNSEEN_INCARNATIONS: u32 = 16;
 /// Blocks that wait for a slow disk are better left at their sources, from where they can go elsewhere.
 const MAX_WRITE_QUEUE: usize = 96 << 20;
 
-/// A recovery scan by an incarnation that the node has yet to hear of. The source often has that view first.
-pub(super) struct EarlyScan {
-    run: RunId,
-    source: SourceId,
-    incarnation: Incarnation,
-    from_frame: u64,
+/// A request for one page of a recovery scan. It waits while the source's view is ahead of the node's.
+#[derive(Clone, Copy)]
+pub(super) struct Scan {
+    pub run: RunId,
+    pub source: SourceId,
+    pub incarnation: Incarnation,
+    pub from_frame: u64,
+    pub roster: ViewVersion,
 }
 
 impl Storage {
@@ -252,27 +254,21 @@ impl Storage {
 
     /// Tries again the scans that were ahead of our view.
     pub(super) fn resume_scans(&mut self, cx: &mut Context) {
-        for (from, EarlyScan { run, source, incarnation, from_frame }) in
-            std::mem::take(&mut self.early_scans)
-        {
-            self.scan(cx, from, run, source, incarnation, from_frame);
+        for (from, scan) in std::mem::take(&mut self.early_scans) {
+            self.scan(cx, from, scan);
         }
     }
 
-    pub(super) fn scan(
-        &mut self,
-        cx: &mut Context,
-        from: Link,
-        run: RunId,
-        source: SourceId,
-        incarnation: Incarnation,
-        from_frame: u64,
-    ) {
+    pub(super) fn scan(&mut self, cx: &mut Context, from: Link, scan: Scan) {
+        let Scan { run, source, incarnation, from_frame, roster } = scan;
         // An incarnation that the controller never gave out would fence every real one, so the scan waits for the view.
         let is_known =
             cx.agent.view().sources.get(source).is_some_and(|entry| incarnation <= entry.incarnation);
-        let Some(receipt) = cx.receipt().filter(|_| cx.is_current(run) && is_known) else {
-            self.early_scans.insert(from, EarlyScan { run, source, incarnation, from_frame });
+        // So does one under a newer roster, since the source would have to discard the answer.
+        let Some(receipt) = cx.receipt().filter(|it| cx.is_current(run) && is_known && it.roster >= roster)
+        else {
+            self.early_scans.insert(from, scan);
+            cx.agent.need_view(from, roster);
             return;
         };
         let fence = self.fences.entry(source).or_default();
@@ -360,7 +356,7 @@ mod tests {
     use crate::model::view::{Adopted, Member, Profile};
     use crate::node::Node;
     use crate::node::storage::DiskReserve;
-    use crate::{Net, ValueRequest, Via, ViewVersion};
+    use crate::{Net, ValueRequest, Via};
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
     const PEER: Link = Link::Node(NodeId(1));

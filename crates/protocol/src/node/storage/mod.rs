@@ -43,7 +43,7 @@ pub use self::excess_replicas::RELEASE_TIMEOUT;
 use self::excess_replicas::{ExcessReplicas, Keeper};
 use self::fetches::Fetches;
 use self::grant_queue::GrantQueue;
-use self::ingress::EarlyScan;
+use self::ingress::Scan;
 use self::inventory_poll::Respondent;
 use self::juror::Juror;
 use self::repair::Repair;
@@ -75,7 +75,7 @@ pub(super) struct Storage {
     /// The highest incarnation that has scanned us, for each source.
     fences: BTreeMap<SourceId, Incarnation>,
     /// At most one for each caller.
-    early_scans: BTreeMap<Link, EarlyScan>,
+    early_scans: BTreeMap<Link, Scan>,
     juror: Juror,
     respondent: Respondent,
     receipt_key: ReceiptKey,
@@ -282,8 +282,8 @@ impl Storage {
             }
             (Message::Release(release), _) => self.asked_to_keep(cx, link, release),
             (Message::Kept { id, key, receipt }, Link::Node(_)) => self.kept(cx, id, key, receipt),
-            (Message::RecoveryScan { run, source, incarnation, from_frame }, _) => {
-                self.scan(cx, link, run, source, incarnation, from_frame)
+            (Message::RecoveryScan { run, source, incarnation, from_frame, roster }, _) => {
+                self.scan(cx, link, Scan { run, source, incarnation, from_frame, roster })
             }
             (Message::Count(question), Link::Controller) => self.answer_inventory_poll(cx, question),
             (Message::Watch { report: ClientReport::Source(report), .. }, _) => self.hear_source(cx, &report),
@@ -315,8 +315,8 @@ impl Storage {
             let run = cx.agent.resolved.run.as_ref();
             self.largest_block_bytes = run.map_or(0, |run| largest_block_bytes(&run.graph, &view.sources));
             self.free_overruled(cx, if is_new_run { &[] } else { &old.sources });
-            self.resume_scans(cx);
         }
+        self.resume_scans(cx);
         self.resume_offers(cx, room);
         if is_new_run
             || view.roster.changed != old.roster.changed

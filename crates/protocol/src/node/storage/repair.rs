@@ -378,8 +378,8 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::model::view::{Member, Profile, RunId};
     use crate::Incarnation;
+    use crate::model::view::{Member, Profile, RunId};
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
 

@@ -143,7 +143,13 @@ fn a_flood_of_questions_does_not_have_the_view_encoded_without_end() {
 fn a_flood_of_scans_does_not_have_a_long_backlog_searched_without_end() {
     let mut node = node(view(2, 1));
     node.storage.block_index.recover((0..20_000).map(|frame| (label(frame, 0, 1), 1)).collect());
-    let scan = Message::RecoveryScan { run: RUN, source: 1, incarnation: Incarnation(1), from_frame: 0 };
+    let scan = Message::RecoveryScan {
+        run: RUN,
+        source: 1,
+        incarnation: Incarnation(1),
+        from_frame: 0,
+        roster: ViewVersion(1),
+    };
     // Each takes 19,999 lookups, so five leave a little of the 100,000 that are saved up.
     assert_eq!(sent(&flood(&mut node, SOURCE, vec![scan.clone(); 256])).count(), 6);
     node.receive(Time::from_secs(1), SOURCE, scan, Bytes::new());
@@ -162,7 +168,13 @@ fn a_scan_lists_all_the_blocks_of_its_source_and_no_others() {
         let effects = flood(
             &mut node,
             SOURCE,
-            [Message::RecoveryScan { run: RUN, source, incarnation: Incarnation(1), from_frame: 3 }],
+            [Message::RecoveryScan {
+                run: RUN,
+                source,
+                incarnation: Incarnation(1),
+                from_frame: 3,
+                roster: ViewVersion(1),
+            }],
         );
         let Some(Message::Scanned { page, .. }) = sent(&effects).next() else { panic!("it did not answer") };
         let is_due = |it: &Label| matches!(it.key, Key::Input { frame: 3.., source: its } if its == source);
