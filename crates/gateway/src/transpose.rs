@@ -6,7 +6,7 @@ use bytemuck::cast;
 use wide::i16x8;
 
 /// So many samples of all antennas are put together while they stay in the cache.
-const TILE: usize = 256;
+const TILE: usize = 1024;
 /// The rows that are read side by side, so that tokens are written in whole vectors.
 const BAND: usize = 8;
 
@@ -62,7 +62,7 @@ fn pairs<const N: usize>(rows: [&[u8]; N], tokens: &mut [[u8; 2]], width: usize,
 mod tests {
     #[test]
     fn every_cell_lands_in_its_place() {
-        for (width, cell_bytes, samples) in [(19, 2, 590), (8, 2, 64), (3, 6, 70)] {
+        for (width, cell_bytes, samples) in [(19, 2, 2126), (8, 2, 64), (3, 6, 70)] {
             let cell = |row: usize, sample: usize| {
                 (0..cell_bytes).map(move |byte| (row * 31 + sample * 7 + byte) as u8)
             };

@@ -1,8 +1,8 @@
 //! The gateway between digitisers, which cannot be slowed, and a cluster, which loses nothing.
 //!
-//! [`retune_gateway`] makes every decision, and this module does its I/O. One thread reads the socket, and another
-//! writes the salvage file. One task reports to the controller, talks to the slice's other gateways, and feeds the
-//! cluster.
+//! [`retune_gateway`] makes every decision, and this module does its I/O. One thread reads the socket, one decodes the
+//! packets, and one writes the salvage file. One task reports to the controller, talks to the slice's other gateways,
+//! and feeds the cluster.
 //!
 //! To the cluster, the active gateway is an ordinary source of two inputs: the samples, with zeros where none came, and
 //! flags that say where that was. Flags are sent only after their samples are acknowledged. So no crash leaves a flag
@@ -92,6 +92,11 @@ impl Gateway {
         if settings.sample_rate.is_none() {
             tracing::warn!("the program has no parameter `sample_rate`, so a wrong clock cannot be detected");
         }
+        // Fresh pages come slower than packets do, so a backlog that needed them would only grow.
+        let working_bytes = options.working_bytes(&settings);
+        if working_bytes > retune_buffer::usage().resident {
+            std::thread::spawn(move || retune_buffer::reserve(working_bytes));
+        }
         let path = salvager::new_path(options.salvage.as_deref(), input, &settings)?;
         let decoding = options.decoder(token);
         let (verdict_file, verdicts) = VerdictFile::open(&path, input, &settings, &decoding.layout);
@@ -132,11 +137,12 @@ impl Gateway {
 
         // Another process may join a multicast group on another interface, and then its packets come to us too.
         let has_credentials = post.client.access.security.has_credentials();
+        let queue_bytes = options.queue_bytes();
         let admits = move |sender: IpAddr| {
             (has_credentials || sender.to_canonical().is_loopback())
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
         };
-        let listener = Listener::start(socket, admits, shared.clone());
+        let listener = Listener::start(socket, queue_bytes, admits, shared.clone());
         Ok(Gateway { post, shared, reporter, links, listener, verdict_file, role, inlets })
     }
 

@@ -57,9 +57,16 @@ impl GatewayOptions {
         SourceOptions::default().unacknowledged_bytes.min(2 * self.queue_bytes())
     }
 
-    /// The same for packets that wait in the decoder, and again for those that wait for the salvage disk.
+    /// The same for each queue of packets: before the decoder, inside it, and before the salvage disk.
     pub(super) fn queue_bytes(&self) -> usize {
         MIN_QUEUE_BYTES.max(self.buffer_bytes / 16)
+    }
+
+    /// The memory that a second of samples would fill, within what the gateway may use.
+    pub(super) fn working_bytes(&self, settings: &Settings) -> usize {
+        let token_bytes = settings.antennas.len() * settings.sample_bytes;
+        let most = self.buffer_bytes + self.source_bytes() + self.queue_bytes();
+        most.min((settings.sample_rate.unwrap_or(0.0) * token_bytes as f64) as usize)
     }
 
     /// `token` is the input's, which has been checked to have a first axis.

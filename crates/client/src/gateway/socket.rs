@@ -7,9 +7,7 @@ use std::os::fd::AsRawFd;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nix::errno::Errno;
-use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, setsockopt, sockopt,
-};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 use retune_buffer::Buffer;
 use retune_formats::spead::Arrival;
@@ -23,9 +21,9 @@ use crate::{Client, Error, Result};
 const SOCKET_BYTES: usize = 256 << 20;
 /// A message is one datagram, or several that the kernel has coalesced.
 const MAX_MESSAGE_BYTES: usize = 1 << 16;
-const MAX_MESSAGES: usize = 32;
+const CACHE_LINE_BYTES: usize = 64;
 /// Waking for each packet would cost more than reading it. While packets come, an empty socket is left for this long.
-const BUSY_INTERVAL: Duration = Duration::from_micros(200);
+const BUSY_INTERVAL: Duration = Duration::from_micros(500);
 /// While none come, time is passed on at this interval.
 const IDLE_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -57,73 +55,89 @@ pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -
     bind().map_err(Error::Listen)
 }
 
+/// Datagrams that were read together, laid end to end.
+pub(super) struct Batch {
+    bytes: Buffer,
+    datagrams: Vec<(Arrival, Range<usize>)>,
+    /// Every datagram that arrived before this time is in this batch or an earlier one.
+    pub read_until: Duration,
+}
+
 pub(super) struct Reader {
     socket: UdpSocket,
-    bytes: Buffer,
-    /// The last batch, with where each datagram lies in `bytes`.
-    batch: Vec<(Arrival, Range<usize>)>,
+    control: Vec<u8>,
+    /// Whether the last batch was empty, and whether it emptied the socket.
+    is_idle: bool,
     is_drained: bool,
-    /// Every datagram that arrived before this time has been read.
     read_until: Duration,
+}
+
+impl Batch {
+    /// It is small enough to stay in the cache until it is decoded.
+    pub const BYTES: usize = 512 << 10;
+
+    pub fn new() -> Batch {
+        Batch { bytes: Buffer::zeroed(Batch::BYTES), datagrams: Vec::new(), read_until: Duration::ZERO }
+    }
+
+    pub fn datagrams(&self) -> impl Iterator<Item = (Arrival, &[u8])> {
+        self.datagrams.iter().map(|(arrival, place)| (*arrival, &self.bytes[place.clone()]))
+    }
 }
 
 impl Reader {
     pub fn new(socket: UdpSocket) -> Reader {
-        let bytes = Buffer::new(MAX_MESSAGES * MAX_MESSAGE_BYTES);
-        Reader { socket, bytes, batch: Vec::new(), is_drained: false, read_until: Duration::ZERO }
+        let control = nix::cmsg_space!(TimeVal, i32);
+        Reader { socket, control, is_idle: false, is_drained: false, read_until: Duration::ZERO }
     }
 
-    /// Reads the next batch, which may be empty. Returns the time by `clock` before which all has been read.
-    pub fn read(&mut self, clock: impl Fn() -> Duration) -> io::Result<Duration> {
+    /// Replaces a batch by the next, which may be empty. Its times are by `clock`.
+    pub fn read(&mut self, batch: &mut Batch, clock: impl Fn() -> Duration) -> io::Result<()> {
         self.pause();
-        self.batch.clear();
-        let began = clock();
-        // The kernel shortens the headers' room for control messages to what it has used, so they are not reused.
-        let mut headers =
-            MultiHeaders::<SockaddrStorage>::preallocate(MAX_MESSAGES, Some(nix::cmsg_space!(TimeVal, i32)));
-        let mut slots =
-            Vec::from_iter(self.bytes.chunks_mut(MAX_MESSAGE_BYTES).map(|it| [IoSliceMut::new(it)]));
-        let messages =
-            match recvmmsg(self.socket.as_raw_fd(), &mut headers, &mut slots, MsgFlags::MSG_DONTWAIT, None) {
-                Err(Errno::EAGAIN) => Vec::new(),
-                messages => messages?.collect(),
+        batch.datagrams.clear();
+        let (began, mut start) = (clock(), 0);
+        self.is_drained = loop {
+            let Some(room) = batch.bytes.get_mut(start..start + MAX_MESSAGE_BYTES) else { break false };
+            let (mut room, control) = ([IoSliceMut::new(room)], Some(&mut self.control[..]));
+            let message = match recvmsg(self.socket.as_raw_fd(), &mut room, control, MsgFlags::MSG_DONTWAIT) {
+                Err(Errno::EAGAIN) => break true,
+                message => message?,
             };
-        let (unix_now, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), clock());
-        for (message, start) in messages.iter().zip((0..).step_by(MAX_MESSAGE_BYTES)) {
-            let (mut age, mut segment_bytes) = (Duration::ZERO, message.bytes);
+            let (mut time, mut segment_bytes) = (Duration::MAX, message.bytes);
             for control in message.cmsgs()? {
                 match control {
-                    ControlMessageOwned::ScmTimestamp(time) => {
-                        age = unix_now.saturating_sub(Duration::from_micros(time.num_microseconds() as u64));
+                    ControlMessageOwned::ScmTimestamp(it) => {
+                        time = Duration::from_micros(it.num_microseconds() as u64)
                     }
                     ControlMessageOwned::UdpGroSegments(bytes) => segment_bytes = bytes as usize,
                     _ => {}
                 }
             }
-            // The kernel stamps with the time of day, which may step. The socket's order bounds the error.
-            self.read_until = self.read_until.max(now.saturating_sub(age));
             let sender = message
                 .address
                 .and_then(ip_address)
                 .ok_or_else(|| io::Error::other("a packet has no sender"))?;
-            let (arrival, end) = (Arrival { sender, time: self.read_until }, start + message.bytes);
+            let (arrival, end) = (Arrival { sender, time }, start + message.bytes);
             let segments = (start..end.max(start + 1)).step_by(segment_bytes.max(1));
-            self.batch.extend(segments.map(|at| (arrival, at..end.min(at + segment_bytes))));
+            batch.datagrams.extend(segments.map(|at| (arrival, at..end.min(at + segment_bytes))));
+            start = (end + 1).next_multiple_of(CACHE_LINE_BYTES);
+        };
+        let (unix_now, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), clock());
+        for (Arrival { time, .. }, _) in &mut batch.datagrams {
+            // The kernel stamps with the time of day, which may step. The socket's order bounds the error.
+            self.read_until = self.read_until.max(now.saturating_sub(unix_now.saturating_sub(*time)));
+            *time = self.read_until;
         }
-        self.is_drained = messages.len() < MAX_MESSAGES;
         if self.is_drained {
             self.read_until = self.read_until.max(began);
         }
-        Ok(self.read_until)
-    }
-
-    pub fn batch(&self) -> impl Iterator<Item = (Arrival, &[u8])> {
-        self.batch.iter().map(|(arrival, place)| (*arrival, &self.bytes[place.clone()]))
+        (self.is_idle, batch.read_until) = (batch.datagrams.is_empty(), self.read_until);
+        Ok(())
     }
 
     /// Whatever goes wrong here, the next read reports it.
     fn pause(&self) {
-        if self.batch.is_empty() {
+        if self.is_idle {
             let timeout = Timespec::try_from(IDLE_INTERVAL).expect("it is short");
             _ = poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout));
         } else if self.is_drained {
