@@ -2,7 +2,8 @@
 //!
 //! The trial has a network namespace to itself, so nothing else on the machine is touched or counted, and
 //! nothing is left behind. Each process runs under a group id of its own, its *host*. The firewall marks
-//! every connection with the hosts at its two ends, and so every packet with its sender and receiver.
+//! every connection with the hosts at its two ends, once. After that a packet meets two rules while there is no harm,
+//! however many hosts there are.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,8 +30,8 @@ pub fn go_private() -> Result<()> {
 
 #[derive(Clone, Debug)]
 pub enum Harm {
-    /// Nothing passes from the first of a pair to the second.
-    Cut(Vec<(Host, Host)>),
+    /// Nothing passes from any host of `from` to any of `to`.
+    Cut { from: Vec<Host>, to: Vec<Host> },
     /// Each way: at most `rate` bytes a second, a share of packets lost, and the rest late by `delay`.
     Link { host: Host, rate: Option<f64>, loss: f64, delay: f64 },
 }
@@ -78,32 +79,40 @@ impl Network {
         Ok(())
     }
 
-    /// Replaces all rules at once. A packet's mark has its sender above and its receiver below.
+    /// The rules by which a connection is marked with each host, as that sends its first packet.
+    fn marking(&self) -> Vec<String> {
+        let (Some(first), Some(last)) = (self.hosts.iter().min(), self.hosts.iter().max()) else {
+            return vec![];
+        };
+        let mut rules = vec![];
+        for Direction { name, sender, .. } in DIRECTIONS {
+            let unmarked =
+                format!("-m connmark --mark {} -m conntrack --ctdir {name}", Hosts::one(0).mark(sender));
+            rules.push(format!("-N {name}"));
+            rules.push(format!("-A OUTPUT {unmarked} -m owner --gid-owner {first}-{last} -j {name}"));
+            rules.extend(self.hosts.iter().map(|&host| {
+                let mark = Hosts::one(host).mark(sender);
+                format!("-A {name} -m owner --gid-owner {host} -j CONNMARK --set-xmark {mark}")
+            }));
+        }
+        rules
+    }
+
+    /// Replaces all rules at once.
     fn apply(&self) -> Result<()> {
         let mut rules = vec!["*mangle".to_string()];
-        for &host in &self.hosts {
-            let (low, high) = (format!("{host}/0xffff"), format!("{}/0xffff0000", u32::from(host) << 16));
-            let sent = format!("-A OUTPUT -m owner --gid-owner {host} -m conntrack --ctdir");
-            rules.push(format!("{sent} ORIGINAL -j CONNMARK --set-xmark {high}"));
-            rules.push(format!("{sent} REPLY -j CONNMARK --set-xmark {low}"));
-            let reply = "-A POSTROUTING -m conntrack --ctdir REPLY -m connmark --mark";
-            rules.push(format!("{reply} {low} -j MARK --set-xmark {high}"));
-            rules.push(format!("{reply} {high} -j MARK --set-xmark {low}"));
-        }
-        rules.push("-A POSTROUTING -m conntrack --ctdir ORIGINAL -j CONNMARK --restore-mark".into());
+        rules.extend(self.marking());
         // Packets are dropped as they arrive: a drop on the way out would tell the sender.
         let (mut queues, mut limits) = (vec![], vec![]);
         for (&number, harm) in &self.harms {
             match *harm {
-                Harm::Cut(ref pairs) => {
-                    let marks: BTreeSet<_> =
-                        pairs.iter().map(|&(a, b)| u32::from(a) << 16 | u32::from(b)).collect();
-                    rules.extend(marks.iter().map(|mark| format!("-A INPUT -m mark --mark {mark} -j DROP")));
-                }
+                Harm::Cut { ref from, ref to } => rules.extend(cut(number, from, to)),
                 Harm::Link { host, rate, loss, delay } => {
-                    let ways = [format!("{}/0xffff0000", u32::from(host) << 16), format!("{host}/0xffff")];
-                    for (way, (mark, class)) in ways.iter().zip(classes(number)).enumerate() {
-                        let these = format!("-m mark --mark {mark}");
+                    for (way, direction) in [0, 1].into_iter().flat_map(|way| DIRECTIONS.map(|it| (way, it)))
+                    {
+                        let these =
+                            direction.with(Hosts::one(host), [direction.sender, direction.receiver][way]);
+                        let class = &classes(number)[way];
                         if let Some(rate) = rate {
                             let rule = format!("-A POSTROUTING {these} -j CLASSIFY --set-class {class}");
                             limits.push((Reverse(rate as u64), way, rule));
@@ -128,6 +137,71 @@ impl Network {
         rules.extend(queues);
         tool(&["iptables-restore"], &(rules.join("\n") + "\nCOMMIT\n"))
     }
+}
+
+/// One way along a connection, with the bits at which the connection's mark has the sender and the receiver.
+#[derive(Clone, Copy)]
+struct Direction {
+    name: &'static str,
+    sender: u32,
+    receiver: u32,
+}
+
+const DIRECTIONS: [Direction; 2] = [
+    Direction { name: "ORIGINAL", sender: Host::BITS, receiver: 0 },
+    Direction { name: "REPLY", sender: 0, receiver: Host::BITS },
+];
+
+impl Direction {
+    /// Matches the packets that go this way, and have one of `hosts` at `end`.
+    fn with(self, hosts: Hosts, end: u32) -> String {
+        format!("-m connmark --mark {} -m conntrack --ctdir {}", hosts.mark(end), self.name)
+    }
+}
+
+/// The hosts that differ from `first` only in so many low bits, like a subnet. One rule matches them all.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Hosts {
+    first: Host,
+    bits: u32,
+}
+
+impl Hosts {
+    fn one(first: Host) -> Hosts {
+        Hosts { first, bits: 0 }
+    }
+
+    /// The fewest that have exactly these hosts between them.
+    fn covering(hosts: &[Host]) -> Vec<Hosts> {
+        let mut all: Vec<Hosts> = vec![];
+        for &host in BTreeSet::from_iter(hosts) {
+            let mut new = Hosts::one(host);
+            while let Some(twin) =
+                all.pop_if(|it| it.bits == new.bits && it.first ^ new.first == 1 << new.bits)
+            {
+                new = Hosts { bits: twin.bits + 1, ..twin };
+            }
+            all.push(new);
+        }
+        all
+    }
+
+    fn mark(self, end: u32) -> String {
+        format!("{:#x}/{:#x}", u32::from(self.first) << end, u32::from(Host::MAX << self.bits) << end)
+    }
+}
+
+/// The rules of a [`Harm::Cut`].
+fn cut(number: u16, from: &[Host], to: &[Host]) -> Vec<String> {
+    let mut rules = vec![];
+    for direction in DIRECTIONS {
+        let chain = format!("CUT{number}{}", direction.name);
+        let matches = |hosts, end| Hosts::covering(hosts).into_iter().map(move |it| direction.with(it, end));
+        rules.push(format!("-N {chain}"));
+        rules.extend(matches(from, direction.sender).map(|these| format!("-A INPUT {these} -j {chain}")));
+        rules.extend(matches(to, direction.receiver).map(|these| format!("-A {chain} {these} -j DROP")));
+    }
+    rules
 }
 
 /// The traffic classes of a harm: what its host sends, and what it receives.
@@ -166,4 +240,18 @@ fn delay_line(number: u16, delay: Duration) -> Result<Arc<()>> {
         }
     });
     Ok(handle)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thousand_hosts_are_matched_exactly_by_a_few_rules() {
+        let hosts: Vec<Host> = (40_003..41_003).filter(|&host| host != 40_500).collect();
+        let covering = Hosts::covering(&hosts);
+        let is_matched = |host: &Host| covering.iter().any(|it| host >> it.bits == it.first >> it.bits);
+        assert_eq!(Vec::from_iter((0..=Host::MAX).filter(is_matched)), hosts);
+        assert!(covering.len() < 25, "{covering:?}");
+    }
 }

@@ -142,11 +142,11 @@ impl Saboteur<'_> {
                 let from = if from.is_empty() { &everybody[..] } else { from };
                 let others =
                     self.rig.trial.pick(from, &[leader], format_args!("beyond fault {}", self.index));
-                let others = || others.iter().filter(|who| !on.contains(who)).map(host);
-                let pairs = on.iter().map(host).flat_map(|near| others().map(move |far| (near, far)));
-                let ways = pairs.flat_map(|(near, far)| [(Way::Out, (near, far)), (Way::In, (far, near))]);
-                let cut = ways.filter(|(way, _)| one_way.is_none_or(|lost| lost == *way));
-                vec![Harm::Cut(cut.map(|(_, pair)| pair).collect())]
+                let far: Vec<_> = others.iter().filter(|who| !on.contains(who)).map(host).collect();
+                let near: Vec<_> = on.iter().map(host).collect();
+                let ways = [(Way::Out, near.clone(), far.clone()), (Way::In, far, near)].into_iter();
+                let cut = ways.filter(|(way, ..)| one_way.is_none_or(|lost| lost == *way));
+                cut.map(|(_, from, to)| Harm::Cut { from, to }).collect()
             }
             _ => vec![],
         }

@@ -152,11 +152,16 @@ fn privileged_network_cuts_slows_and_delays() {
         let mut caller = Talker::new(2, "peer = socket.create_connection(('127.0.0.1', 9))");
         assert!(caller.hears(60.0) && server.hears(60.0));
 
-        let bystander = network.impose(vec![Harm::Cut(vec![(3, 1), (1, 3), (2, 3), (3, 2)])]).unwrap();
+        let bystander = network
+            .impose(vec![
+                Harm::Cut { from: vec![3], to: vec![1, 2] },
+                Harm::Cut { from: vec![1, 2], to: vec![3] },
+            ])
+            .unwrap();
         for (cut, forward) in [((1, 2), true), ((2, 1), false)] {
             let (deaf, hearing) =
                 if forward { (&mut caller, &mut server) } else { (&mut server, &mut caller) };
-            let harm = network.impose(vec![Harm::Cut(vec![cut])]).unwrap();
+            let harm = network.impose(vec![Harm::Cut { from: vec![cut.0], to: vec![cut.1] }]).unwrap();
             deaf.say(1);
             hearing.say(1);
             assert!(hearing.hears(60.0) && !deaf.hears(0.3));
