@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::{Agent, News};
-use crate::agent::keep_alive::neighbours;
+use crate::agent::keep_alive::any_neighbour;
 use crate::machine::ms;
 use crate::model::deals::DealBatch;
 use crate::model::view::View;
@@ -101,11 +101,7 @@ impl Agent {
             // The nodes of a large cluster all ask together, and are in no more hurry than the dealer.
             let round = deal_interval(self.me.map_or(0, |_| self.resolved.view.roster.0.len()));
             contact.next_gossip = now + GOSSIP_INTERVAL.max(round) * if is_silent { 5 } else { 1 };
-            let mut nodes = neighbours(self);
-            if nodes.is_empty() {
-                nodes = self.view().roster.alive().filter(|&node| Some(node) != self.me).collect();
-            }
-            if let Some(node) = self.rng.pick(nodes.into_iter().filter(|&node| !self.peers.is_silent(node))) {
+            if let Some(node) = any_neighbour(self) {
                 self.ask_for_deals(Link::Node(node));
             }
         }

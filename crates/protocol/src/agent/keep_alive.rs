@@ -55,6 +55,16 @@ pub(crate) fn neighbours(agent: &Agent) -> Vec<NodeId> {
     agent.neighbours.get_or_init(|| nearest(&agent.view().roster, me)).clone()
 }
 
+/// A node to ask for news that the controller has not sent. A node picks among those that it keeps links to, or
+/// trouble with the controller would open a link between every two nodes.
+pub(super) fn any_neighbour(agent: &mut Agent) -> Option<NodeId> {
+    let mut nodes = neighbours(agent);
+    if nodes.is_empty() {
+        nodes = agent.view().roster.alive().filter(|&node| Some(node) != agent.me).collect();
+    }
+    agent.rng.pick(nodes.into_iter().filter(|&node| !agent.peers.is_silent(node)))
+}
+
 fn nearest(roster: &Roster, me: NodeId) -> Vec<NodeId> {
     let mut nodes: Vec<NodeId> = roster.serving().collect();
     nodes.retain(|&node| node != me);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::keep_alive::any_neighbour;
 use super::{Agent, MYSELF, News};
 use crate::estimate::SLACK;
 use crate::machine::ms;
@@ -101,8 +102,8 @@ impl Agent {
             self.rumour.take_if(|rumour| now >= rumour.ask_at).filter(|r| r.version > version)
         {
             // A caller may be a client, whose word on the view is not taken.
-            let anyone = self.rng.pick(self.resolved.view.roster.alive()).map(Link::Node);
-            if let Some(link) = Some(rumour.from).filter(|from| matches!(from, Link::Node(_))).or(anyone) {
+            let teller = Some(rumour.from).filter(|from| matches!(from, Link::Node(_)));
+            if let Some(link) = teller.or_else(|| any_neighbour(self).map(Link::Node)) {
                 self.send(link, Message::Tell { have: self.view().head() });
             }
             self.rumour = Some(Rumour { from: MYSELF, ask_at: now + NEEDED_VIEW * 2, ..rumour });

@@ -386,6 +386,8 @@ impl<T: Copy + Ord> Puller<T> {
                     request.search(agent, frame);
                 }
                 match request.relied_on() {
+                    // No answer is due yet, so a silence means nothing and costs nothing.
+                    _ if !exists && request.overtaken.is_none() => {}
                     // If we lack the block, then it is really the other candidates that we wait for.
                     Some(_) if is_own => request
                         .nodes()

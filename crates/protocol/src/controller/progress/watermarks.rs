@@ -25,8 +25,8 @@ const NEAR_WINDOWS: u64 = 8;
 const LULL: Duration = ms(1000);
 /// An announced snapshot is waited for while the disks have room for so many windows and intervals between snapshots.
 const ROOM_TO_WAIT: u64 = 4;
-/// So many units may be asked for whether or not their input is near.
-const IDLE_UNITS: u64 = 256;
+/// So many units are asked for however slow the input is, so that a stream at rest starts without waiting for a commit.
+const IDLE_UNITS: u64 = 8;
 
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
 pub fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
