@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         if written.len() < count && !written.contains(proposal.plan()) {
             let file = Path::new(folder).join(format!("{:02}-{name}.toml", written.len()));
             std::fs::write(file, proposal.plan().to_toml(&graph))?;
-            written.push(proposal.compiled.plan);
+            written.push(proposal.plan().clone());
         }
     }
     Ok(())

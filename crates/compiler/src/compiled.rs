@@ -18,7 +18,7 @@ static WHOLE: Slice = Slice(std::collections::BTreeMap::new());
 #[derive(Clone, Debug)]
 pub struct Compiled {
     pub graph: Arc<Graph>,
-    pub plan: Plan,
+    pub plan: Arc<Plan>,
     /// How units are dealt, if its teams have many nodes between them.
     pub circuit: Option<Circuit>,
     /// For each stream, the piece that writes it.
@@ -44,7 +44,8 @@ struct Facts {
 
 impl Compiled {
     /// Never panics, whatever the plan.
-    pub fn new(graph: Arc<Graph>, plan: Plan) -> Result<Compiled, PlanError> {
+    pub fn new(graph: Arc<Graph>, plan: impl Into<Arc<Plan>>) -> Result<Compiled, PlanError> {
+        let plan = plan.into();
         let piece_of_stage = check::partition(&graph, &plan)?;
         plan.pieces.iter().try_for_each(|piece| check::piece(&graph, piece))?;
         let order = waits::order(&graph, &plan, &piece_of_stage)?;

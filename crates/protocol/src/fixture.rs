@@ -62,6 +62,7 @@ pub fn view() -> View {
         plan,
         revision: 0,
         held: false,
+        packed: Default::default(),
     });
     plans.basis = Vec::from_iter((0..3).map(NodeId));
     view.roster.edit(ViewVersion(1)).0 = vec![Member::new(Profile::default(), 1, ViewVersion(1)); 3];

@@ -73,7 +73,7 @@ impl Proposal {
 }
 
 pub fn compile(graph: &Arc<Graph>, choices: &Choices, machines: &Machines) -> Result<Plan, PlanError> {
-    Ok(Proposal::new(graph, choices, machines)?.compiled.plan)
+    Ok(Arc::unwrap_or_clone(Proposal::new(graph, choices, machines)?.compiled.plan))
 }
 
 /// Every style that can be the best somewhere, the plainest first, without those that repeat another's choices.

@@ -84,7 +84,7 @@ fn a_plan_is_placed_again_in_the_same_way() {
 
 #[test]
 fn a_lost_nodes_shards_fall_to_different_nodes() {
-    let plan = propose(&sonar(None), Layout::Unfused, &Machines::alike(16)).compiled.plan;
+    let plan = propose(&sonar(None), Layout::Unfused, &Machines::alike(16)).plan().clone();
     let shards = plan.pieces.iter().flat_map(|piece| piece.crew.teams()).flat_map(|team| &team.shards);
     let mut pairs: Vec<_> = shards.map(|shard| (shard.nodes[0], shard.nodes[1])).collect();
     pairs.sort();

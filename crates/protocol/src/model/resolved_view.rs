@@ -285,7 +285,7 @@ impl ResolvedRun {
             },
         };
         let plans = view.plans.log.iter().chain(&view.plans.proposed).filter_map(|entry| {
-            let compile = || Compiled::new(graph_of(entry)?, (*entry.plan).clone()).ok().map(Arc::new);
+            let compile = || Compiled::new(graph_of(entry)?, entry.plan.clone()).ok().map(Arc::new);
             Some((entry.epoch, compiled.remove(&entry.epoch).or_else(compile)?))
         });
         let plans = plans.collect();

@@ -55,7 +55,7 @@ pub(super) fn search(
         best_where(&plan.graph, machines, &Layout::ALL, is_sound).map(|(_, proposal)| proposal),
         Proposal::new(&plan.graph, &Choices::of(plan), machines),
     ];
-    let others = proposals.into_iter().flatten().filter(|new| *new.plan() != plan.plan && is_sound(new));
+    let others = proposals.into_iter().flatten().filter(|new| *new.plan() != *plan.plan && is_sound(new));
     let best = others.map(|new| (gain(&new), new)).max_by(|a, b| a.0.total_cmp(&b.0));
     let Some((expected, proposal)) = best.filter(|&(gain, _)| gain > 1.0) else {
         return Err(match obstacle.into_inner() {

@@ -366,7 +366,7 @@ impl Planner {
                 *node = self.nodes[(self.nodes.binary_search(node).ok()? + 1) % self.nodes.len()];
             }
         }
-        let shifted = Compiled::new(self.run.graph.clone(), shifted).ok().filter(|it| it.plan != *plan)?;
+        let shifted = Compiled::new(self.run.graph.clone(), shifted).ok().filter(|it| *it.plan != *plan)?;
         Proposal::of(shifted, &self.machines).ok().filter(|it| self.obstacle(it).is_none())
     }
 

@@ -177,7 +177,7 @@ impl Switcher {
         let proposed = seen.view().plans.proposed.as_ref().expect("a plan was proposed");
         match approved {
             // One that names no nodes comes out the same, and nobody need prepare for it again.
-            Ok(Approved { plan, nodes, held: false, .. }) if plan.plan == *proposed.plan => {
+            Ok(Approved { plan, nodes, held: false, .. }) if plan.plan == proposed.plan => {
                 self.switching.as_mut().expect("it was just seen").nodes = nodes;
                 Placed::Unchanged
             }

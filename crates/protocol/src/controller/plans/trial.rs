@@ -302,6 +302,7 @@ mod tests {
             plan: Arc::new(Plan { pieces: Vec::new() }),
             revision: 0,
             held: held == Some(epoch),
+            packed: Default::default(),
         });
         helped_plans(&log).iter().map(|entry| entry.epoch.0).collect()
     }

@@ -57,9 +57,10 @@ impl Controller {
             epoch,
             since,
             cut: Position(0),
-            plan: Arc::new(plan.plan.clone()),
+            plan: plan.plan.clone(),
             revision,
             held,
+            packed: Default::default(),
         });
         self.log.draft.run.as_mut().expect("plans belong to a run").plans.insert(epoch, plan);
         self.switcher.begin_preparation(observed!(self), epoch, nodes, reason);

@@ -5,24 +5,43 @@
 
 use std::sync::Arc;
 
-use retune_compiler::Plan;
+use retune_compiler::{NodeId, Plan};
+use serde::{Deserialize, Serialize};
 
-use super::{PlanEntry, Plans, Section, Update, View};
-use crate::ViewVersion;
+use super::{PackedPlan, PlanEntry, Plans, Section, Update, View};
+use crate::{Epoch, ViewVersion};
+
+/// The parts of [`Plans`] that name every node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PackedPlans {
+    /// The plans that the receiver lacks.
+    new: Vec<(Epoch, Vec<u8>)>,
+    /// One bit for each node.
+    basis: Vec<u8>,
+}
+
+fn to_bits(nodes: &[NodeId]) -> Vec<u8> {
+    let mut bits = vec![0; nodes.iter().max().map_or(0, |last| last.0 as usize / 8 + 1)];
+    nodes.iter().for_each(|node| bits[node.0 as usize / 8] |= 1 << (node.0 % 8));
+    bits
+}
+
+fn from_bits(bits: &[u8]) -> Vec<NodeId> {
+    (0..8 * bits.len()).filter(|id| bits[id / 8] >> (id % 8) & 1 == 1).map(|id| NodeId(id as u32)).collect()
+}
 
 impl Plans {
     fn entries(&self) -> impl Iterator<Item = &PlanEntry> {
         self.log.iter().chain(&self.proposed)
     }
 
-    /// Those that a view of version `since` has already.
-    fn entries_known_at(&mut self, since: ViewVersion) -> impl Iterator<Item = &mut PlanEntry> {
-        self.log.iter_mut().chain(&mut self.proposed).filter(move |entry| entry.since <= since)
+    fn entries_mut(&mut self) -> impl Iterator<Item = &mut PlanEntry> {
+        self.log.iter_mut().chain(&mut self.proposed)
     }
 }
 
 impl Update {
-    /// Leaves out the members and the plans that the receiver has.
+    /// Leaves out the members and the plans that the receiver has, and packs the other plans.
     pub(super) fn abridge(&mut self) {
         let since = self.since;
         if let Some(roster) = &self.roster {
@@ -34,9 +53,12 @@ impl Update {
             }
         }
         if let Some(plans) = &mut self.plans {
-            for entry in plans.edit(plans.changed).entries_known_at(since) {
-                entry.plan = Arc::new(Plan { pieces: Vec::new() });
+            let (plans, mut new) = (plans.edit(plans.changed), Vec::new());
+            for entry in plans.entries_mut() {
+                let plan = std::mem::replace(&mut entry.plan, Arc::new(Plan { pieces: Vec::new() }));
+                new.extend((entry.since > since).then(|| (entry.epoch, entry.packed.of(&plan).to_vec())));
             }
+            self.packed = Some(PackedPlans { new, basis: to_bits(&std::mem::take(&mut plans.basis)) });
         }
     }
 
@@ -51,11 +73,15 @@ impl Update {
                 }
             }
         }
-        if let Some(plans) = &mut self.plans {
-            for entry in plans.edit(plans.changed).entries_known_at(self.since) {
-                if let Some(known) = have.plans.entries().find(|known| known.epoch == entry.epoch) {
-                    entry.plan = known.plan.clone();
-                }
+        if let (Some(plans), Some(PackedPlans { new, basis })) = (&mut self.plans, self.packed.take()) {
+            let plans = plans.edit(plans.changed);
+            plans.basis = from_bits(&basis);
+            for entry in plans.entries_mut() {
+                let plan = match new.iter().find(|(epoch, _)| *epoch == entry.epoch) {
+                    Some((_, packed)) => PackedPlan::unpack(packed).map(Arc::new),
+                    None => have.plans.entries().find(|it| it.epoch == entry.epoch).map(|it| it.plan.clone()),
+                };
+                entry.plan = plan.unwrap_or_else(|| entry.plan.clone());
             }
         }
     }
@@ -63,11 +89,10 @@ impl Update {
 
 #[cfg(test)]
 mod tests {
-    use retune_compiler::NodeId;
+    use retune_compiler::{Crew, Piece};
     use retune_graph::Position;
 
     use super::*;
-    use crate::Epoch;
     use crate::model::view::{Member, Profile, State};
     use crate::wire::bounds::encoded_bytes;
 
@@ -101,7 +126,8 @@ mod tests {
 
     #[test]
     fn a_plan_is_sent_when_it_is_proposed_and_not_again_when_it_is_committed() {
-        let plan = Arc::new(Plan { pieces: Vec::new() });
+        let piece = Piece { stages: Vec::new(), span: 1, tile: 1, crew: Crew::Holders };
+        let (plan, basis) = (Arc::new(Plan { pieces: vec![piece] }), [0, 7, 8, 999].map(NodeId));
         let (mut follower, proposal) = edited(&View::default(), |view, since| {
             let entry = PlanEntry {
                 epoch: Epoch(1),
@@ -110,16 +136,20 @@ mod tests {
                 cut: Position(0),
                 plan: plan.clone(),
                 held: false,
+                packed: PackedPlan::default(),
             };
             view.plans.edit(since).proposed = Some(entry);
         });
         let (_, commit) = edited(&follower, |view, version| {
             let plans = view.plans.edit(version);
             plans.log.extend(plans.proposed.take());
+            plans.basis = basis.into();
         });
-        let has_plan = |plans: &Plans| plans.entries().any(|entry| Arc::ptr_eq(&entry.plan, &plan));
-        assert!(has_plan(proposal.plans.as_ref().unwrap()) && !has_plan(commit.plans.as_ref().unwrap()));
+        assert_eq!([&proposal, &commit].map(|update| update.packed.as_ref().unwrap().new.len()), [1, 0]);
+        let mut newcomer = View::default();
+        newcomer.apply(proposal);
         follower.apply(commit);
-        assert!(has_plan(&follower.plans) && follower.plans.log.len() == 1);
+        assert_eq!(newcomer.plans.proposed.as_ref().unwrap().plan, plan);
+        assert!(Arc::ptr_eq(&follower.plans.log[0].plan, &plan) && follower.plans.basis == basis);
     }
 }

@@ -5,11 +5,13 @@
 mod adoptions;
 mod amendments;
 mod budget;
+mod deflated;
 mod delta;
 mod fills;
 mod format;
 mod history;
 mod jury;
+mod packed_plan;
 mod placement;
 mod program;
 mod request_log;
@@ -37,6 +39,7 @@ pub use fills::*;
 pub use format::*;
 pub use history::*;
 pub use jury::*;
+pub use packed_plan::*;
 pub use placement::*;
 pub use program::*;
 pub use request_log::*;
@@ -86,6 +89,8 @@ macro_rules! sections {
             $($(#[$on_the_wire])* pub $name: Option<Section<$kind>>,)*
             /// In place of the roster, if few of its members have changed.
             pub members: Option<Section<Vec<(NodeId, Member)>>>,
+            /// What has been taken out of `plans`, in a shorter form.
+            packed: Option<delta::PackedPlans>,
         }
 
         impl View {
@@ -95,7 +100,7 @@ macro_rules! sections {
 
             pub fn update_since(&self, since: ViewVersion) -> Update {
                 $(let $name = (self.$name.changed > since).then(|| self.$name.clone());)*
-                Update { since, head: self.head(), clock: Time::ZERO, members: None, $($name,)* }
+                Update { since, head: self.head(), clock: Time::ZERO, members: None, packed: None, $($name,)* }
             }
 
             pub(crate) fn apply(&mut self, mut update: Update) {

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use miniz_oxide::deflate::{CompressionLevel, compress_to_vec};
-use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use retune_graph::Program;
 use serde::{Deserialize, Serialize};
 
+use super::deflated::{deflate, inflate};
 use crate::limits::MAX_PROGRAM_BYTES;
 
 /// Only a controller makes one, so no caller can send a small stream that unpacks to a large one.
@@ -21,18 +20,12 @@ pub struct PackedProgram {
 impl PackedProgram {
     pub(crate) fn new(program: Program) -> PackedProgram {
         let Program { file, text, defines, includes } = program;
-        let encoded = postcard::to_stdvec(&(text, includes)).expect("plain data encodes");
-        PackedProgram {
-            file,
-            defines,
-            deflated: compress_to_vec(&encoded, CompressionLevel::DefaultLevel as u8),
-        }
+        PackedProgram { file, defines, deflated: deflate(&(text, includes)) }
     }
 
     /// `None` if the control store has damaged it.
     pub fn unpack(&self) -> Option<Program> {
-        let encoded = decompress_to_vec_with_limit(&self.deflated, MAX_PROGRAM_BYTES).ok()?;
-        let (text, includes) = postcard::from_bytes(&encoded).ok()?;
+        let (text, includes) = inflate(&self.deflated, MAX_PROGRAM_BYTES)?;
         Some(Program { file: self.file.clone(), text, defines: self.defines.clone(), includes })
     }
 }

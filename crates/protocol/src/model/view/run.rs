@@ -8,7 +8,7 @@ use retune_compiler::{NodeId, Plan};
 use retune_graph::{Fault, Position, Program, Slice};
 use serde::{Deserialize, Serialize};
 
-use super::{Adoptions, Fills, Jury, PackedProgram};
+use super::{Adoptions, Fills, Jury, PackedPlan, PackedProgram};
 use crate::model::block::{Hash, TABLE_CHUNK};
 use crate::wire::request::Target;
 use crate::{Epoch, Incarnation, Secret, SecretHash, ViewVersion};
@@ -116,6 +116,8 @@ pub struct PlanEntry {
     pub revision: usize,
     /// Its work waits until the older plans have retired.
     pub held: bool,
+    #[serde(skip)]
+    pub packed: PackedPlan,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
