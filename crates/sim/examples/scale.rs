@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use retune_sim::scale::{Cluster, Count, Figures, Overload, Purpose, Setup};
+use retune_sim::scale::{Cluster, Count, Figures, Overload, Purpose, Setup, Totals};
 use serde_json::json;
 
 const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml");
@@ -117,6 +117,11 @@ fn print(title: &str, figures: &Figures) {
     println!(
         "{title}: {frames} frames; delay {worst_delay:.2?} at worst, {last_delay:.2?} at the end; {marked_down} marked \
          down, {plans} plans, {dials} dials; the leader took {leader_cores:.3} of a core, {dealer_cores:.3} to deal"
+    );
+    let Totals { view_bytes, pings, opened, closed } = figures.totals;
+    println!(
+        "  views took {} kB; nodes sent {pings} pings, opened {opened} links and closed {closed}",
+        view_bytes / 1000
     );
     let purposes = Purpose::ALL.map(|purpose| format!("{:>18}", format!("{purpose:?}")));
     println!("  messages, kB a second{}", purposes.concat());

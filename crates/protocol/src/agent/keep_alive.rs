@@ -38,7 +38,10 @@ impl KeepAlive {
         }
         // Some pings must go on, or nothing might ever show that the overload has ended.
         let count = if agent.peers.are_overloaded() { 1 } else { NODES_PER_TICK };
-        for node in self.left.drain(self.left.len().saturating_sub(count)..) {
+        for _ in 0..count {
+            let is_affordable =
+                |node: &mut NodeId| agent.links.has_dialled(*node) || agent.links.may_dial(agent.now);
+            let Some(node) = self.left.pop_if(is_affordable) else { break };
             agent.watch(node);
         }
     }
@@ -47,6 +50,12 @@ impl KeepAlive {
 /// The links to open as soon as a run starts. None in a small cluster, where a switch can open what it needs.
 pub(crate) fn first_neighbours(agent: &Agent) -> Vec<NodeId> {
     Circuit::of(agent.view().roster.serving().count()).map_or(Vec::new(), |_| neighbours(agent))
+}
+
+/// The links that a reader keeps open. In a large cluster, it has requests at only a few of the nodes at a time.
+pub(crate) fn readers_nodes(agent: &Agent) -> Vec<NodeId> {
+    let nodes: Vec<NodeId> = agent.view().roster.serving().collect();
+    Circuit::of(nodes.len()).map_or(Vec::new(), |_| nodes)
 }
 
 /// Those that any plan may have this node ask.

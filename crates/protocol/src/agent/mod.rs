@@ -5,6 +5,7 @@ mod controller;
 mod dealing;
 mod downlink;
 pub(crate) mod keep_alive;
+mod link_budget;
 mod outbox;
 mod peers;
 pub(crate) mod pull;
@@ -23,6 +24,8 @@ use self::controller::ControllerLink;
 pub(crate) use self::controller::redial_spread;
 pub(crate) use self::dealing::DEALER_TIMEOUT;
 use self::dealing::DealerContact;
+use self::keep_alive::neighbours;
+use self::link_budget::LinkBudget;
 use self::outbox::Outbox;
 use self::peers::{Chore, Peers};
 use self::views::{OTHER_VIEW, Rumour};
@@ -46,6 +49,11 @@ pub(crate) enum News {
     Lost(NodeId),
     Back(NodeId),
     Silent(NodeId),
+    /// This node is said to have the block that our request `id` is for.
+    Elsewhere {
+        id: u64,
+        node: NodeId,
+    },
 }
 
 pub(crate) struct Agent {
@@ -69,6 +77,7 @@ pub(crate) struct Agent {
     controller: ControllerLink,
     /// `None` in a process that has no use for deals.
     dealer: Option<DealerContact>,
+    links: LinkBudget,
     outbox: Outbox,
     rumour: Option<Rumour>,
     next_tick: Time,
@@ -92,6 +101,7 @@ impl Agent {
             checking: Checking::default(),
             controller: ControllerLink::default(),
             dealer: Some(DealerContact::default()),
+            links: LinkBudget::default(),
             outbox: Outbox::new(mix(!seed)),
             rumour: None,
             next_tick: Time::ZERO,
@@ -123,12 +133,39 @@ impl Agent {
         if let (Message::ValueRequest(want), None) = (&message, self.me) {
             self.peers.downlink.note_request(want.id);
         }
+        self.note_use(link);
         match (link, self.me) {
             (MYSELF, Some(me)) => self.loopback.push_back((Link::Node(me), message, body)),
             (Link::Node(node), Some(me)) if node == me => self.loopback.push_back((MYSELF, message, body)),
             (Link::Node(node), _) if self.peers.is_lost(node) => {}
             _ => self.out.push_back(Net::Send { link, message, body }),
         }
+    }
+
+    fn note_use(&mut self, link: Link) {
+        if let Link::Node(node) = link
+            && self.me.is_some_and(|me| me != node)
+        {
+            self.links.note_use(self.now, node);
+        }
+    }
+
+    /// Dials `node` ahead of need, unless there is a link to it.
+    pub fn open_link(&mut self, node: NodeId) {
+        if !self.links.has_dialled(node) {
+            self.watch(node);
+        }
+    }
+
+    /// Closes the links that a node has had no use for lately. Those to its neighbours stay, and so do those to `asked`,
+    /// since requests end with their link.
+    pub fn close_idle_links(&mut self, memory_bytes: u64, asked: impl Iterator<Item = NodeId>) {
+        let mut links = std::mem::take(&mut self.links);
+        for node in links.sweep(self.now, memory_bytes, || asked.chain(neighbours(self)).collect()) {
+            self.peers.forget(node);
+            self.out.push_back(Net::Close(Link::Node(node)));
+        }
+        self.links = links;
     }
 
     /// Says that we are waiting on `node`, so that its silence will be noticed.
@@ -139,6 +176,7 @@ impl Agent {
     /// The same, for an answer to what we said at `since`, which will do in place of a ping if it comes soon.
     /// Returns whether it took a ping.
     pub fn watch_since(&mut self, node: NodeId, since: Time) -> bool {
+        self.note_use(Link::Node(node));
         let needs_ping = self.me != Some(node) && self.peers.watch(self.now, node, since);
         if needs_ping {
             self.ping(node);
@@ -197,6 +235,11 @@ impl Agent {
                 }
             }
             Message::Dealt { batch, echo } => self.take_deals(link, batch, echo),
+            Message::Elsewhere { id, node } => {
+                if matches!(link, Link::Node(_)) && self.view().roster.is_readable(node) {
+                    self.news.push_back(News::Elsewhere { id, node });
+                }
+            }
             Message::Update(update) => self.update(link, *update),
             // A controller that has forgotten would answer by what it last knew, such as that our run does not exist.
             Message::Reply { .. } if self.refusal.is_some() => {}
@@ -219,6 +262,7 @@ impl Agent {
     }
 
     fn note_progress(&mut self, link: Link) {
+        self.note_use(link);
         if self.me.is_none() {
             self.peers.note_traffic(self.now, None);
         }
@@ -257,10 +301,15 @@ impl Agent {
         self.next_tick = self.now + TICK.max(self.peers.tick_interval());
         self.resume_after_check();
         self.next_tick = self.next_tick.min(self.checking.next_look(self.now));
-        let roster = &self.resolved.view.roster;
-        for chore in self.peers.tick(self.now, lull, |node| roster.is_readable(node)) {
+        for node in self.peers.due_for_redial(self.now) {
+            // Clients are few, and the stream waits for them.
+            if self.view().roster.is_readable(node) && (self.me.is_none() || self.links.take_dial(self.now)) {
+                self.peers.note_ping(self.now, node);
+                self.ping(node);
+            }
+        }
+        for chore in self.peers.tick(self.now, lull) {
             match chore {
-                Chore::Ping(node) => self.ping(node),
                 Chore::PingWitnesses => self
                     .peers
                     .witnesses(self.view().roster.serving())

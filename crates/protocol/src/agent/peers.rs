@@ -68,7 +68,6 @@ impl Peer {
 }
 
 pub(crate) enum Chore {
-    Ping(NodeId),
     PingWitnesses,
     HangUp(NodeId),
     FellSilent(NodeId),
@@ -154,7 +153,8 @@ impl Peers {
         (self.usual / 8).min(SILENT)
     }
 
-    fn patience(&self) -> Duration {
+    /// How long a ping may go unanswered before its peer counts as silent.
+    pub fn patience(&self) -> Duration {
         (self.usual * 6).clamp(SILENT, SILENT_IN_A_CROWD)
     }
 
@@ -192,14 +192,33 @@ impl Peers {
         let peer = self.peers.entry(node).or_default();
         let ping = peer.pinged.is_none() && peer.lost.is_none() && now >= peer.heard.max(since) + QUIET;
         if ping {
-            (peer.pinged, peer.pinged_after) = (Some(now), self.downlink.newest_request());
-            self.uneasy.insert(node);
+            self.note_ping(now, node);
         }
         ping
     }
 
+    pub fn note_ping(&mut self, now: Time, node: NodeId) {
+        let peer = self.peers.entry(node).or_default();
+        (peer.pinged, peer.pinged_after) = (Some(now), self.downlink.newest_request());
+        self.uneasy.insert(node);
+    }
+
+    /// The lost links that it is time to dial again, those that have waited longest first.
+    pub fn due_for_redial(&self, now: Time) -> Vec<NodeId> {
+        let is_due = |peer: &Peer| peer.pinged.is_none() && peer.lost.is_some_and(|redial| now >= redial);
+        let mut due: Vec<_> = self.uneasy.iter().copied().filter(|node| is_due(&self.peers[node])).collect();
+        due.sort_by_key(|node| self.peers[node].lost);
+        due
+    }
+
+    /// We have closed its link, and want nothing of it.
+    pub fn forget(&mut self, node: NodeId) {
+        self.peers.remove(&node);
+        self.uneasy.remove(&node);
+    }
+
     /// `lull` is how long this process itself has just been held up, which is nobody else's fault.
-    pub fn tick(&mut self, now: Time, lull: Duration, is_needed: impl Fn(NodeId) -> bool) -> Vec<Chore> {
+    pub fn tick(&mut self, now: Time, lull: Duration) -> Vec<Chore> {
         let (mut chores, patience) = (Vec::new(), self.patience());
         for &node in &self.uneasy {
             let peer = self.peers.get_mut(&node).expect("an uneasy peer is a peer");
@@ -225,9 +244,6 @@ impl Peers {
                 {
                     chores.push(Chore::FellSilent(node));
                 }
-            } else if peer.lost.is_some_and(|redial| now >= redial) && is_needed(node) {
-                (peer.pinged, peer.pinged_after) = (Some(now), self.downlink.newest_request());
-                chores.push(Chore::Ping(node));
             }
         }
         chores
@@ -241,7 +257,7 @@ mod tests {
     const NODE: NodeId = NodeId(0);
 
     fn hangs_up(peers: &mut Peers, now: Time) -> bool {
-        peers.tick(now, Duration::ZERO, |_| true).iter().any(|chore| matches!(chore, Chore::HangUp(_)))
+        peers.tick(now, Duration::ZERO).iter().any(|chore| matches!(chore, Chore::HangUp(_)))
     }
 
     #[test]
@@ -274,7 +290,7 @@ mod tests {
                 if now == answered_at {
                     peers.downlink.note_pong(WITNESS);
                 }
-                if let [Chore::PingWitnesses] = peers.tick(ms(now), Duration::ZERO, |_| true)[..] {
+                if let [Chore::PingWitnesses] = peers.tick(ms(now), Duration::ZERO)[..] {
                     assert_eq!((now, peers.witnesses([NODE, WITNESS].into_iter())[0]), (1100, WITNESS));
                     peers.downlink.note_ping(ms(now), WITNESS);
                 }

@@ -303,6 +303,12 @@ pub enum Message {
     WithdrawCopy {
         label: Label,
     },
+
+    /// The sender lacks the block that request `id` is for, and has heard that `node` has it. The request still stands.
+    Elsewhere {
+        id: u64,
+        node: NodeId,
+    },
 }
 
 impl Message {

@@ -129,3 +129,14 @@ fn three_times_the_nodes_send_the_leader_no_more_heartbeats() {
     assert!(large.frames >= 15, "the stream stood still");
     assert!(messages(&large) < 1.1 * messages(&small), "{} against {}", messages(&large), messages(&small));
 }
+
+#[test]
+fn a_corner_turn_costs_each_node_few_bytes_of_views_and_few_pings() {
+    let mut cluster = cluster(NODES);
+    let resting = cluster.run(5 * SECOND).totals;
+    cluster.switch_to("corner-turn");
+    let (switching, after) = (cluster.run(5 * SECOND), cluster.run(5 * SECOND));
+    assert!(switching.plans == 1 && after.frames >= 45, "it has not switched: {switching:?}");
+    assert!(switching.totals.view_bytes < resting.view_bytes + 2000 * NODES, "{switching:?}");
+    assert!(after.totals.pings < 5 * 15 * NODES, "{after:?}");
+}

@@ -57,10 +57,12 @@ pub(crate) struct Puller<T> {
     stale: Vec<u64>,
     /// Those whose routes depend on a frame that has not been dealt, by frame.
     undealt: BTreeSet<(u64, u64)>,
-    /// Where input has lately been found that its candidates had no room for, and when. More of it will lie there, and
+    /// Where a search has lately found input, and when. More of it will lie there, and
     /// a search for each block in turn would be slower than the stream.
     overflows: BTreeMap<NodeId, Time>,
     transfers: Transfers,
+    /// Whether the last tick found no answer due, and nothing has happened since.
+    is_calm: bool,
     next_id: u64,
     /// Limits hedged requests. It fills with answers and not with time, so hedging cannot amplify an overload.
     hedge_budget: TokenBucket,
@@ -99,6 +101,7 @@ impl<T: Copy + Ord> Puller<T> {
             undealt: BTreeSet::new(),
             overflows: BTreeMap::new(),
             transfers: Transfers::default(),
+            is_calm: true,
             next_id: 0,
             hedge_budget: TokenBucket::new(HEDGE_RATE, HEDGE_BURST),
             answer_clock: Time::ZERO,
@@ -107,6 +110,16 @@ impl<T: Copy + Ord> Puller<T> {
 
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
+    }
+
+    /// Whether it needs no ticks, since all its requests stand ahead of the input.
+    pub fn is_idle(&self) -> bool {
+        (self.is_calm && self.transfers.is_empty()) || self.is_empty()
+    }
+
+    /// The nodes that requests stand at or would turn to, with repeats.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.requests.values().flat_map(|request| request.nodes()).copied()
     }
 
     pub fn len(&self) -> usize {
@@ -144,6 +157,7 @@ impl<T: Copy + Ord> Puller<T> {
 
     fn add(&mut self, agent: &mut Agent, tag: T, origin: Origin, route: Route) {
         self.next_id += 1;
+        self.is_calm = false;
         let mut request = PendingRequest::new(self.next_id, tag, origin, route);
         if request.is_for_input() {
             request.include(self.overflows.keys().copied());
@@ -161,6 +175,7 @@ impl<T: Copy + Ord> Puller<T> {
 
     fn remove(&mut self, id: u64) -> PendingRequest<T> {
         let request = self.requests.remove(&id).expect("only asks that exist are removed");
+        self.is_calm = false;
         self.by_tag.remove(&(request.tag, id));
         self.transfers.close(id);
         request.route.undealt.map(|frame| self.undealt.remove(&(frame, id)));
@@ -250,7 +265,8 @@ impl<T: Copy + Ord> Puller<T> {
         }
         let request = self.remove(id);
         request.cancel(agent);
-        if request.is_for_input() && !request.route.nodes.contains(&from) {
+        let was_sought = request.searches > 0 || self.overflows.contains_key(&from);
+        if was_sought && request.is_for_input() && !request.route.nodes.contains(&from) {
             self.found_overflow(agent, from);
         }
         let (first, queue) =
@@ -278,7 +294,14 @@ impl<T: Copy + Ord> Puller<T> {
         if let News::Lost(node) = *news {
             self.transfers.lose(node);
         }
+        self.is_calm = false;
         match *news {
+            News::Elsewhere { id, node } => {
+                if let Some(request) = self.requests.get_mut(&id).filter(|request| request.is_for_input()) {
+                    request.include([node].into_iter());
+                    request.send(agent);
+                }
+            }
             News::Lost(node) | News::Back(node) | News::Silent(node) => {
                 for request in self.requests.values_mut().filter(|request| request.nodes().contains(&node)) {
                     if matches!(news, News::Lost(_)) {
@@ -341,9 +364,10 @@ impl<T: Copy + Ord> Puller<T> {
         self.transfers.tick(agent);
         let (now, has_controller) = (agent.now, agent.has_controller());
         self.overflows.retain(|_, found| now < *found + OVERFLOW_MEMORY);
+        self.is_calm = self.stale.is_empty();
         for queue in self.queues.values_mut() {
             let just_answered = queue.just_answered.take();
-            let Some(&(first, _)) = queue.order.first() else { continue };
+            let Some(&(first, oldest)) = queue.order.first() else { continue };
             let (_, head_since) =
                 *queue.head.insert(queue.head.filter(|head| head.0 == first).unwrap_or((first, now)));
             // Holders relieve each other, and know more than we do. They get the time for that first.
@@ -380,14 +404,21 @@ impl<T: Copy + Ord> Puller<T> {
                     self.hedge_budget.spend(self.answer_clock, 1);
                 } else if let Some(Via::Block(Key::Input { frame, .. })) = request.route.via
                     && exists
-                    && request.is_overdue(now)
                     && self.transfers.senders(id).all(|node| agent.peers.is_silent(node))
                 {
-                    request.search(agent, frame);
+                    // One request searches for all of its stream, or an overload would have each ask ever more nodes.
+                    if id == oldest && request.is_search_due(now, agent.peers.patience()) {
+                        request.search(agent, frame);
+                    } else if request.width < CANDIDATES && request.is_overdue(now) {
+                        request.widen(agent);
+                    }
                 }
+                // Until an answer is due, a silence means nothing and costs nothing.
+                if !exists && request.overtaken.is_none() {
+                    continue;
+                }
+                self.is_calm = false;
                 match request.relied_on() {
-                    // No answer is due yet, so a silence means nothing and costs nothing.
-                    _ if !exists && request.overtaken.is_none() => {}
                     // If we lack the block, then it is really the other candidates that we wait for.
                     Some(_) if is_own => request
                         .nodes()

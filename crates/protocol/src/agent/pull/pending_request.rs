@@ -1,5 +1,7 @@
 //! One name that is being asked for: ask, wait, ask the next.
 
+use std::time::Duration;
+
 use retune_compiler::NodeId;
 use retune_graph::Position;
 use smallvec::SmallVec;
@@ -16,6 +18,8 @@ use crate::{Link, Message, Nodes, Time, Urgency, ValueRequest, Via};
 
 /// Each round of a search for a block asks this many times as many nodes as the last.
 const SEARCH_GROWTH: usize = 4;
+/// A search begins after so many times the wait for a ping. As a rule a holder has pointed to the block by then.
+const SEARCH_PATIENCE: u32 = 3;
 /// Not counting those whose links are lost. When so many are silent too, the cause is overload, and more would add to it.
 const MAX_STAND_INS: usize = 2;
 
@@ -29,6 +33,8 @@ pub(super) struct PendingRequest<T> {
     /// How many of them are no longer relied on. Their requests still stand: the first answer wins.
     given_up: usize,
     pub width: usize,
+    /// How many rounds of a search there have been.
+    pub searches: u32,
     /// Who has the request, and how many nodes it named as being ahead.
     sent: SmallVec<[(NodeId, usize); 3]>,
     /// Since when it has been the first of its stream with all its input there. Until then it only stands ahead.
@@ -48,6 +54,7 @@ impl<T> PendingRequest<T> {
             nodes,
             given_up: 0,
             width,
+            searches: 0,
             sent: SmallVec::new(),
             awaited: None,
             overtaken: None,
@@ -75,10 +82,14 @@ impl<T> PendingRequest<T> {
     }
 
     /// Whether it has been waited for, or has trailed another answer, for longer than is usual for stored input.
-    /// The more nodes have been asked, the longer that is.
     pub fn is_overdue(&self, now: Time) -> bool {
-        let rounds = self.width.div_ceil(CANDIDATES) as u32;
-        self.awaited.or(self.overtaken).is_some_and(|since| now >= since + SLACK * rounds * rounds)
+        self.awaited.or(self.overtaken).is_some_and(|since| now >= since + SLACK)
+    }
+
+    /// Whether it is time for the next round of a search. The wait grows with the square of the nodes that have been asked.
+    pub fn is_search_due(&self, now: Time, patience: Duration) -> bool {
+        let factor = SEARCH_PATIENCE.saturating_mul((SEARCH_GROWTH as u32).saturating_pow(2 * self.searches));
+        self.awaited.is_some_and(|since| now >= since + patience * factor)
     }
 
     pub fn relied_on(&self) -> Option<NodeId> {
@@ -100,21 +111,22 @@ impl<T> PendingRequest<T> {
         self.send(agent);
     }
 
-    /// Asks more nodes for a block of `frame`: all its candidates, and then those to which its source would have
-    /// turned next. A block that full candidates refused lies there, and repair cannot bring it until they have room.
-    /// Nor can it bring a block from a node that is being drained or is down for its disk, so those are asked first.
+    /// Asks more nodes for a block of `frame`: those out of service, and then those to which its source would have
+    /// turned next. This is the last resort, for when the block's holders cannot point to it, as when they are cut off.
     pub fn search(&mut self, agent: &mut Agent, frame: u64) {
-        if self.width >= CANDIDATES {
-            self.width *= SEARCH_GROWTH;
-            let view = agent.view();
-            let out_of_service = view.roster.readable().filter(|&node| !view.roster.serves(node));
-            for node in out_of_service.chain(view.placements.order(&view.roster, frame)) {
-                if self.nodes.len() < self.width && !self.nodes.contains(&node) {
-                    self.nodes.push(node);
-                }
+        self.searches += 1;
+        self.width = self.width.max(CANDIDATES * SEARCH_GROWTH.pow(self.searches));
+        let view = agent.view();
+        let out_of_service = view.roster.readable().filter(|&node| !view.roster.serves(node));
+        for node in out_of_service.chain(view.placements.order(&view.roster, frame)) {
+            if self.nodes.len() >= self.width {
+                break;
+            }
+            if !self.nodes.contains(&node) {
+                self.nodes.push(node);
             }
         }
-        self.widen(agent);
+        self.send(agent);
     }
 
     pub fn is_for_input(&self) -> bool {

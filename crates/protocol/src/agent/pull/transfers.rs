@@ -188,6 +188,10 @@ impl Transfers {
         self.is_yielding = is_input_behind;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
     pub fn tick(&mut self, agent: &mut Agent) {
         self.owed.keys().for_each(|&node| agent.watch(node));
         self.has_news = true;
@@ -275,7 +279,7 @@ mod tests {
         assert_eq!(grants(&mut transfers, &mut agent).len(), 8);
         agent.advance(ms(100));
         assert_eq!(grants(&mut transfers, &mut agent), []);
-        agent.peers.tick(ms(300), ms(0), |_| true);
+        agent.peers.tick(ms(300), ms(0));
         assert!(grants(&mut transfers, &mut agent).ends_with(&[(3, 3, 0), (3, 3, 1), (3, 3, 2)]));
     }
 

@@ -15,6 +15,7 @@ use retune_graph::{Fault, Graph, Name, Part, Position, Region, Slice, StreamId};
 use self::assembly::Assembly;
 use self::cutover::Cutover;
 use self::scouts::{Scouts, split_axes};
+use crate::agent::keep_alive::{KeepAlive, readers_nodes};
 use crate::agent::pull::{Answered, Puller};
 use crate::agent::{Agent, DEALER_TIMEOUT, News};
 use crate::client::Client;
@@ -66,6 +67,7 @@ pub struct Consumer {
     subscribing: Option<u64>,
     reading: Option<Reading>,
     puller: Puller<Tag>,
+    keep_alive: KeepAlive,
     max_asks: usize,
     failure: Option<Failure>,
 }
@@ -155,6 +157,7 @@ impl Consumer {
             subscribing: None,
             reading: None,
             puller: Puller::new(),
+            keep_alive: KeepAlive::default(),
             max_asks: MAX_ASKS,
             failure: None,
         }
@@ -536,6 +539,9 @@ impl Client for Consumer {
 
     fn watch(&mut self) {
         self.puller.tick(&mut self.agent);
+        if self.subscription.is_some() && self.reading.is_some() {
+            self.keep_alive.tick(&mut self.agent, readers_nodes);
+        }
     }
 
     fn report(&mut self) -> ClientReport {

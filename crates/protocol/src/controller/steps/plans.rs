@@ -1,7 +1,6 @@
 //! Edits the view's plans: proposes, commits, drops and retires them. The decisions are made in `plans/`.
 
 use std::fmt::Display;
-use std::sync::Arc;
 
 use retune_compiler::NodeId;
 use retune_graph::Position;

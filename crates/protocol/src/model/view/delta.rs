@@ -9,11 +9,11 @@ use retune_compiler::{NodeId, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::{PackedPlan, PlanEntry, Plans, Section, Update, View};
-use crate::{Epoch, ViewVersion};
+use crate::Epoch;
 
 /// The parts of [`Plans`] that name every node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct PackedPlans {
+pub struct PackedPlans {
     /// The plans that the receiver lacks.
     new: Vec<(Epoch, Vec<u8>)>,
     /// One bit for each node.
@@ -93,6 +93,7 @@ mod tests {
     use retune_graph::Position;
 
     use super::*;
+    use crate::ViewVersion;
     use crate::model::view::{Member, Profile, State};
     use crate::wire::bounds::encoded_bytes;
 

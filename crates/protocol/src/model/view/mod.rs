@@ -90,7 +90,7 @@ macro_rules! sections {
             /// In place of the roster, if few of its members have changed.
             pub members: Option<Section<Vec<(NodeId, Member)>>>,
             /// What has been taken out of `plans`, in a shorter form.
-            packed: Option<delta::PackedPlans>,
+            pub packed: Option<delta::PackedPlans>,
         }
 
         impl View {

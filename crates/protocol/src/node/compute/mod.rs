@@ -163,6 +163,11 @@ impl Compute {
         }
     }
 
+    /// The nodes at which our own requests stand, or may come to.
+    pub fn asked_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.work.puller.nodes()
+    }
+
     /// Routes our own requests again, as far as the news bears on them.
     pub fn hear_news(&mut self, agent: &mut Agent, news: &News) {
         self.work.puller.hear(agent, news);
@@ -293,6 +298,7 @@ impl Compute {
         let (mut has_new_chunks, mut has_saved) = (false, false);
         while let Some(key) = storage.take_dirty() {
             self.serve_block(cx, storage, key, None);
+            self.demand.point_elsewhere(cx, storage, key, None);
             match key {
                 Key::Input { .. } | Key::Spill { .. } => {}
                 Key::Snapshot { .. } => has_saved = true,
@@ -403,7 +409,7 @@ fn greet_teammates(agent: &mut Agent) {
     for team in proposed.plan.pieces.iter().flat_map(|piece| piece.crew.teams()) {
         let nodes = || team.shards.iter().flat_map(|shard| &shard.nodes).copied();
         if nodes().any(|node| node == me) {
-            nodes().for_each(|node| agent.watch(node));
+            nodes().for_each(|node| agent.open_link(node));
         }
     }
 }

@@ -102,6 +102,15 @@ impl Demand {
     pub fn mark_as_repeat(&mut self, asker: Asker) {
         self.requests.entry(asker).and_modify(|request| request.is_repeat = true);
     }
+
+    /// Tells those who wait for a block, or `only` one of them, of the other nodes that are known to have it.
+    pub fn point_elsewhere(&mut self, cx: &mut Context, storage: &Storage, key: Key, only: Option<Asker>) {
+        let (nodes @ [_, ..], Some(all)) = (storage.seen_on(key), self.by_block.get(&key)) else { return };
+        let all = || self.reviews.affordable(cx.agent.now, &mut cx.clients, all);
+        for (link, id) in only.map_or_else(all, |asker| vec![asker]) {
+            nodes.iter().for_each(|&node| cx.agent.send(link, Message::Elsewhere { id, node }));
+        }
+    }
 }
 
 impl Compute {
@@ -230,6 +239,7 @@ impl Compute {
                 self.demand.by_block.entry(key).or_default().insert(asker);
                 // Looking at every request of the block with each new one would let a client take quadratic time.
                 self.serve_block(cx, storage, key, Some(asker).filter(|_| cx.clients.contains(asker.0)));
+                self.demand.point_elsewhere(cx, storage, key, Some(asker));
                 if asker.0 == MYSELF && self.has_missed(cx, storage, key) {
                     self.work.puller.widen(&mut cx.agent, asker.1);
                 }

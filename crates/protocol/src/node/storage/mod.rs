@@ -27,6 +27,7 @@ mod quarantine;
 mod reads;
 mod repair;
 mod scrub;
+mod sightings;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +49,7 @@ use self::inventory_poll::Respondent;
 use self::juror::Juror;
 use self::repair::Repair;
 use self::scrub::Scrub;
+use self::sightings::Sightings;
 use self::writers::{DeferredOffers, Write};
 use super::send_budget::SendBudget;
 use super::{Context, Effect, ReadError};
@@ -88,6 +90,7 @@ pub(super) struct Storage {
     excess_replicas: ExcessReplicas,
     keeper: Keeper,
     fetches: Fetches,
+    sightings: Sightings,
 
     disk: DiskHealth,
     scrub: Scrub,
@@ -115,6 +118,7 @@ impl Storage {
             excess_replicas: ExcessReplicas::default(),
             keeper: Keeper::default(),
             fetches: Fetches::default(),
+            sightings: Sightings::default(),
             disk: DiskHealth::default(),
             scrub: Scrub::default(),
         }
@@ -130,6 +134,11 @@ impl Storage {
 
     pub fn blocks(&self) -> &BlockIndex {
         &self.block_index
+    }
+
+    /// The nodes that have said that they have a block that we lack.
+    pub fn seen_on(&self, key: Key) -> &[NodeId] {
+        if self.block_index.held.contains_key(&key) { &[] } else { self.sightings.of(key) }
     }
 
     pub fn disk(&self) -> &DiskHealth {
@@ -297,6 +306,7 @@ impl Storage {
         let view = cx.agent.view().clone();
         if is_new_run {
             (self.fences, self.respondent, self.repair, self.juror) = Default::default();
+            self.sightings = Sightings::default();
         }
         let is_amended = view.amendments.log.len() != old.amendments.log.len();
         let basis =
@@ -310,6 +320,7 @@ impl Storage {
         }
         self.keeper.forget_before(view.marks.first_frame);
         self.juror.forget_before(view.marks.first_frame);
+        self.sightings.forget_before(view.marks.first_frame);
         self.trim(cx, is_new_run);
         if is_new_run || view.sources.changed != old.sources.changed {
             let run = cx.agent.resolved.run.as_ref();

@@ -102,6 +102,7 @@ impl Storage {
                 None => lack.push(label.key),
             }
         }
+        self.dirty.extend(lack.iter().filter(|&&key| self.sightings.note(key, theirs.holder.node)));
         cx.agent.send(from, Message::Compared { have, lack, receipt });
     }
 

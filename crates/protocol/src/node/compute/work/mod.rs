@@ -234,7 +234,7 @@ impl Work {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.puller.is_empty() && self.speculative.is_empty() && self.running.is_empty()
+        self.puller.is_idle() && self.speculative.is_empty() && self.running.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
