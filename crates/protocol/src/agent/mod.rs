@@ -33,7 +33,7 @@ use crate::machine::ms;
 use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
 use crate::model::view::{Head, View};
 use crate::rng::{Rng, mix};
-use crate::{Link, Message, Net, Time};
+use crate::{Link, Message, Net, Time, ViewVersion};
 
 /// The link on which a node hears itself, so that local and remote work take the same path.
 pub(crate) const MYSELF: Link = Link::Caller(u64::MAX);
@@ -80,6 +80,8 @@ pub(crate) struct Agent {
     links: LinkBudget,
     outbox: Outbox,
     rumour: Option<Rumour>,
+    /// The oldest view under which a node understands our requests. It need not have heard of a plan that is only proposed.
+    routing: ViewVersion,
     next_tick: Time,
 }
 
@@ -104,6 +106,7 @@ impl Agent {
             links: LinkBudget::default(),
             outbox: Outbox::new(mix(!seed)),
             rumour: None,
+            routing: ViewVersion(0),
             next_tick: Time::ZERO,
         }
     }

@@ -58,6 +58,9 @@ impl Agent {
             }
             let old = std::mem::replace(&mut self.resolved.view, new);
             self.head = update.head;
+            if !self.view().routes_as(&old) {
+                self.routing = self.view().routing();
+            }
             self.resolved.refresh();
             self.check_proposed_guest();
             if self.view().roster.changed != old.roster.changed {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use retune_compiler::seat;
 use retune_graph::Position;
 
 use super::Memo;
@@ -30,8 +31,11 @@ impl MemoSchedule {
     }
 
     pub fn review(&mut self, agent: &Agent, block_index: &BlockIndex) {
+        // Each node has its own phase, so that those which share a disk do not all sync together.
+        let phase = SAVE_INTERVAL.mul_f64(agent.me.map_or(0, seat) as f64 / u64::MAX as f64);
+        let round = |time: Time| (time + phase).as_millis() / SAVE_INTERVAL.as_millis();
         if agent.head != self.head
-            && (agent.now >= self.saved_at + SAVE_INTERVAL || self.is_urgent(agent, block_index))
+            && (round(agent.now) > round(self.saved_at) || self.is_urgent(agent, block_index))
         {
             let (head, horizon) = (agent.head, agent.view().marks.horizon);
             *self = MemoSchedule { head, horizon, saved_at: agent.now, due: Some(Memo { head }) };
@@ -46,7 +50,8 @@ impl MemoSchedule {
         let Some(run) = &agent.resolved.run else { return false };
         // Output may now pass the saved horizon, and a store that went back to that would let its tables be changed.
         let input_end = || view.marks.ingested.0.max((block_index.newest_frame() + 1) * run.graph.frame);
-        view.routing() > self.head.version
+        // No plan changes any output. If a switch had all nodes sync at once, it would hold up every receipt.
+        view.routing_without_plans() > self.head.version
             || (view.marks.horizon > self.horizon && input_end() >= self.horizon.0)
     }
 
@@ -83,6 +88,7 @@ mod tests {
         assert!(!is_saved(0, &marks(50, 150)));
         assert!(is_saved(0, &marks(101, 150)));
         assert!(is_saved(0, &|view, version| _ = view.tables.edit(version)));
+        assert!(!is_saved(0, &|view, version| _ = view.plans.edit(version)));
         assert!(!is_saved(4999, &marks(200, 150)));
         assert!(is_saved(5000, &marks(200, 150)));
     }

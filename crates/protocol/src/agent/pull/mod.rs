@@ -314,7 +314,7 @@ impl<T: Copy + Ord> Puller<T> {
                 let (view, marks) = (agent.view(), &agent.view().marks);
                 let is_sequential = agent.resolved.run.as_ref().is_some_and(|run| run.graph.is_sequential());
                 let snapshot_moved = (marks.floor, &marks.snapshot) != (old.marks.floor, &old.marks.snapshot);
-                if view.routing() != old.routing() || (is_sequential && snapshot_moved) {
+                if !view.routes_as(old) || (is_sequential && snapshot_moved) {
                     self.reroute_all(agent);
                 }
             }

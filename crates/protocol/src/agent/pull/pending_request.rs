@@ -208,7 +208,7 @@ impl<T> PendingRequest<T> {
             let want = ValueRequest {
                 id: self.id,
                 run,
-                routing: agent.view().routing(),
+                routing: agent.routing,
                 name,
                 via,
                 ahead,

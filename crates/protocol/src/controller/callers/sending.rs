@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use retune_compiler::NodeId;
+use retune_compiler::{Circuit, NodeId};
 
 use super::{Caller, Callers};
 use crate::controller::ingest::dealer::Dealer;
@@ -36,7 +36,9 @@ impl Callers {
     /// Takes note of a commit, before which the view was `old`.
     pub fn committed(&mut self, old: &View, log: &Log) {
         let new = &log.committed;
-        if new.routing() > old.routing() || new.version() == log.term_began {
+        // In a large cluster a proposal goes with the answers to heartbeats, so that nodes do not all prepare at once.
+        let can_wait = || new.routes_as(old) && Circuit::of(new.roster.0.len()).is_some();
+        if (new.routing() > old.routing() && !can_wait()) || new.version() == log.term_began {
             self.broadcasts.want();
         }
         self.broadcasts.follow_marks(&new.marks);

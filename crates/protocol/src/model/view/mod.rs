@@ -190,11 +190,24 @@ impl View {
 
     /// The last version that changed whom to ask for what. Others only moved marks.
     pub fn routing(&self) -> ViewVersion {
+        self.routing_without_plans().max(self.plans.changed)
+    }
+
+    /// Whether every request goes where it went under `old`. A plan may have been proposed or withdrawn since.
+    pub(crate) fn routes_as(&self, old: &View) -> bool {
+        let term = |entry: &PlanEntry| (entry.epoch, entry.cut, entry.held);
+        self.routing_without_plans() == old.routing_without_plans()
+            && (self.plans.changed == old.plans.changed
+                || (self.plans.basis == old.plans.basis
+                    && self.plans.log.iter().map(term).eq(old.plans.log.iter().map(term))))
+    }
+
+    /// The last version that changed whom to ask for what, other than by a plan.
+    pub(crate) fn routing_without_plans(&self) -> ViewVersion {
         let changes = [
             &self.roster.changed,
             &self.run.changed,
             &self.amendments.changed,
-            &self.plans.changed,
             &self.placements.changed,
             &self.is_stopping.changed,
         ];
