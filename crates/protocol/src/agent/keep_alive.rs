@@ -12,6 +12,8 @@ use crate::model::view::{DISTRICT, Roster};
 
 /// Tunnels and firewalls forget a link that has been idle for half a minute.
 pub(crate) const ROUND_EVERY: Duration = ms(10_000);
+/// With many links, a node that is cut off finds enough broken ones in a small part of a round.
+const LONG_ROUND_EVERY: Duration = ms(20_000);
 /// A thousand handshakes at once would hold up the blocks.
 const NODES_PER_TICK: usize = 4;
 /// How far along the circuit a node's teammates and their holders sit, either way: a team and a district.
@@ -30,8 +32,8 @@ impl KeepAlive {
 
     pub fn tick(&mut self, agent: &mut Agent, whom: fn(&Agent) -> Vec<NodeId>) {
         if self.left.is_empty() && agent.now >= self.next {
-            self.next = agent.now + ROUND_EVERY;
             self.left = whom(agent);
+            self.next = agent.now + Circuit::of(self.left.len()).map_or(ROUND_EVERY, |_| LONG_ROUND_EVERY);
             // Processes start together, and should not all call on the same node.
             let first = agent.rng.pick(0..self.left.len());
             self.left.rotate_left(first.unwrap_or(0));

@@ -41,6 +41,8 @@ pub(crate) struct Peers {
     uneasy: BTreeSet<NodeId>,
     /// How long a ping usually takes, whoever answers it.
     usual: Duration,
+    /// When a long message last got further on any link.
+    progressed: Option<Time>,
     pub downlink: Downlink,
 }
 
@@ -95,6 +97,7 @@ impl Peers {
 
     pub fn note_progress(&mut self, now: Time, node: NodeId) {
         self.peers.entry(node).or_default().progressed = Some(now);
+        self.progressed = Some(now);
     }
 
     /// A link that all peers may share has carried the answer to this request, or part of some long message.
@@ -115,7 +118,8 @@ impl Peers {
     }
 
     pub fn is_any_transferring(&self, now: Time) -> bool {
-        self.known().any(|node| self.is_transferring(now, node))
+        self.progressed.is_some_and(|at| now < at + TRANSFER_TIMEOUT)
+            && self.known().any(|node| self.is_transferring(now, node))
     }
 
     pub fn accused(&self, now: Time) -> Vec<NodeId> {
@@ -220,6 +224,7 @@ impl Peers {
     /// `lull` is how long this process itself has just been held up, which is nobody else's fault.
     pub fn tick(&mut self, now: Time, lull: Duration) -> Vec<Chore> {
         let (mut chores, patience) = (Vec::new(), self.patience());
+        self.progressed = self.progressed.map(|at| now.min(at + lull));
         for &node in &self.uneasy {
             let peer = self.peers.get_mut(&node).expect("an uneasy peer is a peer");
             peer.progressed = peer.progressed.map(|at| now.min(at + lull));

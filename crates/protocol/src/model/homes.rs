@@ -24,6 +24,7 @@ pub(crate) struct Homes {
     /// The nodes of each machine, under every name that a source may give for it, as of this version of the roster.
     nodes: BTreeMap<HostId, Nodes>,
     roster: ViewVersion,
+    is_one_host: bool,
     /// The part of all input that each home is offered, as of this version of the roster and the sources.
     parts: BTreeMap<NodeId, f64>,
     parts_as_of: Option<ViewVersion>,
@@ -64,10 +65,11 @@ impl Homes {
             by_host.entry(HostId::of(&member.profile.host)).or_default().push(node);
             by_address.entry(HostId::of(machine(&member.profile))).or_default().push(node);
         }
+        let is_one_host = roster.0.windows(2).all(|pair| pair[0].profile.host == pair[1].profile.host);
         let machine_of = |node: NodeId| machine(&roster[node].profile);
         by_host.retain(|_, nodes| nodes.iter().all(|&node| machine_of(node) == machine_of(nodes[0])));
         by_address.append(&mut by_host);
-        Homes { roster: version, nodes: by_address, ..Homes::default() }
+        Homes { roster: version, nodes: by_address, is_one_host, ..Homes::default() }
     }
 
     /// Call after every change of the view.
@@ -77,7 +79,10 @@ impl Homes {
         }
         let as_of = graph.map(|_| view.roster.changed.max(view.sources.changed));
         if self.parts_as_of != as_of {
-            self.parts = graph.map(|graph| self.parts_of_input(view, graph)).unwrap_or_default();
+            self.parts = graph
+                .filter(|_| !self.is_one_host)
+                .map(|graph| self.parts_of_input(view, graph))
+                .unwrap_or_default();
             self.parts_as_of = as_of;
         }
     }
@@ -114,6 +119,11 @@ impl Homes {
     pub fn homeless_part(&self, view: &View, graph: &Graph, frame: u64) -> f64 {
         let fullness = frame.saturating_sub(view.marks.first_frame) as f64 / max_backlog(view, graph);
         (1.0 - self.quotas(view, frame).map(|(_, quota)| quota.taken(fullness)).sum::<f64>()).max(0.0)
+    }
+
+    /// Whether all nodes are on one host, so that there is no use in looking for another.
+    pub fn is_one_host(&self) -> bool {
+        self.is_one_host
     }
 
     /// The nodes of a machine. They need not be in service.

@@ -172,7 +172,10 @@ impl ResolvedView {
     /// The nodes that may compute a frame: its worker, the previous frame's worker, and a spare.
     pub fn runners(&self, frame: u64) -> Nodes {
         let dealt = self.deals.holders(frame).map_or(&[][..], |holders| holders);
-        self.view.placements.runners(&self.view.roster, frame, dealt)
+        match self.homes.is_one_host() {
+            true => self.view.placements.runners_on_any_hosts(&self.view.roster, frame, dealt),
+            false => self.view.placements.runners(&self.view.roster, frame, dealt),
+        }
     }
 
     /// The worker that a frame was first given to, which may have gone since.
@@ -194,7 +197,8 @@ impl ResolvedView {
 
     /// The same, for a caller that has the frame's runners at hand.
     pub(crate) fn home_among(&self, runners: &[NodeId], frame: u64, source: SourceId) -> Option<NodeId> {
-        let (View { roster, placements, .. }, &worker) = (&self.view, runners.first()?);
+        let (View { roster, placements, .. }, &worker) =
+            (&self.view, runners.first().filter(|_| !self.homes.is_one_host())?);
         let home = self.homes.of(&self.view, frame, source)?;
         (placements.takes_input(roster, frame, home) && !roster.share_a_host(home, worker)).then_some(home)
     }

@@ -173,17 +173,23 @@ impl Placements {
     /// Up to three serving nodes: those of `dealt` that may still have the frame, and then the ring's. They are on
     /// one host only if all serving nodes are. Repair relies on that, and so does the count of single copies.
     pub fn runners(&self, roster: &Roster, frame: u64, dealt: &[NodeId]) -> Nodes {
-        let is_willing = |&node: &NodeId| self.takes_input(roster, frame, node);
-        let mut chosen: Nodes = dealt.iter().copied().filter(is_willing).take(CANDIDATES).collect();
-        if chosen.len() < CANDIDATES {
-            self.complete(roster, frame, &mut chosen);
-        }
+        let mut chosen = self.runners_on_any_hosts(roster, frame, dealt);
         // The dealer passes over nodes that are slow just now, but a copy on another host is worth the wait.
         if let [first, second, third] = &mut chosen[..]
             && roster.share_a_host(*first, *second)
             && roster.share_a_host(*first, *third)
         {
             *third = self.apart_from(roster, frame, *first).unwrap_or(*third);
+        }
+        chosen
+    }
+
+    /// The same, without the search of the whole roster for a second host.
+    pub(crate) fn runners_on_any_hosts(&self, roster: &Roster, frame: u64, dealt: &[NodeId]) -> Nodes {
+        let is_willing = |&node: &NodeId| self.takes_input(roster, frame, node);
+        let mut chosen: Nodes = dealt.iter().copied().filter(is_willing).take(CANDIDATES).collect();
+        if chosen.len() < CANDIDATES {
+            self.complete(roster, frame, &mut chosen);
         }
         chosen
     }

@@ -13,6 +13,8 @@ use crate::model::block::Key;
 /// At this rate a terabyte takes a day and a half, if its blocks are large enough.
 const BYTES_PER_SECOND: f64 = 8e6;
 const MIN_INTERVAL: Duration = ms(100);
+/// For a node among a crowd on its host, who may all share one disk.
+const MIN_CROWDED_INTERVAL: Duration = ms(2000);
 
 #[derive(Default)]
 pub(super) struct Scrub {
@@ -22,7 +24,7 @@ pub(super) struct Scrub {
 
 impl Scrub {
     /// Reads the next block, if it is time and no other read is under way.
-    pub fn tick(&mut self, now: Time, block_index: &mut BlockIndex) {
+    pub fn tick(&mut self, now: Time, block_index: &mut BlockIndex, is_host_crowded: bool) {
         if now < self.next || block_index.is_reading() {
             return;
         }
@@ -32,7 +34,8 @@ impl Scrub {
         let label = held.item.label;
         block_index.check(label);
         self.last = Some(label.key);
-        self.next = now + MIN_INTERVAL.max(Duration::from_secs_f64(label.len as f64 / BYTES_PER_SECOND));
+        let interval = if is_host_crowded { MIN_CROWDED_INTERVAL } else { MIN_INTERVAL };
+        self.next = now + interval.max(Duration::from_secs_f64(label.len as f64 / BYTES_PER_SECOND));
     }
 }
 
@@ -52,7 +55,7 @@ mod tests {
         let label = |frame| Label::new(RunId(1), Key::Input { frame, source: 0 }, Incarnation(1), b"x");
         for step in 0..4 {
             block_index.recover((3 * step..3 * step + 3).map(|frame| (label(frame), 1)).collect());
-            (0..2).for_each(|_| scrub.tick(MIN_INTERVAL * step as u32, &mut block_index));
+            (0..2).for_each(|_| scrub.tick(MIN_INTERVAL * step as u32, &mut block_index, false));
             while let Some(Effect::Read(label)) = block_index.out.pop_front() {
                 block_index.read_succeeded(label, Bytes::from_static(b"x"));
                 read.push(label);
