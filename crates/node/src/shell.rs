@@ -281,7 +281,9 @@ impl Shell {
         let (traffic, resident_bytes) = (self.links.total(), meters::resident_bytes());
         let other_bytes = resident_bytes.saturating_sub(retune_buffer::usage().resident as u64);
         let graph = self.node.resolved().run.as_ref().map(|run| &*run.graph);
-        retune_buffer::limit(self.settings.buffer_bytes(graph, other_bytes, client_bytes));
+        let (buffer_bytes, shortfall) = self.settings.buffer_bytes(graph, other_bytes, client_bytes);
+        retune_buffer::limit(buffer_bytes);
+        self.node.meter_shortfall(shortfall);
         self.node.meter(Meters {
             processor: meters::process_time(),
             workers: self.workers.time(),

@@ -26,6 +26,8 @@ pub(super) struct Context {
     /// Clients that we have hung up on. The rest of their messages in this batch are ignored.
     pub closing: BTreeSet<Link>,
     pub load: LoadMeter,
+    /// See [`Node::meter_shortfall`](super::Node::meter_shortfall).
+    pub shortfall_bytes: usize,
     /// Whether anything has happened since the last `run_pending`.
     pub has_pending: bool,
     /// Probes and preparations of kernels, for the shell to carry out.
@@ -43,6 +45,7 @@ impl Context {
             profile,
             closing: BTreeSet::new(),
             load: LoadMeter::default(),
+            shortfall_bytes: 0,
             has_pending: false,
             out: VecDeque::new(),
         }

@@ -49,7 +49,7 @@ impl Compute {
         let tasks = self.work.bytes().max(self.work.held_bytes());
         let unsent = cx.answer_budget.unsent_bytes() + storage.unsent_bytes();
         let results = self.results.bytes() + self.spill.bytes();
-        let spoken_for = tasks + results + storage.blocks().writing_bytes + unsent;
+        let spoken_for = tasks + results + storage.blocks().writing_bytes + unsent + cx.shortfall_bytes;
         if spoken_for + storage.blocks().cached_bytes > self.room(cx) {
             let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
             let counted_twice: usize =
