@@ -39,6 +39,11 @@ use crate::{Link, Message, Net, Time, ViewVersion};
 pub(crate) const MYSELF: Link = Link::Caller(u64::MAX);
 
 const TICK: Duration = ms(20);
+/// The nodes of one host tick no more often than this between them, or a crowd that only waits would take all its cores.
+const TICK_PER_HOUSEMATE: Duration = Duration::from_micros(500);
+const MAX_CROWDED_TICK: Duration = ms(200);
+/// A host with more nodes than this is crowded.
+const MAX_HOUSEMATES: usize = 32;
 
 pub(crate) enum News {
     /// With the view before.
@@ -82,6 +87,8 @@ pub(crate) struct Agent {
     rumour: Option<Rumour>,
     /// The oldest view under which a node understands our requests. It need not have heard of a plan that is only proposed.
     routing: ViewVersion,
+    /// How many nodes serve on this node's host.
+    pub housemates: usize,
     next_tick: Time,
 }
 
@@ -107,6 +114,7 @@ impl Agent {
             outbox: Outbox::new(mix(!seed)),
             rumour: None,
             routing: ViewVersion(0),
+            housemates: 0,
             next_tick: Time::ZERO,
         }
     }
@@ -174,6 +182,12 @@ impl Agent {
     /// Says that we are waiting on `node`, so that its silence will be noticed.
     pub fn watch(&mut self, node: NodeId) {
         self.watch_since(node, Time::ZERO);
+    }
+
+    /// The same, for an answer that has been due for `waited`. The longer that is, the rarer the pings: a failure is
+    /// then noticed only a small part later, and a cluster that is held up does not spend itself on pings.
+    pub fn watch_after(&mut self, node: NodeId, waited: Duration) {
+        self.watch_since(node, self.peers.backed_off(node, waited));
     }
 
     /// The same, for an answer to what we said at `since`, which will do in place of a ping if it comes soon.
@@ -301,7 +315,7 @@ impl Agent {
     pub fn tick(&mut self, now: Time) {
         self.advance(now);
         let lull = self.now.saturating_sub(self.next_tick + TICK);
-        self.next_tick = self.now + TICK.max(self.peers.tick_interval());
+        self.next_tick = self.now + self.tick_interval();
         self.resume_after_check();
         self.next_tick = self.next_tick.min(self.checking.next_look(self.now));
         for node in self.peers.due_for_redial(self.now) {
@@ -329,6 +343,18 @@ impl Agent {
         self.watch_dealer(lull);
     }
 
+    pub fn is_host_crowded(&self) -> bool {
+        self.housemates > MAX_HOUSEMATES
+    }
+
+    fn tick_interval(&self) -> Duration {
+        let crowded = (TICK_PER_HOUSEMATE * self.housemates as u32).min(MAX_CROWDED_TICK);
+        crowded
+            .min(self.controller.next_heartbeat.saturating_sub(self.now))
+            .max(TICK)
+            .max(self.peers.tick_interval())
+    }
+
     pub fn next_tick(&self) -> Time {
         self.next_tick
     }
@@ -340,7 +366,7 @@ impl Agent {
     }
 
     pub fn wake(&mut self) {
-        self.next_tick = self.next_tick.min(self.now + TICK.max(self.peers.tick_interval()));
+        self.next_tick = self.next_tick.min(self.now + self.tick_interval());
         self.next_tick = self.next_tick.min(self.checking.next_look(self.now));
     }
 

@@ -21,6 +21,9 @@ use crate::settings::{MIN_SILENCE_TIMEOUT, TRANSFER_TIMEOUT};
 
 /// How long a node that we wait on may say nothing before it is pinged.
 const QUIET: Duration = ms(60);
+/// In a long wait, it is one of so many parts of the wait so far.
+const QUIET_PARTS: u32 = 4;
+const MAX_QUIET: Duration = ms(2000);
 /// How long a ping may go unanswered before work is asked of someone else. A core that is throttled in
 /// periods of 100 ms must not look dead.
 const SILENT: Duration = ms(200);
@@ -191,6 +194,12 @@ impl Peers {
         self.uneasy.insert(node);
     }
 
+    /// The `since` for [`Peers::watch`] that spaces pings out, after a wait of this length.
+    pub fn backed_off(&self, node: NodeId, waited: Duration) -> Time {
+        let heard = self.peers.get(&node).map_or(Time::ZERO, |peer| peer.heard);
+        heard + (waited / QUIET_PARTS).clamp(QUIET, MAX_QUIET) - QUIET
+    }
+
     /// Says that we are waiting on `node`. Returns whether to ping it.
     pub fn watch(&mut self, now: Time, node: NodeId, since: Time) -> bool {
         let peer = self.peers.entry(node).or_default();
@@ -263,6 +272,19 @@ mod tests {
 
     fn hangs_up(peers: &mut Peers, now: Time) -> bool {
         peers.tick(now, Duration::ZERO).iter().any(|chore| matches!(chore, Chore::HangUp(_)))
+    }
+
+    #[test]
+    fn pings_grow_rare_in_a_long_wait() {
+        let mut peers = Peers::default();
+        let mut pings_in = |millis: std::ops::Range<u64>| {
+            let is_pinged =
+                |&now: &Time| peers.watch(now, NODE, peers.backed_off(NODE, now)) && !peers.heard(now, NODE);
+            millis.map(ms).filter(is_pinged).count()
+        };
+        assert_eq!(pings_in(0..250), 4);
+        assert!(pings_in(250..10_000) < 15);
+        assert_eq!(pings_in(10_000..20_000), 5);
     }
 
     #[test]

@@ -376,7 +376,8 @@ impl<T: Copy + Ord> Puller<T> {
             for &(token, id) in queue.order.range(..=(queue.newest.max(first), u64::MAX)) {
                 let request = self.requests.get_mut(&id).expect("a queue lists asks");
                 let Some(run) = &agent.resolved.run else { return };
-                let exists = run.is_computable(&request.route.name) || !has_controller;
+                let is_known = run.is_computable(&request.route.name);
+                let exists = is_known || !has_controller;
                 if exists && token == first {
                     request.awaited.get_or_insert(now);
                 }
@@ -407,7 +408,10 @@ impl<T: Copy + Ord> Puller<T> {
                     && self.transfers.senders(id).all(|node| agent.peers.is_silent(node))
                 {
                     // One request searches for all of its stream, or an overload would have each ask ever more nodes.
-                    if id == oldest && request.is_search_due(now, agent.peers.patience()) {
+                    if id == oldest
+                        && (is_known || request.overtaken.is_some())
+                        && request.is_search_due(now, agent.peers.patience())
+                    {
                         request.search(agent, frame);
                     } else if request.width < CANDIDATES && request.is_overdue(now) {
                         request.widen(agent);
@@ -418,14 +422,16 @@ impl<T: Copy + Ord> Puller<T> {
                     continue;
                 }
                 self.is_calm = false;
+                let waited =
+                    request.awaited.max(request.overtaken).map_or(Duration::ZERO, |since| now - since);
                 match request.relied_on() {
                     // If we lack the block, then it is really the other candidates that we wait for.
                     Some(_) if is_own => request
                         .nodes()
                         .iter()
                         .take(request.width.min(CANDIDATES))
-                        .for_each(|&node| agent.watch(node)),
-                    Some(node) if !agent.peers.is_silent(node) => agent.watch(node),
+                        .for_each(|&node| agent.watch_after(node, waited)),
+                    Some(node) if !agent.peers.is_silent(node) => agent.watch_after(node, waited),
                     _ => {
                         request.nodes().iter().for_each(|&node| agent.watch(node));
                         request.send(agent);

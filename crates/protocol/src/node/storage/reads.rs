@@ -46,7 +46,7 @@ impl Storage {
         let lull = now.saturating_sub(cx.agent.next_tick() + MAX_TICK_DELAY);
         cx.out.extend(self.disk.tick(now, lull).map(|bytes| Effect::ProbeDisk { bytes }));
         if !self.disk.fails_to_read() {
-            self.scrub.tick(now, &mut self.block_index, cx.load.is_host_crowded());
+            self.scrub.tick(now, &mut self.block_index, cx.agent.is_host_crowded());
         }
     }
 
