@@ -240,11 +240,17 @@ impl ResolvedView {
         self.view.sources.get(source).map_or(item.label.len, |entry| standing_bytes(&run.graph, entry, item))
     }
 
+    /// [`View::input_end`], without a visit to every source.
+    pub(crate) fn input_end(&self, input: usize) -> u64 {
+        let known = self.run.as_ref().and_then(|run| run.bounds.ends.get(input).copied());
+        known.unwrap_or_else(|| self.view.input_end(input))
+    }
+
     /// How many tokens of a source the view shows to be acknowledged.
     pub(crate) fn acknowledged(&self, source: SourceId) -> u64 {
         let (Some(run), Some(entry)) = (&self.run, self.view.sources.get(source)) else { return 0 };
         let ingested = run.graph.input_before(entry.input, self.view.marks.ingested);
-        entry.acknowledged.max(ingested.min(self.view.input_end(entry.input)))
+        entry.acknowledged.max(ingested.min(self.input_end(entry.input)))
     }
 
     /// How many bytes of a block of input are final, since they stand and their tokens have been acknowledged.

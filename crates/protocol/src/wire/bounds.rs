@@ -80,7 +80,7 @@ impl Message {
             Ballot { label, .. } | Voted { label, .. } | Acknowledged { label, .. } => check_key(label.key),
             Release(release) => check_key(release.label.key),
             Fetch { key, .. } | Missing { key } | Kept { key, .. } => check_key(*key),
-            RecoveryScan { .. } | Receiving | Elsewhere { .. } => Ok(()),
+            RecoveryScan { .. } | Credit { .. } | Receiving | Elsewhere { .. } => Ok(()),
             // Inventories come from members, and are not kept. The size of a message bounds their length.
             Compare { items, .. } | Compared { have: items, .. } => check_items(items),
             Scanned { page, .. } => page.items.iter().try_for_each(|(item, _)| check_key(item.label.key)),

@@ -261,6 +261,8 @@ pub enum Message {
         secret: Secret,
         /// Of its jury, if it has one and the block has new tokens.
         votes: Vec<Vote>,
+        /// The other holder's receipt, if the source has it already. The node then needs no `Acknowledged`.
+        partner: Option<SignedReceipt>,
     },
     Acknowledged {
         label: Label,
@@ -308,6 +310,11 @@ pub enum Message {
     Elsewhere {
         id: u64,
         node: NodeId,
+    },
+
+    /// From now on the source may send blocks without offering them, while no more than this of them lack a receipt.
+    Credit {
+        bytes: u32,
     },
 }
 

@@ -2,7 +2,8 @@
 //! The two must be on different hosts, unless the view [waives](crate::view::Separation) that.
 //!
 //! A block is first only *offered*. It is sent when the node grants it, so a slow or paused node ties up nothing of
-//! the source's link, and an offer that a spare has made needless costs no traffic.
+//! the source's link, and an offer that a spare has made needless costs no traffic. Only within the node's
+//! [credit](Credit) does a block go at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,11 +14,14 @@ use smallvec::SmallVec;
 
 use super::ballots::Ballots;
 use super::choice::{Chooser, STUCK_TIMEOUT, Vacancy, is_gone};
+use super::credit::Credit;
 use super::home_use::{HOME_TIMEOUT, home_of};
 use crate::agent::Agent;
 use crate::estimate::Lateness;
-use crate::model::block::{Key, Label, Refusal};
+use crate::machine::ms;
+use crate::model::block::{Key, Label, Receipt, Refusal};
 use crate::model::view::{CANDIDATES, Dealing, Jury};
+use crate::rng::mix;
 use crate::settings::{MAX_OFFERS, OTHER_HOST_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote};
 
@@ -32,10 +36,19 @@ const MAX_BLOCKS: usize = 32;
 const MAX_BYTES: usize = 256 << 20;
 /// The oldest blocks get these. Where every block takes a while, a ping for each would be a fifth of all messages.
 const MAX_PINGS_PER_TICK: usize = 4;
+/// One of so many blocks is offered to other machines even if there is credit, since a node times its link by its grants.
+const TIMED_BLOCKS: u64 = 8;
+/// A block that waits is looked at again after one of so many parts of its age, but at least this often. Otherwise a
+/// source that has fallen behind would spend its time on its backlog's timeouts.
+const AGE_PARTS: u32 = 8;
+const MAX_LOOK_INTERVAL: Duration = ms(250);
 
 pub(super) struct Copies {
     secret: Secret,
     pub ballots: Ballots,
+    pub credit: Credit,
+    /// Acknowledgements for homes. Nothing is computed from those copies, so they go together at the next tick.
+    postponed: Vec<(NodeId, Message)>,
     blocks: BTreeMap<u64, Block>,
     /// The frames of those that are on offer nowhere, and the bytes of the others.
     unoffered: BTreeSet<u64>,
@@ -63,6 +76,7 @@ struct Block {
     refusers: Vec<NodeId>,
     /// When it was last offered to a node.
     offered: Time,
+    next_look: Time,
     /// Since when one of its copies, or a younger block, has been stored.
     overtaken: Option<Time>,
     /// Since when it has had a copy that is stored.
@@ -73,6 +87,8 @@ struct Block {
 struct Copy {
     node: NodeId,
     state: State,
+    /// The receipt that went with the block. Once the node has synced its copy, it knows of two.
+    partner: Option<Receipt>,
 }
 
 impl Copy {
@@ -85,7 +101,32 @@ impl Copy {
 enum State {
     Offered,
     Sent,
+    SentOnCredit,
     Stored(SignedReceipt),
+}
+
+impl Block {
+    fn copy_on(&mut self, node: NodeId, state: State) -> Option<&mut Copy> {
+        self.copies.iter_mut().find(|copy| copy.node == node && copy.state == state)
+    }
+
+    fn send_offer(&self, agent: &mut Agent, node: NodeId) {
+        let (found_on, version) = (self.found_on.clone(), agent.view().version());
+        agent.send(Link::Node(node), Message::Offer { label: self.label, found_on, version });
+    }
+
+    /// Sends the block, if it is on offer to the node.
+    fn send(&mut self, agent: &mut Agent, node: NodeId, secret: Secret, state: State) {
+        let partner = self.copies.iter().find_map(|copy| match copy.state {
+            State::Stored(receipt) if agent.view().may_pair(copy.node, node) => Some(receipt),
+            _ => None,
+        });
+        if let Some(copy) = self.copy_on(node, State::Offered) {
+            *copy = Copy { node, state, partner: partner.map(|it| it.receipt) };
+            let message = Message::Write { label: self.label, secret, votes: self.votes.clone(), partner };
+            agent.send_with(Link::Node(node), message, self.body.clone());
+        }
+    }
 }
 
 impl Copies {
@@ -93,6 +134,8 @@ impl Copies {
         Copies {
             secret,
             ballots: Ballots::default(),
+            credit: Credit::default(),
+            postponed: Vec::new(),
             blocks: BTreeMap::new(),
             unoffered: BTreeSet::new(),
             offered_bytes: 0,
@@ -146,6 +189,7 @@ impl Copies {
                 copies: SmallVec::new(),
                 refusers: Vec::new(),
                 offered: Time::ZERO,
+                next_look: Time::ZERO,
                 overtaken: None,
                 first_stored: Time::ZERO,
             },
@@ -189,7 +233,8 @@ impl Copies {
 
     /// Gets votes for the blocks of the frames before `limit`.
     pub fn consult(&mut self, agent: &mut Agent, jury: &Jury, limit: u64) {
-        for (frame, votes) in self.ballots.advance(agent, jury, self.secret, limit) {
+        let is_storing = self.blocks.len() > self.unoffered.len();
+        for (frame, votes) in self.ballots.advance(agent, jury, self.secret, limit, is_storing) {
             self.blocks.entry(frame).and_modify(|block| block.votes = votes);
         }
     }
@@ -209,32 +254,37 @@ impl Copies {
 
     pub fn granted(&mut self, agent: &mut Agent, node: NodeId, label: Label) {
         let secret = self.secret;
-        let Some((_, Block { copies, body, votes, .. })) = self.find(label) else { return };
-        if let Some(copy) = copies.iter_mut().find(|copy| copy.node == node && copy.state == State::Offered) {
-            copy.state = State::Sent;
-            agent.send_with(
-                Link::Node(node),
-                Message::Write { label, secret, votes: votes.clone() },
-                body.clone(),
-            );
+        if let Some((_, block)) = self.find(label) {
+            block.send(agent, node, secret, State::Sent);
         }
     }
 
     pub fn stored(&mut self, now: Time, node: NodeId, label: Label, receipt: SignedReceipt) {
-        let Some((frame, block)) = self.find(label) else { return };
+        let Key::Input { frame, .. } = label.key else { return };
+        self.credit.answered(node, frame);
+        let Some((_, block)) = self.find(label) else { return };
         if !block.copies.iter().any(Copy::is_stored) {
             block.first_stored = now;
         }
+        let partner = block.copies.iter().find(|copy| copy.node == node).and_then(|copy| copy.partner);
         block.copies.retain(|copy| copy.node != node);
-        block.copies.push(Copy { node, state: State::Stored(receipt) });
+        block.copies.push(Copy { node, state: State::Stored(receipt), partner });
         block.no_copy_since = None;
         let trailed = now - *block.overtaken.get_or_insert(now);
         self.lateness.record(trailed);
         self.dirty.insert(frame);
     }
 
-    pub fn refused(&mut self, agent: &Agent, node: NodeId, label: Label, why: Refusal) {
+    pub fn refused(&mut self, agent: &mut Agent, node: NodeId, label: Label, why: Refusal) {
         let Key::Input { frame, .. } = label.key else { return };
+        self.credit.answered(node, frame);
+        // An offer can wait at the node for memory or for a newer view, which a block cannot.
+        if let Some((_, block)) = self.find(label)
+            && let Some(copy) = block.copy_on(node, State::SentOnCredit)
+        {
+            copy.state = State::Offered;
+            return block.send_offer(agent, node);
+        }
         self.chooser.refused(agent, node, frame, why);
         if let Some((frame, block)) = self.find(label) {
             block.copies.retain(|copy| copy.node != node);
@@ -251,17 +301,23 @@ impl Copies {
     /// The node has forgotten our offers, and may not have got what we sent.
     pub fn lost(&mut self, node: NodeId) {
         self.ballots.lost(node);
+        self.credit.lost(node);
         for (&frame, block) in &mut self.blocks {
             block.copies.retain(|copy| copy.node != node || copy.is_stored());
             self.dirty.insert(frame);
         }
     }
 
-    /// Has every block that is on offer looked at again, and the silence of the nodes that it waits for noticed.
+    /// Has the blocks that are on offer looked at again, and the silence of the nodes that it waits for noticed.
     pub fn tick(&mut self, agent: &mut Agent) {
         self.chooser.tick(agent.now);
+        self.send_postponed(agent);
         let mut pings = 0;
-        for (&frame, block) in self.blocks.range(..self.next_frame) {
+        for (&frame, block) in self.blocks.range_mut(..self.next_frame) {
+            if agent.now < block.next_look && block.copies.len() >= 2 {
+                continue;
+            }
+            block.next_look = agent.now + ((agent.now - block.offered) / AGE_PARTS).min(MAX_LOOK_INTERVAL);
             self.dirty.insert(frame);
             for copy in block.copies.iter().filter(|copy| !copy.is_stored()) {
                 pings +=
@@ -288,8 +344,7 @@ impl Copies {
             match self.receipts(agent, frame) {
                 Some(receipts) => {
                     let Block { label, copies, .. } = self.remove(frame).expect("it was just seen");
-                    let message = Message::Acknowledged { label, receipts };
-                    copies.iter().for_each(|it| agent.send(Link::Node(it.node), message.clone()));
+                    self.acknowledge(agent, label, &copies, receipts);
                     self.newest_stored = self.newest_stored.max(frame);
                     replicated.push((frame, label));
                 }
@@ -307,7 +362,36 @@ impl Copies {
             self.next_frame = self.next_frame.max(frame + 1);
             self.offer(agent, frame);
         }
+        // The caller may be about to end the process.
+        if self.blocks.is_empty() {
+            self.send_postponed(agent);
+        }
         replicated
+    }
+
+    /// Shows the receipts to every node that has been offered the block, unless it has both already.
+    fn acknowledge(
+        &mut self,
+        agent: &mut Agent,
+        label: Label,
+        copies: &[Copy],
+        receipts: [SignedReceipt; 2],
+    ) {
+        let Key::Input { frame, source } = label.key else { return };
+        let (home, counts) =
+            (agent.resolved.home(frame, source), |it| receipts.iter().any(|one| one.receipt == it));
+        for &Copy { node, state, partner } in copies {
+            let message = Message::Acknowledged { label, receipts };
+            match state {
+                State::Stored(own) if counts(own.receipt) && partner.is_some_and(counts) => {}
+                State::Stored(_) if home == Some(node) => self.postponed.push((node, message)),
+                _ => agent.send(Link::Node(node), message),
+            }
+        }
+    }
+
+    fn send_postponed(&mut self, agent: &mut Agent) {
+        self.postponed.drain(..).for_each(|(node, message)| agent.send(Link::Node(node), message));
     }
 
     fn has_room(&self) -> bool {
@@ -395,18 +479,22 @@ impl Copies {
             may_overflow: under_way < 2 || is_late,
         };
         let chosen = self.chooser.choose(agent, vacancy, |node| is_new(node) && is_allowed(node));
-        // Only an offer says where to find the copy to compare with.
-        let is_pushed = block.found_on.is_empty()
-            && agent.view().run.as_ref().is_some_and(|run| run.dealing == Dealing::Push);
-        let label = block.label;
-        for &node in &chosen {
-            block.copies.push(Copy { node, state: State::Offered });
-            block.offered = now;
-            if !is_pushed {
-                let (found_on, version) = (block.found_on.clone(), agent.view().version());
-                agent.send(Link::Node(node), Message::Offer { label, found_on, version });
+        let is_pushed = agent.view().run.as_ref().is_some_and(|run| run.dealing == Dealing::Push);
+        let Key::Input { source, .. } = block.label.key else { unreachable!("a source writes only input") };
+        let is_timed = mix(frame ^ mix(source as u64)).is_multiple_of(TIMED_BLOCKS);
+        for node in chosen {
+            block.copies.push(Copy { node, state: State::Offered, partner: None });
+            (block.offered, block.next_look) = (now, now);
+            // Only an offer says where to find the copy to compare with.
+            let is_new = block.found_on.is_empty();
+            let may_use_credit = !is_timed || agent.resolved.home(frame, source) == Some(node);
+            if is_new && is_pushed {
+                block.send(agent, node, self.secret, State::Sent);
+            } else if is_new && may_use_credit && self.credit.spend(node, frame, block.label.len) {
+                block.send(agent, node, self.secret, State::SentOnCredit);
+            } else {
+                block.send_offer(agent, node);
             }
         }
-        chosen.into_iter().filter(|_| is_pushed).for_each(|node| self.granted(agent, node, label));
     }
 }

@@ -31,7 +31,7 @@ impl Source {
         }
         let is_halted = marks.fault.is_some();
         // The limit follows the floor, which may never pass the end.
-        let (end, entry) = (agent.view().input_end(input), &agent.view().sources[source]);
+        let (end, entry) = (agent.resolved.input_end(input), &agent.view().sources[source]);
         let is_cut_short = is_at_limit && (end..writer.cursor).contains(&writer.replicated);
         if is_cut_short && entry.acknowledged >= end {
             return Err(Failure::Ended { end });

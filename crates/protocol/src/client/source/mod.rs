@@ -6,6 +6,7 @@
 mod ballots;
 mod choice;
 mod copies;
+mod credit;
 mod draft;
 mod filling;
 mod home_use;
@@ -350,6 +351,9 @@ impl Client for Source {
             (Message::Grant { label }, Phase::Writing(writer)) => {
                 writer.copies.granted(&mut self.agent, node, label)
             }
+            (Message::Credit { bytes }, Phase::Writing(writer)) => {
+                writer.copies.credit.set(node, bytes as usize)
+            }
             (Message::Refused { label, why }, Phase::Writing(writer)) => match (why, label.key) {
                 _ if label.incarnation != writer.id.incarnation => {}
                 (Refusal::Fenced, _) => _ = self.fenced_at.get_or_insert(self.agent.now),
@@ -359,9 +363,9 @@ impl Client for Source {
                 }
                 (Refusal::NoCopy, Key::Input { frame, .. }) => {
                     writer.adopt_again(self.agent.now, frame, label);
-                    writer.copies.refused(&self.agent, node, label, why);
+                    writer.copies.refused(&mut self.agent, node, label, why);
                 }
-                _ => writer.copies.refused(&self.agent, node, label, why),
+                _ => writer.copies.refused(&mut self.agent, node, label, why),
             },
             (Message::Fetched(item), Phase::Writing(writer)) => {
                 if let Key::Input { frame, .. } = item.label.key {

@@ -306,7 +306,7 @@ impl Writer {
             self.fetching = self.fetching.split_off(&first_frame);
         }
         // What has been freed was on two nodes, up to the input's end. Beyond that the floor waits for no source.
-        let (freed, end) = (self.id.tokens(first_frame).start, agent.view().input_end(self.id.input));
+        let (freed, end) = (self.id.tokens(first_frame).start, agent.resolved.input_end(self.id.input));
         let released_end = freed.min(end);
         // A found block is written again first, since no node takes it after a longer one.
         while let Some((frame, draft)) = self.sealed.front().filter(|_| self.adopting.is_empty()).cloned() {

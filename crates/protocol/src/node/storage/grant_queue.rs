@@ -19,7 +19,7 @@ use crate::{Link, Time};
 /// The bytes that may be in flight, from all senders and from one. A longer block counts as `SENDER_WINDOW`,
 /// since TCP keeps no more than about that of it in flight.
 const WINDOW: usize = 16 << 20;
-const SENDER_WINDOW: usize = 1 << 20;
+pub(super) const SENDER_WINDOW: usize = 1 << 20;
 /// A sender is idle if its block has not begun to arrive so long after the grant, or has got no further for so long
 /// for each `SENDER_WINDOW` of it. A socket hands over the middle of a long message only in large stretches.
 const START_TIMEOUT: Duration = ms(10);
@@ -33,8 +33,8 @@ const KEEP_ALIVE_INTERVAL: Duration = ms(40);
 
 pub(super) struct GrantQueue {
     senders: BTreeMap<Link, Sender>,
-    /// The oldest offer of each sender that may have another grant.
-    next: BTreeSet<(Key, Link)>,
+    /// The oldest offer of each sender that may have another grant, after whether it needs room in the window.
+    next: BTreeSet<((bool, Key), Link)>,
     total: Usage,
     /// How many offers and grants the node's memory allows.
     max_blocks: usize,
@@ -46,6 +46,8 @@ struct Usage {
     blocks: usize,
     offered_bytes: usize,
     granted_bytes: usize,
+    /// What the grants to other machines would take of the window if no sender were idle, and what they do take.
+    remote_bytes: usize,
     window_bytes: usize,
 }
 
@@ -54,6 +56,7 @@ impl Usage {
         self.blocks = self.blocks + new.blocks - old.blocks;
         self.offered_bytes = self.offered_bytes + new.offered_bytes - old.offered_bytes;
         self.granted_bytes = self.granted_bytes + new.granted_bytes - old.granted_bytes;
+        self.remote_bytes = self.remote_bytes + new.remote_bytes - old.remote_bytes;
         self.window_bytes = self.window_bytes + new.window_bytes - old.window_bytes;
     }
 }
@@ -78,21 +81,26 @@ struct Sender {
     /// Since when its next block has been awaited.
     awaited: Time,
     is_idle: bool,
+    /// Whether it runs beside the node, and so does not use the link.
+    is_local: bool,
     last_told: Time,
 }
 
 impl Sender {
     fn usage(&self) -> Usage {
+        let remote_bytes = if self.is_local { 0 } else { self.in_flight };
         Usage {
             blocks: self.offers.len() + self.grants.len(),
             offered_bytes: self.offered_bytes,
             granted_bytes: self.granted_bytes,
-            window_bytes: if self.is_idle { 0 } else { self.in_flight },
+            remote_bytes,
+            window_bytes: if self.is_idle { 0 } else { remote_bytes },
         }
     }
 
-    fn next(&self) -> Option<Key> {
-        self.offers.front().filter(|_| !self.is_idle && self.in_flight < SENDER_WINDOW).map(|label| label.key)
+    fn next(&self) -> Option<(bool, Key)> {
+        let label = self.offers.front().filter(|_| !self.is_idle && self.in_flight < SENDER_WINDOW)?;
+        Some((!self.is_local, label.key))
     }
 
     /// Removes the offer or the grant under `key`, if it `is_meant`. Returns when it was granted, if it was.
@@ -162,6 +170,21 @@ impl GrantQueue {
         self.total.granted_bytes > 0
     }
 
+    /// Whether any is on its way from another machine.
+    pub fn is_link_busy(&self) -> bool {
+        self.total.remote_bytes > 0
+    }
+
+    /// Whether a sender runs beside the node. Until that is known, `is_home_copy` is asked about its latest block.
+    pub fn locate(&mut self, link: Link, is_home_copy: impl FnOnce() -> bool) -> bool {
+        let is_known = self.senders.get(&link).is_some_and(|sender| sender.is_local);
+        let is_found = !is_known && is_home_copy();
+        if is_found {
+            self.edit(link, |sender| sender.is_local = true);
+        }
+        is_known || is_found
+    }
+
     /// Every change to a sender's blocks goes through here, which keeps the sums and the index true.
     fn edit<T>(&mut self, link: Link, change: impl FnOnce(&mut Sender) -> T) -> T {
         let sender = self.senders.entry(link).or_default();
@@ -218,7 +241,8 @@ impl GrantQueue {
 
     /// The next block to grant. `room` is how many bytes the disk's queue can still take, or `None` if it is empty.
     pub fn grant(&mut self, now: Time, room: Option<usize>) -> Option<(Link, Label)> {
-        let &(_, link) = self.next.first().filter(|_| self.total.window_bytes < WINDOW)?;
+        let &(_, link) =
+            self.next.first().filter(|((is_remote, _), _)| !is_remote || self.total.window_bytes < WINDOW)?;
         let label = self.senders[&link].offers[0];
         if room.is_some_and(|room| self.total.granted_bytes + label.len > room) {
             return None;
@@ -258,9 +282,12 @@ impl GrantQueue {
 
     /// The bytes of frames before `end` that are on offer or on their way.
     pub fn waiting_bytes(&self, end: u64) -> usize {
+        if end == u64::MAX || self.total.offered_bytes == 0 {
+            return self.total.granted_bytes + self.total.offered_bytes;
+        }
         let end = Key::Input { frame: end, source: 0 };
-        let senders = self.senders.values().take(if self.total.offered_bytes > 0 { usize::MAX } else { 0 });
-        let offers = senders.flat_map(|sender| sender.offers.iter().take_while(|label| label.key < end));
+        let offers =
+            self.senders.values().flat_map(|sender| sender.offers.iter().take_while(|label| label.key < end));
         self.total.granted_bytes + offers.map(|label| label.len).sum::<usize>()
     }
 }

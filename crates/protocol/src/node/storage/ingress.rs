@@ -151,7 +151,7 @@ impl Storage {
     pub fn grant(&mut self, cx: &mut Context, room: usize) {
         let free = match self.block_index.writing_bytes {
             MAX_WRITE_QUEUE.. => 0,
-            writing_bytes => (room / 2).saturating_sub(writing_bytes),
+            writing_bytes => (room / 2).saturating_sub(writing_bytes + self.credits.bytes()),
         };
         loop {
             let is_empty = self.block_index.writing_bytes == 0 && !self.grant_queue.is_receiving();
@@ -163,7 +163,7 @@ impl Storage {
             cx.meter_start(label);
             cx.agent.send(link, Message::Grant { label });
         }
-        cx.load.set_busy(cx.agent.now, self.grant_queue.is_receiving(), self.block_index.writing_bytes > 0);
+        cx.load.set_busy(cx.agent.now, self.grant_queue.is_link_busy(), self.block_index.writing_bytes > 0);
     }
 
     pub(super) fn received(&mut self, cx: &mut Context, from: Link, label: Label, body_bytes: usize) {
@@ -173,6 +173,10 @@ impl Storage {
             cx.meter_arrival(label, granted);
         } else if cx.is_current(label.run) {
             cx.meter_start(label);
+            // Nothing says when it was sent, but it has shared the link with the blocks that are being timed.
+            if self.grant_queue.is_link_busy() {
+                cx.meter_arrival(label, cx.agent.now);
+            }
         }
     }
 
@@ -215,6 +219,7 @@ impl Storage {
         // Only now, after the sync: the source forgets a block once two nodes have said this.
         let receipt = cx.receipt().filter(|_| is_synced && cx.is_current(label.run));
         let receipt = receipt.map(|receipt| self.receipt_key.sign(label, receipt));
+        let early_receipt = self.early_receipts.remove(&label);
         for link in owed {
             let refused = Message::Refused { label, why: Refusal::NotNow };
             cx.agent.send(link, receipt.map_or(refused, |receipt| Message::Stored { label, receipt }));
@@ -235,6 +240,9 @@ impl Storage {
             self.repair.partner(&cx.agent, &mut self.block_index, label, partner, false);
         }
         self.dirty.insert(label.key);
+        if let Some(((from, theirs), ours)) = early_receipt.zip(receipt) {
+            self.acknowledged(cx, from, label, [ours, theirs]);
+        }
     }
 
     pub(super) fn replicated(&mut self, cx: &Context, label: Label, holders: [Holder; 2]) {

@@ -14,6 +14,7 @@
 
 mod block_index;
 mod copying;
+mod credits;
 mod disk_health;
 mod disk_reserve;
 mod excess_replicas;
@@ -38,6 +39,7 @@ use retune_compiler::NodeId;
 
 pub(super) use self::block_index::BlockIndex;
 use self::copying::CalmOffers;
+use self::credits::Credits;
 use self::disk_health::DiskHealth;
 use self::disk_reserve::DiskReserve;
 pub use self::excess_replicas::RELEASE_TIMEOUT;
@@ -58,7 +60,7 @@ use crate::model::block::{Item, Key, Label, Refusal, SourceId};
 use crate::model::frames::largest_block_bytes;
 use crate::model::view::{Profile, RunId, View};
 use crate::wire::report::{ClientReport, NodeReport};
-use crate::{Footprint, Incarnation, Link, Message, ReceiptKey, Time};
+use crate::{Footprint, Incarnation, Link, Message, ReceiptKey, SignedReceipt, Time};
 
 pub(super) struct Storage {
     block_index: BlockIndex,
@@ -71,7 +73,10 @@ pub(super) struct Storage {
 
     // Taking blocks in.
     grant_queue: GrantQueue,
+    credits: Credits,
     deferred: DeferredOffers,
+    /// For blocks that are being written: the other holder's receipt, if it came with the block, and from whom.
+    early_receipts: BTreeMap<Label, (Link, SignedReceipt)>,
     disk_reserve: DiskReserve,
     largest_block_bytes: usize,
     /// The highest incarnation that has scanned us, for each source.
@@ -104,6 +109,8 @@ impl Storage {
             recovered,
             unreadable: Vec::new(),
             grant_queue: GrantQueue::new(profile.memory_bytes),
+            credits: Credits::default(),
+            early_receipts: BTreeMap::new(),
             deferred: DeferredOffers::default(),
             disk_reserve: DiskReserve::default(),
             largest_block_bytes: 0,
@@ -255,11 +262,11 @@ impl Storage {
             (Message::Ballot { label, secret, is_shown }, _) => {
                 self.vote(cx, link, label, secret, is_shown.then_some(body))
             }
-            (Message::Write { label, secret, votes }, _) => self.write(
+            (Message::Write { label, secret, votes, partner }, _) => self.write(
                 cx,
                 room,
                 link,
-                Write { label, secret, votes, is_intact: is_intact(label.body_crc), body },
+                Write { label, secret, votes, partner, is_intact: is_intact(label.body_crc), body },
             ),
             (Message::Acknowledged { label, receipts }, _) => self.acknowledged(cx, link, label, receipts),
             (Message::OfferCopy { item, is_calm }, Link::Caller(_)) => {
@@ -321,6 +328,7 @@ impl Storage {
         self.keeper.forget_before(view.marks.first_frame);
         self.juror.forget_before(view.marks.first_frame);
         self.sightings.forget_before(view.marks.first_frame);
+        self.early_receipts.retain(|label, _| self.block_index.record(*label).is_some());
         self.trim(cx, is_new_run);
         if is_new_run || view.sources.changed != old.sources.changed {
             let run = cx.agent.resolved.run.as_ref();
@@ -352,6 +360,7 @@ impl Storage {
     /// Forgets what a caller has offered and asked for.
     pub fn lost_caller(&mut self, link: Link) {
         self.grant_queue.lost(link);
+        self.credits.revoke(link);
         self.deferred.lost(link);
         self.calm_offers.lost(link);
         self.early_scans.remove(&link);
@@ -367,6 +376,7 @@ impl Storage {
         for sender in self.grant_queue.tick(cx.agent.now) {
             cx.agent.send(sender, Message::Pong { version: cx.agent.view().version() });
         }
+        self.credits.set_budgets(room, cx.load.link().rate());
         self.resume_offers(cx, room);
         self.queue_calm_copies(cx);
         self.retry_reads(cx);

@@ -42,6 +42,7 @@ pub(super) struct Write {
     pub label: Label,
     pub secret: Secret,
     pub votes: Vec<Vote>,
+    pub partner: Option<SignedReceipt>,
     /// Whether the body has the checksum that the label gives.
     pub is_intact: bool,
     pub body: Bytes,
@@ -106,7 +107,7 @@ impl Storage {
     }
 
     pub(super) fn write(&mut self, cx: &mut Context, room: usize, from: Link, write: Write) {
-        let Write { label, secret, votes, is_intact, body } = write;
+        let Write { label, secret, votes, partner, is_intact, body } = write;
         self.received(cx, from, label, body.len());
         let outcome = match self.check_write(cx, from, label) {
             Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(cx, label, secret) => Err(Refusal::NotNow),
@@ -120,6 +121,21 @@ impl Storage {
         match outcome {
             Ok(()) => self.put(cx, room, Some(from), Item { label, replicated: 0 }, is_intact, body),
             Err(why) => cx.agent.send(from, Message::Refused { label, why }),
+        }
+        let is_taken = self.block_index.record(label).is_some();
+        let credit = match is_taken {
+            true => {
+                let is_local = self.grant_queue.locate(from, || cx.is_home_of(label.key));
+                self.credits.review(from, label, is_local, cx.agent.view().sources.len())
+            }
+            false => self.credits.revoke(from).then_some(0),
+        };
+        credit.into_iter().for_each(|bytes| cx.agent.send(from, Message::Credit { bytes: bytes as u32 }));
+        if let Some((theirs, ours)) = partner.filter(|_| is_taken).zip(cx.receipt()) {
+            match self.block_index.held.get(&label.key).is_some_and(|held| held.item.label == label) {
+                true => self.acknowledged(cx, from, label, [self.receipt_key.sign(label, ours), theirs]),
+                false => _ = self.early_receipts.insert(label, (from, theirs)),
+            }
         }
     }
 
