@@ -190,21 +190,22 @@ impl Shell {
                 self.handle(event);
             }
             self.meter();
-            let tick = self.node.next_tick();
             self.links.deliver(from_network, &mut self.node);
-            if tick <= self.links.now() {
-                let links = self.links.open().map(|(link, traffic)| (link, traffic.received_bytes));
-                self.node.meter_senders(self.links.now(), links);
-            }
+            self.meter_senders();
             while let Some(effect) = self.node.poll(self.links.now()) {
                 self.perform(effect);
             }
+            self.meter_senders();
             self.keep_headroom();
             self.writer.flush();
             if let Some(why) = changed(&mut self.refusal, self.node.refusal()) {
                 tracing::warn!("not following the controller: {why}");
             }
         }
+    }
+
+    fn meter_senders(&mut self) {
+        self.node.meter_senders(self.links.now(), |link| self.links.received_bytes(link));
     }
 
     fn handle(&mut self, event: Event) {

@@ -69,9 +69,9 @@ impl Network {
         ends
     }
 
-    /// How many bytes each link of a process has received. Whatever has been sent is taken to have begun to arrive.
-    pub fn received_bytes(&self, pid: Pid) -> impl Iterator<Item = (Link, u64)> {
-        self.interfaces[pid].ends.iter().map(|(&link, end)| (link, self.sockets[end.0].bytes))
+    /// How many bytes a link of a process has received. Whatever has been sent is taken to have begun to arrive.
+    pub fn received_bytes(&self, pid: Pid, link: Link) -> u64 {
+        self.end(pid, link).map_or(0, |end| self.sockets[end.0].bytes)
     }
 
     pub fn owner(&self, end: End) -> (Pid, Link) {

@@ -24,7 +24,7 @@ pub(super) const SENDER_WINDOW: usize = 1 << 20;
 /// for each `SENDER_WINDOW` of it. A socket hands over the middle of a long message only in large stretches.
 const START_TIMEOUT: Duration = ms(10);
 const STALL_TIMEOUT: Duration = ms(150);
-/// Fewer bytes than this between two ticks may be only offers and pings.
+/// Fewer bytes than this between two meterings may be only offers and pings.
 const MIN_PROGRESS_BYTES: u64 = 2 << 10;
 /// A grant that has not been used by then leaves the window and gives up its memory, even if its block trickles in.
 const GRANT_TIMEOUT: Duration = ms(1000);
@@ -35,6 +35,10 @@ pub(super) struct GrantQueue {
     senders: BTreeMap<Link, Sender>,
     /// The oldest offer of each sender that may have another grant, after whether it needs room in the window.
     next: BTreeSet<((bool, Key), Link)>,
+    /// The senders that have grants, and those of them whose next block has become awaited since the last metering.
+    sending: BTreeSet<Link>,
+    unmetered: BTreeSet<Link>,
+    next_metering: Time,
     total: Usage,
     /// How many offers and grants the node's memory allows.
     max_blocks: usize,
@@ -73,9 +77,8 @@ struct Sender {
     /// Of the others: their length, and what they take of the sender's window.
     granted_bytes: usize,
     in_flight: usize,
-    /// All that its link is known to have carried, and how much of that belongs to a block that has yet to end.
-    received_bytes: u64,
-    begun_bytes: u64,
+    /// All that its link had carried when it was last metered, if it has been since its next block became awaited.
+    received_bytes: Option<u64>,
     /// When the block that it is sending last got further, if that has begun.
     progressed: Option<Time>,
     /// Since when its next block has been awaited.
@@ -125,17 +128,17 @@ impl Sender {
         self.is_idle &= self.in_flight > 0;
     }
 
-    fn meter(&mut self, now: Time, received_bytes: u64) {
-        let gained =
-            received_bytes.saturating_sub(std::mem::replace(&mut self.received_bytes, received_bytes));
-        if self.in_flight > 0 {
-            let windows = (self.granted_bytes / SENDER_WINDOW).max(1) as u32;
-            if gained >= MIN_PROGRESS_BYTES {
-                (self.progressed, self.begun_bytes) = (Some(now), self.begun_bytes + gained);
-            }
-            self.is_idle = now
-                >= self.progressed.map_or(self.awaited + START_TIMEOUT, |at| at + STALL_TIMEOUT * windows);
+    /// Returns whether it is idle.
+    fn meter(&mut self, now: Time, received_bytes: u64) -> bool {
+        if self
+            .received_bytes
+            .replace(received_bytes)
+            .is_some_and(|old| received_bytes >= old + MIN_PROGRESS_BYTES)
+        {
+            self.progressed = Some(now);
         }
+        let windows = (self.granted_bytes / SENDER_WINDOW).max(1) as u32;
+        now >= self.progressed.map_or(self.awaited + START_TIMEOUT, |at| at + STALL_TIMEOUT * windows)
     }
 
     /// Lets old grants lapse. Returns whether it is to be told that we are still there.
@@ -157,8 +160,16 @@ impl Sender {
 
 impl GrantQueue {
     pub fn new(memory_bytes: u64) -> GrantQueue {
-        let (senders, next, total) = Default::default();
-        GrantQueue { senders, next, total, max_blocks: max_standing_requests(memory_bytes) }
+        let (senders, next, sending, unmetered, next_metering, total) = Default::default();
+        GrantQueue {
+            senders,
+            next,
+            sending,
+            unmetered,
+            next_metering,
+            total,
+            max_blocks: max_standing_requests(memory_bytes),
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -188,8 +199,13 @@ impl GrantQueue {
     /// Every change to a sender's blocks goes through here, which keeps the sums and the index true.
     fn edit<T>(&mut self, link: Link, change: impl FnOnce(&mut Sender) -> T) -> T {
         let sender = self.senders.entry(link).or_default();
-        let (old_usage, old_next) = (sender.usage(), sender.next());
+        let (old_usage, old_next, was_sending) = (sender.usage(), sender.next(), sender.in_flight > 0);
         let result = change(sender);
+        match (was_sending, sender.in_flight > 0) {
+            (false, true) => _ = (self.sending.insert(link), self.unmetered.insert(link)),
+            (true, false) => _ = (self.sending.remove(&link), self.unmetered.remove(&link)),
+            _ => {}
+        }
         self.total.replace(old_usage, sender.usage());
         if sender.next() != old_next {
             old_next.map(|key| self.next.remove(&(key, link)));
@@ -216,15 +232,14 @@ impl GrantQueue {
         })
     }
 
-    /// A body of `body_bytes` has come whole, so those bytes do not show that the sender has begun another.
-    pub fn note_arrival(&mut self, now: Time, link: Link, body_bytes: usize) {
-        if let Some(sender) = self.senders.get_mut(&link) {
-            sender.received_bytes +=
-                (body_bytes as u64).saturating_sub(std::mem::take(&mut sender.begun_bytes));
-            (sender.awaited, sender.progressed) = (now, None);
-            if sender.is_idle {
-                self.edit(link, |sender| sender.is_idle = false);
-            }
+    /// A block has come whole, so the bytes so far do not show that the sender has begun another.
+    pub fn note_arrival(&mut self, now: Time, link: Link) {
+        if self.sending.contains(&link) {
+            self.edit(link, |sender| {
+                (sender.awaited, sender.progressed, sender.received_bytes) = (now, None, None);
+                sender.is_idle = false;
+            });
+            self.unmetered.insert(link);
         }
     }
 
@@ -250,6 +265,7 @@ impl GrantQueue {
         self.edit(link, |sender| {
             if sender.in_flight == 0 {
                 (sender.awaited, sender.progressed) = (now, sender.progressed.filter(|_| sender.lapsed > 0));
+                sender.received_bytes = None;
             }
             sender.offers.pop_front();
             sender.grants.push_back((label, now));
@@ -262,20 +278,23 @@ impl GrantQueue {
     }
 
     /// Finds the senders that are idle, from the bytes that each link has carried so far.
-    pub fn meter(&mut self, now: Time, links: impl Iterator<Item = (Link, u64)>) {
-        for (link, received_bytes) in links {
-            match self.senders.get_mut(&link) {
-                Some(sender) if sender.in_flight == 0 => sender.meter(now, received_bytes),
-                Some(_) => self.edit(link, |sender| sender.meter(now, received_bytes)),
-                None => {}
-            }
+    pub fn meter(&mut self, now: Time, received_bytes: impl Fn(Link) -> u64) {
+        let is_due = now >= self.next_metering;
+        if is_due {
+            self.next_metering = now + START_TIMEOUT;
         }
+        let mut changed = Vec::new();
+        for &link in if is_due { &self.sending } else { &self.unmetered } {
+            let sender = self.senders.get_mut(&link).expect("it has a grant");
+            changed.extend((sender.meter(now, received_bytes(link)) != sender.is_idle).then_some(link));
+        }
+        while self.unmetered.pop_last().is_some() {}
+        changed.into_iter().for_each(|link| self.edit(link, |sender| sender.is_idle = !sender.is_idle));
     }
 
     /// Lets old grants lapse. Returns the senders that are to be told that we are still there.
     pub fn tick(&mut self, now: Time) -> Vec<Link> {
-        let sending = self.senders.iter().filter(|(_, sender)| sender.in_flight > 0);
-        let mut due: Vec<Link> = sending.map(|(&link, _)| link).collect();
+        let mut due = Vec::from_iter(self.sending.iter().copied());
         due.retain(|&link| self.edit(link, |sender| sender.tick(now)));
         due
     }
@@ -344,10 +363,11 @@ mod tests {
     fn only_senders_whose_bytes_move_count_against_the_window() {
         let mut grant_queue = offered((0..64).map(|source| block(0, source, 1 << 20)));
         let mut grants_after = |now, senders, bytes| {
-            let links =
-                (0..64).map(|source| (Link::Caller(source), if source < senders { bytes } else { 0 }));
-            grant_queue.meter(ms(now), links);
-            grants(&mut grant_queue, ms(now)).len()
+            let received_bytes = |link| if link < Link::Caller(senders) { bytes } else { 0 };
+            grant_queue.meter(ms(now), received_bytes);
+            let count = grants(&mut grant_queue, ms(now)).len();
+            grant_queue.meter(ms(now), received_bytes);
+            count
         };
         assert_eq!([grants_after(0, 0, 0), grants_after(5, 0, 0)], [16, 0]);
         assert_eq!(grants_after(20, 10, 10_000), 6, "six have not begun");

@@ -166,10 +166,11 @@ impl Storage {
         cx.load.set_busy(cx.agent.now, self.grant_queue.is_link_busy(), self.block_index.writing_bytes > 0);
     }
 
-    pub(super) fn received(&mut self, cx: &mut Context, from: Link, label: Label, body_bytes: usize) {
+    pub(super) fn received(&mut self, cx: &mut Context, from: Link, label: Label) {
         timeline::block(label, "received");
-        self.grant_queue.note_arrival(cx.agent.now, from, body_bytes);
-        if let Some(granted) = self.grant_queue.close(from, label) {
+        let granted = self.grant_queue.close(from, label);
+        self.grant_queue.note_arrival(cx.agent.now, from);
+        if let Some(granted) = granted {
             cx.meter_arrival(label, granted);
         } else if cx.is_current(label.run) {
             cx.meter_start(label);

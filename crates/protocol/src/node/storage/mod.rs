@@ -167,8 +167,8 @@ impl Storage {
     }
 
     /// See [`GrantQueue::meter`].
-    pub fn meter_senders(&mut self, now: Time, links: impl Iterator<Item = (Link, u64)>) {
-        self.grant_queue.meter(now, links);
+    pub fn meter_senders(&mut self, now: Time, received_bytes: impl Fn(Link) -> u64) {
+        self.grant_queue.meter(now, received_bytes);
     }
 
     /// The memory that reads under way will take, apart from those for fetches, which have limits of their own.
@@ -280,7 +280,7 @@ impl Storage {
                 self.repair.sender.granted(&mut cx.agent, node, label)
             }
             (Message::Put(item), _) => {
-                self.received(cx, link, item.label, body.len());
+                self.received(cx, link, item.label);
                 self.put(cx, room, Some(link), item, is_intact(item.label.body_crc), body);
             }
             (Message::Fetched(item), Link::Node(_)) => {

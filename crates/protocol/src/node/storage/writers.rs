@@ -108,7 +108,7 @@ impl Storage {
 
     pub(super) fn write(&mut self, cx: &mut Context, room: usize, from: Link, write: Write) {
         let Write { label, secret, votes, partner, is_intact, body } = write;
-        self.received(cx, from, label, body.len());
+        self.received(cx, from, label);
         let outcome = match self.check_write(cx, from, label) {
             Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(cx, label, secret) => Err(Refusal::NotNow),
             Ok(()) if is_intact && !self.is_true_label(cx, from, label, &body) => Err(Refusal::NotNow),
