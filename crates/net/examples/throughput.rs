@@ -25,6 +25,9 @@ struct Options {
     credentials: bool,
     #[arg(long)]
     plain_bulk: bool,
+    /// Pass bodies through shared memory, as a source does to its home
+    #[arg(long)]
+    local: bool,
 }
 
 /// Bodies are taken in turn from this much memory, so that they are not in the cache.
@@ -85,6 +88,9 @@ async fn send(security: Security, count: u64, address: String, options: Options)
     let (began, before) = (Instant::now(), usage());
     for link in 0..options.links {
         board.route(link, [address.clone()]);
+        if options.local {
+            board.expect_local(link);
+        }
         for (message, body) in bodies.by_ref().take(options.window as usize) {
             board.send(link, &message, body.clone());
         }

@@ -1,14 +1,16 @@
 //! The task behind one link.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::arena::Arena;
 use crate::frame::{self, Kind};
 use crate::meter::Meter;
 use crate::outbox::Outbox;
@@ -48,6 +50,28 @@ pub struct Connection<L> {
     pub right: Right,
     pub outbox: Outbox,
     pub meter: Meter,
+    /// Set once a dialler has got one.
+    arena: OnceLock<Arc<Arena>>,
+}
+
+impl<L> Connection<L> {
+    /// Queues a message. `frame` is scratch space.
+    pub fn send(
+        &self,
+        frame: &mut Vec<u8>,
+        kind: Kind,
+        message: &impl Serialize,
+        body: Bytes,
+        limits: &Limits,
+    ) -> Result<(), LinkError> {
+        let Some(offset) = self.arena.get().and_then(|arena| arena.put(&body)) else {
+            frame::encode(frame, kind, message, body.len(), limits)?;
+            return self.outbox.push(frame, body, limits);
+        };
+        frame::encode(frame, Kind::Shared, message, body.len(), limits)?;
+        frame.extend(offset.to_le_bytes());
+        self.outbox.push(frame, Bytes::new(), limits)
+    }
 }
 
 impl<L: Send + Sync, M: DeserializeOwned + Send> Exchange<L, M> {
@@ -56,22 +80,37 @@ impl<L: Send + Sync, M: DeserializeOwned + Send> Exchange<L, M> {
             Right::Member => Outbox::default(),
             client => Outbox::for_client(self.pools(client).replies.clone()),
         };
-        Arc::new(Connection { link, right, outbox, meter: Meter::within(&self.total) })
+        Arc::new(Connection {
+            link,
+            right,
+            outbox,
+            meter: Meter::within(&self.total),
+            arena: OnceLock::new(),
+        })
     }
 
     pub fn pools(&self, right: Right) -> &Pools {
         &self.pools[right as usize]
     }
 
-    pub async fn dial(self: Arc<Self>, connection: Arc<Connection<L>>, address: String) {
+    pub async fn dial(self: Arc<Self>, connection: Arc<Connection<L>>, address: String, is_local: bool) {
         self.supervise(&connection, async {
             // Boxed, so that an open connection does not keep the memory of its handshake.
-            let dial = Box::pin(handshake::dial(&address, connection.right, &self.security, self.version));
+            let dial =
+                Box::pin(handshake::dial(&address, connection.right, is_local, &self.security, self.version));
             let transport =
                 timeout(self.limits.handshake, dial).await.map_err(|_| LinkError::Slow("answer"))??;
+            if let Some(arena) = &transport.arena {
+                connection.arena.get_or_init(|| arena.clone());
+            }
             let on_progress = || self.report(&connection, Report::Arriving);
-            let reader =
-                Reader::new(&transport, self.pools(connection.right), &connection.meter, &on_progress);
+            let reader = Reader::new(
+                &transport,
+                self.pools(connection.right),
+                &connection.outbox,
+                &connection.meter,
+                &on_progress,
+            );
             self.converse(&connection, &transport, reader).await
         })
         .await;
@@ -80,8 +119,13 @@ impl<L: Send + Sync, M: DeserializeOwned + Send> Exchange<L, M> {
     /// The shell never hears of a caller that says nothing, so it is for us to hang up on it.
     pub async fn serve(&self, connection: Arc<Connection<L>>, transport: Transport) -> Result<(), LinkError> {
         let on_progress = || self.report(&connection, Report::Arriving);
-        let mut reader =
-            Reader::new(&transport, self.pools(connection.right), &connection.meter, &on_progress);
+        let mut reader = Reader::new(
+            &transport,
+            self.pools(connection.right),
+            &connection.outbox,
+            &connection.meter,
+            &on_progress,
+        );
         let first = tokio::select! {
             first = reader.next() => first,
             _ = sleep(self.limits.patience * 4) => return Err(LinkError::Slow("say anything")),

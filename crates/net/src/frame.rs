@@ -16,6 +16,10 @@ pub enum Kind {
     Message = 1,
     /// Last words: the head is a string that says why the link is being closed.
     Refusal = 2,
+    /// A message whose body lies in the link's [arena](crate::arena). A `u32` offset stands in its place.
+    Shared = 3,
+    /// The oldest body in the arena has been read. Nothing follows the header.
+    Released = 4,
 }
 
 #[derive(Debug)]
@@ -68,7 +72,9 @@ impl Header {
         if field(4) != checksum(&bytes[..16]) {
             return Err(LinkError::Malformed("a damaged header"));
         }
-        let kind = [Kind::Message, Kind::Refusal].into_iter().find(|&kind| kind as u32 == field(0));
+        let kind = [Kind::Message, Kind::Refusal, Kind::Shared, Kind::Released]
+            .into_iter()
+            .find(|&kind| kind as u32 == field(0));
         let kind = kind.ok_or(LinkError::Malformed("an unknown kind of frame"))?;
         let (head_bytes, body_bytes) = (field(1) as usize, field(2) as usize);
         check_sizes(head_bytes, body_bytes, limits)?;
@@ -82,7 +88,7 @@ impl Header {
         let unreadable = LinkError::Malformed("a message that cannot be read");
         match self.kind {
             Kind::Refusal => Err(postcard::from_bytes(head).map_or(unreadable, LinkError::Forbidden)),
-            Kind::Message => match postcard::take_from_bytes(head) {
+            _ => match postcard::take_from_bytes(head) {
                 Ok((message, [])) => Ok(message),
                 _ => Err(unreadable),
             },

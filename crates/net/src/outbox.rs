@@ -20,6 +20,7 @@ use crate::{Limits, LinkError};
 
 /// Up to this size a body is cheaper to copy than to refer to.
 const COPIED_BYTES: usize = 2 << 10;
+const MAX_LAZY_BYTES: usize = 1 << 10;
 const SLICES_A_CALL: usize = 64;
 
 #[derive(Default)]
@@ -131,6 +132,21 @@ impl Outbox {
     }
 
     pub fn push(&self, frame: &[u8], body: Bytes, limits: &Limits) -> Result<(), LinkError> {
+        self.add(frame, body, limits)?;
+        self.filled.notify_one();
+        Ok(())
+    }
+
+    /// For a frame that is not worth a packet: it goes with the next message, or once many have gathered.
+    pub fn push_lazily(&self, frame: &[u8], limits: &Limits) -> Result<(), LinkError> {
+        if self.add(frame, Bytes::new(), limits)? > MAX_LAZY_BYTES {
+            self.filled.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Returns how many bytes now wait.
+    fn add(&self, frame: &[u8], body: Bytes, limits: &Limits) -> Result<usize, LinkError> {
         let mut queue = self.queue.lock().unwrap();
         let replies = self.replies.as_ref();
         let is_hoarding = replies.is_some_and(|it| it.is_behind() && it.total.bytes() > limits.reply_bytes);
@@ -145,12 +161,12 @@ impl Outbox {
             queue.seal();
             queue.chunks.push_back(body);
         }
+        let bytes = queue.bytes;
         drop(queue);
         if let Some(replies) = replies.filter(|it| it.total.bytes() > limits.reply_bytes) {
             replies.total.overflow.notify_waiters();
         }
-        self.filled.notify_one();
-        Ok(())
+        Ok(bytes)
     }
 
     pub fn bytes(&self) -> usize {

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::connection::{Connection, Exchange, Report};
-use crate::frame::{self, Kind};
+use crate::frame::Kind;
 use crate::pools::Pools;
 use crate::reader::Received;
 use crate::{Limits, LinkError, Listener, Right, Security, Traffic};
@@ -64,6 +64,7 @@ struct Route {
     addresses: VecDeque<String>,
     /// The right that whoever answers must show.
     server: Right,
+    is_local: bool,
 }
 
 /// Dropping it hangs up.
@@ -116,13 +117,21 @@ where
 
     /// Says where to dial `link` from now on. Each dial tries the next of several addresses.
     pub fn route(&mut self, link: L, addresses: impl IntoIterator<Item = String>) {
-        self.routes.insert(link, Route { addresses: addresses.into_iter().collect(), server: Right::Member });
+        self.routes.insert(
+            link,
+            Route { addresses: addresses.into_iter().collect(), server: Right::Member, is_local: false },
+        );
     }
 
     /// The same for a process that need not be a member. It must show exactly `right`, and its messages are
     /// checked as those of a [caller](Switchboard::listen) are.
     pub fn route_to_client(&mut self, link: L, address: String, right: Right) {
-        self.routes.insert(link, Route { addresses: [address].into(), server: right });
+        self.routes.insert(link, Route { addresses: [address].into(), server: right, is_local: false });
+    }
+
+    /// Says that the route of `link` may lead to this machine. If it does, large bodies go through shared memory.
+    pub fn expect_local(&mut self, link: L) {
+        self.routes.entry(link).and_modify(|route| route.is_local = true);
     }
 
     /// Closes `link`, and drops its route.
@@ -217,15 +226,14 @@ where
         let Some(address) = route.addresses.front().cloned() else { return };
         route.addresses.rotate_left(1);
         let connection = self.exchange.connection(link, route.server);
-        tokio::spawn(self.exchange.clone().dial(connection.clone(), address));
+        tokio::spawn(self.exchange.clone().dial(connection.clone(), address, route.is_local));
         self.open.insert(link, Open { connection, failed: false });
     }
 
     fn enqueue(&mut self, link: L, kind: Kind, message: &impl Serialize, body: Bytes) {
         let Some(open) = self.open.get_mut(&link).filter(|open| !open.failed) else { return };
         let limits = &self.exchange.limits;
-        let encoded = frame::encode(&mut self.frame, kind, message, body.len(), limits);
-        if let Err(why) = encoded.and_then(|()| open.connection.outbox.push(&self.frame, body, limits)) {
+        if let Err(why) = open.connection.send(&mut self.frame, kind, message, body, limits) {
             open.failed = true;
             self.failed.push_back((open.connection.clone(), why));
         }

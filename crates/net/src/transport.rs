@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use nix::libc;
@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::LinkError;
+use crate::arena::Arena;
 use crate::tls::{Session, TlsStream};
 
 /// The most that gathers in a socket before its reader is woken.
@@ -42,19 +43,23 @@ struct Inner {
     low_water: usize,
 }
 
-/// Both users run in one task, so the lock is never contended.
-pub struct Transport(Mutex<Inner>);
+pub struct Transport {
+    /// Both users run in one task, so the lock is never contended.
+    inner: Mutex<Inner>,
+    pub arena: Option<Arc<Arena>>,
+}
 
 impl Transport {
-    pub fn new(stream: impl Stream + 'static) -> Transport {
-        Transport(Mutex::new(Inner { stream: Box::new(stream), low_water: 1 }))
+    pub fn new(stream: impl Stream + 'static, arena: Option<Arena>) -> Transport {
+        let inner = Mutex::new(Inner { stream: Box::new(stream), low_water: 1 });
+        Transport { inner, arena: arena.map(Arc::new) }
     }
 
     async fn poll<T>(
         &self,
         mut step: impl FnMut(&mut Inner, &mut Context) -> Poll<io::Result<T>>,
     ) -> Result<T, LinkError> {
-        Ok(poll_fn(|context| step(&mut self.0.lock().unwrap(), context)).await?)
+        Ok(poll_fn(|context| step(&mut self.inner.lock().unwrap(), context)).await?)
     }
 
     /// Reads at least one byte. `promised` bytes are known to be coming, so we can sleep until they have,

@@ -74,4 +74,9 @@ pub trait StateMachine {
 
     /// Where to dial a node.
     fn address(&self, node: NodeId) -> Option<&str>;
+
+    /// Whether the node is a home of this source, to which blocks need not go by the network.
+    fn is_home(&self, _node: NodeId) -> bool {
+        false
+    }
 }

@@ -1,5 +1,6 @@
 //! Switchboards on real sockets.
 
+mod arena;
 mod credentials;
 mod hostile;
 mod links;

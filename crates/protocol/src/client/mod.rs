@@ -31,6 +31,11 @@ pub(crate) trait Client {
 
     /// Before each effect is taken.
     fn act(&mut self);
+
+    /// See [`StateMachine::is_home`].
+    fn has_home(&self, _node: NodeId) -> bool {
+        false
+    }
 }
 
 impl<C: Client> StateMachine for C {
@@ -79,5 +84,9 @@ impl<C: Client> StateMachine for C {
 
     fn address(&self, node: NodeId) -> Option<&str> {
         self.agent().address(node)
+    }
+
+    fn is_home(&self, node: NodeId) -> bool {
+        self.has_home(node)
     }
 }

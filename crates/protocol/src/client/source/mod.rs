@@ -409,6 +409,12 @@ impl Client for Source {
         ClientReport::Source(report)
     }
 
+    /// A cluster of one host has no homes.
+    fn has_home(&self, node: NodeId) -> bool {
+        let roster = &self.agent.view().roster;
+        self.is_beside(node) && roster.iter().any(|(other, _)| !roster.share_a_host(node, other))
+    }
+
     fn act(&mut self) {
         if std::mem::take(&mut self.dirty) && self.failure.is_none() {
             self.failure = self.advance().err();
