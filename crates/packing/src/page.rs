@@ -100,6 +100,7 @@ impl<'a> Page<'a> {
                 let mut tails = &self.tails[tail_bytes(before)..];
                 for ((fixed, &half), plain) in packed.chunks_exact(group_bytes).zip(halves).zip(groups) {
                     draw_near(fixed, BYTES_AHEAD..BYTES_AHEAD + group_bytes);
+                    draw_near(tails, 4 * CACHE_LINE..6 * CACHE_LINE);
                     rice::unpack(fixed, tails, width, plain);
                     tails = &tails[tail_bytes(&[half])..];
                 }

@@ -75,7 +75,7 @@ fn time(case: &str) -> Result<(), Box<dyn Error>> {
     }
     costs.sort_by(f64::total_cmp);
     println!(
-        "{case:43}{:6.3} {:6.3}  {:.6}",
+        "{case:42} {:6.3} {:6.3}  {:.6}",
         costs[0],
         costs[costs.len() / 2],
         blake3::hash(&output).to_hex()

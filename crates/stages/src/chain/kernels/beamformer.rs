@@ -12,7 +12,7 @@ use crate::chain::Complex;
 /// Three arrays with an entry for each spectrum: the beams' real parts, their imaginary parts, and a spare.
 pub type Sums<'a, S> = [&'a mut [Wide<S>]; 3];
 
-/// Where a sink may keep beams until the end of its tile: `[panel][spectrum][channel]`.
+/// Where a sink may keep results until the end of its tile: `[panel][token][channel]`.
 pub type Held<S> = [Complex<Wide<S>>];
 
 /// Enough that a tile's results fill whole cache lines.
@@ -52,8 +52,9 @@ pub struct Beamformer<'a, S: Simd, M> {
 }
 
 impl<'a, S: Simd, M: Multiplier<'a, S>> Beamformer<'a, S, M> {
-    pub fn new(simd: S, geometry: Geometry, spectra: usize, holds: bool, scratch: &mut Scratch<'a>) -> Self {
-        let held = scratch.take(if holds { geometry.panels * spectra * TILE_CHANNELS } else { 0 });
+    /// Sinks may hold eight bytes this many times for each beam and channel.
+    pub fn new(simd: S, geometry: Geometry, spectra: usize, holds: usize, scratch: &mut Scratch<'a>) -> Self {
+        let held = scratch.take(geometry.panels * holds * TILE_CHANNELS);
         let spectra = spectra.next_multiple_of(height::<S>());
         let multiplier = M::new(simd, geometry, spectra / TILE, scratch);
         Beamformer {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bytemuck::{Pod, Zeroable, cast_slice};
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use retune_graph::Parts;
 
 use super::beamformer::{BeamSink, Held, TILE_CHANNELS};
@@ -48,6 +48,11 @@ impl Detection {
             Detection::Whole(integrate) => Parts::new(integrate, integrate),
             Detection::Partial(parts) => parts,
         }
+    }
+
+    /// A bound on the [`Detection::sums`] of a sweep. A window has at most two parts besides those of its grid.
+    pub fn most_sums(self, spectra: usize) -> usize {
+        spectra.min(3 * (spectra / self.parts().max_len() as usize) + 5)
     }
 
     /// Shares a sweep's spectra among the tokens of a batch that starts with `first_firing`.
@@ -115,20 +120,38 @@ impl<S: Simd, P: Power> BeamSink<S> for Detector<'_, S, P> {
         channel: usize,
         panel: usize,
         [re, im]: Complex<&[Wide<S>]>,
-        _: &mut Held<S>,
+        held: &mut Held<S>,
     ) {
         simd.enter(
             #[inline(always)]
             || match self.products {
-                Products::Power => self.detect::<1>(simd, Products::Power, channel, panel, [re, im]),
-                Products::I => self.detect::<1>(simd, Products::I, channel, panel, [re, im]),
-                Products::Iquv => self.detect::<4>(simd, Products::Iquv, channel, panel, [re, im]),
+                Products::Power => self.detect::<1>(simd, Products::Power, channel, panel, [re, im], held),
+                Products::I => self.detect::<1>(simd, Products::I, channel, panel, [re, im], held),
+                Products::Iquv => self.detect::<4>(simd, Products::Iquv, channel, panel, [re, im], held),
             },
         )
     }
 }
 
 impl<S: Simd, P: Power> Detector<'_, S, P> {
+    /// Takes one beam of one polarisation, with a number for each spectrum. A batch must not also give panels.
+    #[inline(always)]
+    pub fn take_one(&mut self, channel: usize, beam: usize, [re, im]: Complex<&[i32]>) {
+        let at = channel * self.beams.next_multiple_of(width::<S>()) + beam;
+        let unfinished: &mut u64 = &mut cast_slice_mut(self.unfinished)[at];
+        for Sum { spectra, token, starts, ends } in self.sums {
+            let (mut sum, square) =
+                (if *starts { 0 } else { *unfinished }, |x| (i64::from(x) * i64::from(x)) as u64);
+            for (&re, &im) in re[spectra.clone()].iter().zip(&im[spectra.clone()]) {
+                sum = sum.wrapping_add(square(re) + square(im));
+            }
+            match ends {
+                true => self.tokens[[token * self.beams + beam, channel]] = P::from_sum(sum),
+                false => *unfinished = sum,
+            }
+        }
+    }
+
     /// For IQUV the four sums are the power of each polarisation, and half of U and of V.
     #[inline(always)]
     fn detect<const N: usize>(
@@ -138,11 +161,14 @@ impl<S: Simd, P: Power> Detector<'_, S, P> {
         channel: usize,
         panel: usize,
         [re, im]: Complex<&[Wide<S>]>,
+        held: &mut Held<S>,
     ) {
-        let beams = self.beams;
+        // A token's values wait as `[channel][product][beam]` until they can fill cache lines.
+        let (beams, values) = (self.beams, N * width::<S>());
+        let held: &mut [P] = &mut cast_slice_mut(held)[panel * self.sums.len() * TILE_CHANNELS * values..];
         let unfinished: &mut [Powers<S>; N] =
             &mut self.unfinished.as_chunks_mut().0[channel * beams.div_ceil(width::<S>()) + panel];
-        for Sum { spectra, token, starts, ends } in self.sums {
+        for (index, Sum { spectra, token, starts, ends }) in self.sums.iter().enumerate() {
             let mut sums: [Powers<S>; N] = if *starts { Zeroable::zeroed() } else { *unfinished };
             if products == Products::Power {
                 for (re, im) in re[spectra.clone()].iter().zip(&im[spectra.clone()]) {
@@ -168,19 +194,30 @@ impl<S: Simd, P: Power> Detector<'_, S, P> {
                 *unfinished = sums;
                 break;
             }
-            let bytes: &[[u8; 8]] = cast_slice(&sums);
-            for (word, beam) in (panel * width::<S>()..beams.min((panel + 1) * width::<S>())).enumerate() {
-                let (vector, lane) = (word / S::LANES, word % S::LANES);
-                let at = (2 * vector + lane % 2) * S::LANES / 2 + lane / 2;
-                let first = (token * beams + beam) * N;
+            let held = &mut held[index * TILE_CHANNELS * values..][..TILE_CHANNELS * values];
+            let (sums, row): (&[u64], _) = (cast_slice(&sums), &mut held[channel * values..][..values]);
+            for at in 0..width::<S>() {
                 if products != Products::Iquv {
-                    self.tokens[[first, channel]] = P::from_sum(u64::from_le_bytes(bytes[at]));
+                    row[at] = P::from_sum(sums[at]);
                     continue;
                 }
-                let sum = |index: usize| i64::from_le_bytes(bytes[index * width::<S>() + at]);
+                let sum = |index: usize| sums[index * width::<S>() + at].cast_signed();
                 let stokes = [sum(0) + sum(1), sum(0) - sum(1), 2 * sum(2), 2 * sum(3)];
                 for (parameter, sum) in stokes.into_iter().enumerate() {
-                    self.tokens[[first + parameter, channel]] = P::from_signed(sum);
+                    row[parameter * width::<S>() + at] = P::from_signed(sum);
+                }
+            }
+            if channel + 1 < self.tokens.ncols() {
+                continue;
+            }
+            for (word, beam) in (0..width::<S>()).zip(panel * width::<S>()..beams) {
+                let (vector, lane) = (word / S::LANES, word % S::LANES);
+                let at = (2 * vector + lane % 2) * S::LANES / 2 + lane / 2;
+                for product in 0..N {
+                    let row = row_of(&mut self.tokens, (token * beams + beam) * N + product);
+                    for (value, held) in row.iter_mut().zip(held.chunks_exact(values)) {
+                        *value = held[product * width::<S>() + at];
+                    }
                 }
             }
         }

@@ -26,6 +26,7 @@ mod product;
 mod recipe;
 mod scratch;
 mod simd;
+mod small_array;
 mod tiles;
 mod tokenwise;
 mod variant;

@@ -14,6 +14,7 @@ use super::filter_bank::{Corrector, Filter, FilterBank, GROUP, Gains, SpectraSin
 use super::multipliers::Multiplies;
 use super::scratch::Scratch;
 use super::simd::QUAD;
+use super::small_array::SmallArray;
 use super::tiles::{Abandoned, COLUMNS, Sharers, matrix};
 use super::voltages::Voltages;
 use super::weights::{Geometry, Weights};
@@ -112,7 +113,17 @@ impl<S: Multiplies> Pipeline<S> {
         scratch: &mut Scratch<'a>,
     ) -> Option<Beamformer<'a, S, S::Multiplier<'a>>> {
         let rows = Voltages::rows(self.pols, spectra);
-        Some(Beamformer::new(self.simd, self.geometry()?, rows, self.detection.is_none(), scratch))
+        let holds = self.detection.map_or(rows, |it| it.most_sums(spectra) * self.products.count());
+        Some(Beamformer::new(self.simd, self.geometry()?, rows, holds, scratch))
+    }
+
+    fn is_small_array(&self) -> bool {
+        let suits = |beams| SmallArray::<S>::suits(self.antennas, beams);
+        self.pols == 1 && self.detection.is_some() && self.beams.is_some_and(suits)
+    }
+
+    fn small_array<'a>(&self, scratch: &mut Scratch<'a>) -> Option<SmallArray<'a, S>> {
+        self.is_small_array().then(|| SmallArray::new(self.simd, self.antennas, scratch))
     }
 
     fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Appraisal>>> {
@@ -150,10 +161,11 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     fn scratch_bytes(&self, firings: u64) -> usize {
         let phases = [
             Scratch::measure(|scratch| self.filter_bank(scratch)),
+            Scratch::measure(|scratch| self.small_array(scratch)),
             Scratch::measure(|scratch| Voltages::staging(self.pols, self.channels, scratch)),
             Scratch::measure(|scratch| self.beamformer(self.sweep(firings), scratch)),
         ];
-        let shared = Scratch::measure(|scratch| Workspace::new(self, firings, scratch));
+        let shared = Scratch::measure(|scratch| Workspace::new(self, firings, &[], scratch));
         shared.saturating_add(phases.into_iter().fold(0, usize::max))
     }
 
@@ -208,12 +220,12 @@ struct Workspace<'a, S: Multiplies> {
 }
 
 impl<'a, S: Multiplies> Workspace<'a, S> {
-    fn new(pipeline: &Pipeline<S>, firings: u64, scratch: &mut Scratch<'a>) -> Self {
+    fn new(pipeline: &Pipeline<S>, firings: u64, slots: &'a [usize], scratch: &mut Scratch<'a>) -> Self {
         let Pipeline { antennas, pols, channels, corrects, beams, detection, products, .. } = *pipeline;
         let spectra = if corrects || beams.is_some() { pipeline.sweep(firings) } else { 0 };
         let panels = pipeline.geometry().map_or(0, |geometry| geometry.panels);
         Workspace {
-            voltages: Voltages::new(antennas, pols, channels, spectra, scratch),
+            voltages: Voltages::new(antennas, pols, channels, spectra, slots, scratch),
             unfinished: scratch.take(if detection.is_some() {
                 channels * panels * products.count()
             } else {
@@ -237,8 +249,12 @@ impl<S: Multiplies> Built<S> {
         let feeds = self.pipeline.feeds();
         let (Range { start, end }, worker) = (batch.firings, batch.worker);
         let mut scratch = Scratch::new(batch.scratch);
-        let Workspace { mut voltages, unfinished } =
-            Workspace::new(&self.pipeline, end - start, &mut scratch);
+        let Workspace { mut voltages, unfinished } = Workspace::new(
+            &self.pipeline,
+            end - start,
+            self.filter.as_ref().map_or(&[], Filter::slots),
+            &mut scratch,
+        );
         let cores = self.pipeline.cores(end - start, |seconds| worker.cores_for(seconds));
         let sharers = &mut Sharers { worker, cores, scratch: scratch.rest() };
         let (window, output) = (&batch.reads[0], &mut *batch.writes[0]);
@@ -341,7 +357,19 @@ impl<S: Multiplies> Built<S> {
         let bands = tokens.axis_chunks_iter_mut(COLUMNS, TILE_CHANNELS).zip(unfinished);
         let products = self.pipeline.products;
         let sinks = bands.map(|(tokens, unfinished)| Detector { beams, products, sums, unfinished, tokens });
-        self.beamform(voltages, sums.iter().map(Sum::spectra).sum(), sinks, sharers)
+        let spectra = sums.iter().map(Sum::spectra).sum();
+        if !self.pipeline.is_small_array() {
+            return self.beamform(voltages, spectra, sinks, sharers);
+        }
+        sharers.share(sinks.enumerate(), |sinks, scratch, poll| {
+            let parts = self.pipeline.small_array(scratch).zip(self.weights.as_ref());
+            let (mut array, weights) = parts.expect("this pipeline forms beams");
+            for (tile, mut detector) in sinks {
+                poll.check()?;
+                array.run(weights, voltages, spectra, tile, &mut detector);
+            }
+            Ok(())
+        })
     }
 
     /// The second phase, with a sink for each tile of channels.

@@ -33,7 +33,9 @@ pub struct Voltages<'a> {
     antennas: usize,
     pols: usize,
     channels: usize,
-    /// `[run][quad][pol][channel]`, with a spare channel so that one channel's records spread over cache sets.
+    /// Each channel's slot, so that the filter bank can write in its own order. If empty, it is the channel.
+    slots: &'a [usize],
+    /// `[run][quad][pol][slot]`, with a spare slot so that one channel's records spread over cache sets.
     records: &'a mut [Record],
 }
 
@@ -43,10 +45,11 @@ impl<'a> Voltages<'a> {
         pols: usize,
         channels: usize,
         spectra: usize,
+        slots: &'a [usize],
         scratch: &mut Scratch<'a>,
     ) -> Self {
         let records = spectra.div_ceil(RUN) * antennas.div_ceil(QUAD) * pols * (channels + 1);
-        Voltages { antennas, pols, channels, records: scratch.take(records) }
+        Voltages { antennas, pols, channels, slots, records: scratch.take(records) }
     }
 
     /// What each core needs to [`Voltages::read`]: one run of one quad, as `[spectrum][antenna][pol][channel]`.
@@ -59,7 +62,23 @@ impl<'a> Voltages<'a> {
         self.antennas.div_ceil(QUAD)
     }
 
-    /// Where the first channel is.
+    #[inline(always)]
+    pub fn channels(&self) -> usize {
+        self.channels
+    }
+
+    #[inline(always)]
+    fn slot(&self, channel: usize) -> usize {
+        self.slots.get(channel).copied().unwrap_or(channel)
+    }
+
+    /// Of the first polarisation.
+    #[inline(always)]
+    pub fn record(&self, run: usize, quad: usize, channel: usize) -> &Record {
+        &self.records[self.start(run, quad, 0) + self.slot(channel)]
+    }
+
+    /// Where the first slot is.
     #[inline(always)]
     fn start(&self, run: usize, quad: usize, pol: usize) -> usize {
         ((run * self.quads() + quad) * self.pols + pol) * (self.channels + 1)
@@ -89,7 +108,8 @@ impl<'a> Voltages<'a> {
                 for (part, columns) in [&mut *re, &mut *im].into_iter().enumerate() {
                     for (index, columns) in columns.chunks_mut(quads).enumerate() {
                         let (tile, pol) = (index >> (self.pols - 1), index & (self.pols - 1));
-                        let records = &self.records[self.start(tile * TILE / RUN, 0, pol) + channel..];
+                        let records =
+                            &self.records[self.start(tile * TILE / RUN, 0, pol) + self.slot(channel)..];
                         let stored =
                             &cast_slice::<_, Column>(records)[part * RUN / TILE + tile % (RUN / TILE)..];
                         let (stored, whole) = (&stored[..=(used - 1) * stride], used / together * together);
@@ -100,8 +120,8 @@ impl<'a> Voltages<'a> {
                                 simd.load_segments(first.cast(), stride * size_of::<Column>())
                             };
                         }
-                        for quad in whole..quads {
-                            columns[quad] = stored.get(quad * stride).copied().unwrap_or_default();
+                        for (quad, column) in (whole..).zip(&mut columns[whole..]) {
+                            *column = stored.get(quad * stride).copied().unwrap_or_default();
                         }
                     }
                 }
@@ -113,7 +133,12 @@ impl<'a> Voltages<'a> {
     pub fn prefetch(&self, tiles: usize, channel: usize, prefetch: &mut Prefetch) {
         let (bytes, runs) = (size_of::<Record>(), (tiles / self.pols * TILE).div_ceil(RUN));
         let count = runs * self.quads() * self.pols;
-        prefetch.strided(&raw const self.records[channel], bytes, (self.channels + 1) * bytes, count);
+        prefetch.strided(
+            &raw const self.records[self.slot(channel)],
+            bytes,
+            (self.channels + 1) * bytes,
+            count,
+        );
     }
 
     /// A row for each run of spectra. Each polarisation of each quad has a band of it.
@@ -164,7 +189,7 @@ impl<'a> Voltages<'a> {
         })
     }
 
-    /// Writes the first spectra as `correct`'s own tokens, as many as fit.
+    /// Writes a filter bank's first spectra as `correct`'s own tokens, as many as fit.
     pub fn write(&self, tokens: &mut [Complex<u8>], sharers: &mut Sharers) -> Result<(), Abandoned> {
         let tiles = tokens.chunks_mut(TILE * self.antennas * self.pols * self.channels).enumerate();
         sharers.share(tiles, |tiles, _, poll| {
@@ -180,12 +205,16 @@ impl<'a> Voltages<'a> {
         let Voltages { antennas, pols, channels, .. } = *self;
         for (quad, pol) in (0..self.quads() * pols).map(|at| (at / pols, at % pols)) {
             let records = &self.records[self.start(tile * TILE / RUN, quad, pol)..][..channels];
-            for (stretch, records) in records.chunks(STRETCH).enumerate() {
-                for (spectrum, token) in (tile * TILE..).zip(tokens.chunks_mut(antennas * pols * channels)) {
+            for (stretch, slots) in self.slots.chunks(STRETCH).enumerate() {
+                let mut columns = [[Column::default(); 2]; STRETCH];
+                for (columns, &slot) in columns.iter_mut().zip(slots) {
+                    *columns = records[slot].each_ref().map(|line| line.0[tile % (RUN / TILE)]);
+                }
+                for (spectrum, token) in tokens.chunks_mut(antennas * pols * channels).enumerate() {
                     for antenna in quad * QUAD..antennas.min((quad + 1) * QUAD) {
                         let voltages = &mut token[(antenna * pols + pol) * channels + stretch * STRETCH..];
-                        let byte = spectrum % RUN * QUAD + antenna % QUAD;
-                        for (voltage, [re, im]) in voltages.iter_mut().zip(records) {
+                        let byte = spectrum * QUAD + antenna % QUAD;
+                        for (voltage, [re, im]) in voltages.iter_mut().zip(&columns) {
                             *voltage = [bytes_of(re)[byte], bytes_of(im)[byte]];
                         }
                     }

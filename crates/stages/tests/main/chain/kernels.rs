@@ -106,7 +106,7 @@ fn powers_beyond_64_bits_are_left_to_detect() {
 #[test]
 fn an_abandoned_batch_stops_at_once() {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    let sizes = Sizes { antennas: 40, channels: 16, taps: 2, beams: 3, integrate: 2 };
+    let sizes = Sizes { antennas: 70, channels: 16, taps: 2, beams: 3, integrate: 2 };
     for stages in STRETCHES {
         let case = Case::new(sizes, stages, 0..40, [Level::Usual; 2], true, rng);
         let polls = AtomicUsize::new(0);

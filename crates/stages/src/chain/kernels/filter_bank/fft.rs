@@ -9,12 +9,15 @@ use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use super::Points;
 use crate::chain::Complex;
 use crate::chain::channelize::{Channelize, reversed};
-use crate::chain::kernels::prefetch::Prefetch;
+use crate::chain::kernels::prefetch::{Prefetch, draw_near};
 use crate::chain::kernels::simd::Simd;
 use crate::chain::kernels::voltages::RUN;
 
-/// How far apart the vectors of the input are. A spare one after each run spreads them over cache sets.
-pub const INPUT_STRIDE: usize = RUN + 1;
+/// One vector of the input for each spectrum of a run. A spare one spreads a spectrum's vectors over cache sets.
+pub type Inputs<S> = [Points<S>; RUN + 1];
+
+/// From this many channels on, a run's input has left the core's caches by the time that it is read.
+const MANY_CHANNELS: usize = 4096;
 
 /// In one pass. Their points overflow 16 registers, but that costs less than another pass.
 const MOST_ROUNDS: u32 = 3;
@@ -55,6 +58,7 @@ pub struct Fft<S: Simd> {
     lane_twiddles: Vec<Points<S>>,
     channels: Vec<Option<u32>>,
     places: Vec<usize>,
+    slots: Vec<usize>,
     /// For real samples: each lane's factor, and the place of the opposite frequency.
     untangling: Vec<Points<S>>,
     opposites: Vec<usize>,
@@ -86,7 +90,7 @@ impl<S: Simd> Fft<S> {
             Pass { len, half, twiddles: (0..half * len).map(entry).collect() }
         };
 
-        let longest = if S::MANY_REGISTERS { 8 } else { 4 };
+        let longest = if S::MANY_REGISTERS || std::env::var_os("K8").is_some() { 8 } else { 4 };
         let last =
             if vectors >= 4 * longest { pass(longest, vectors / longest) } else { pass(2, vectors / 2) };
         let next = |half: usize| {
@@ -129,10 +133,12 @@ impl<S: Simd> Fft<S> {
             untangling
                 .extend(order.chunks(S::LANES).map(|it| by_lane::<S>(|lane| with.untangling[it[lane]])));
         }
+        let mut slots = vec![0; channels];
+        order.iter().flatten().enumerate().for_each(|(slot, &channel)| slots[channel as usize] = slot);
         let blocks = vectors / first.len;
         Fft {
             simd,
-            starts: (0..blocks).map(|block| reversed(block, blocks) * INPUT_STRIDE).collect(),
+            starts: (0..blocks).map(|block| reversed(block, blocks)).collect(),
             first,
             middle,
             last,
@@ -140,6 +146,7 @@ impl<S: Simd> Fft<S> {
             lane_twiddles,
             channels: order,
             places,
+            slots,
             untangling,
             opposites,
         }
@@ -155,17 +162,29 @@ impl<S: Simd> Fft<S> {
         &self.places
     }
 
-    /// How often a transform lets a prefetch make a burst.
-    pub fn bursts(&self) -> usize {
-        self.starts.len() + self.last.half
+    /// Each channel's rank among the lanes that are used.
+    pub fn slots(&self) -> &[usize] {
+        &self.slots
     }
 
-    pub fn transform(&self, input: &[Points<S>], points: &mut [Points<S>], prefetch: &mut Prefetch) {
+    /// How often a transform lets a prefetch make a burst.
+    pub fn bursts(&self) -> usize {
+        self.last.half
+    }
+
+    /// Fills `points` with spectra of a run, from number `first` on.
+    pub fn transform(
+        &self,
+        input: &[Inputs<S>],
+        first: usize,
+        points: &mut [Points<S>],
+        prefetch: &mut [Prefetch; 2],
+    ) {
         match self.first.len {
-            1 => self.first_pass::<1>(input, points, prefetch),
-            2 => self.first_pass::<2>(input, points, prefetch),
-            4 => self.first_pass::<4>(input, points, prefetch),
-            _ => self.first_pass::<8>(input, points, prefetch),
+            1 => self.first_pass::<1>(input, first, points),
+            2 => self.first_pass::<2>(input, first, points),
+            4 => self.first_pass::<4>(input, first, points),
+            _ => self.first_pass::<8>(input, first, points),
         }
         for pass in &self.middle {
             match pass.len {
@@ -176,30 +195,36 @@ impl<S: Simd> Fft<S> {
         }
         match self.last.len {
             2 => self.last_pass::<2>(points, prefetch),
-            _ if S::MANY_REGISTERS => self.last_pass::<8>(points, prefetch),
+            8 => self.last_pass::<8>(points, prefetch),
             _ => self.last_pass::<4>(points, prefetch),
         }
     }
 
-    fn first_pass<const N: usize>(
-        &self,
-        input: &[Points<S>],
-        points: &mut [Points<S>],
-        prefetch: &mut Prefetch,
-    ) {
-        let (simd, starts) = (self.simd, &self.starts[..]);
+    fn first_pass<const N: usize>(&self, input: &[Inputs<S>], first: usize, points: &mut [Points<S>]) {
+        let (simd, starts, is_far) = (self.simd, &self.starts[..], self.places.len() >= MANY_CHANNELS);
+        let (mut blocks, twiddles) = (points.as_chunks_mut::<N>().0, &self.first.twiddles.as_chunks().0[0]);
         simd.enter(
             #[inline(always)]
             move || {
-                let stride = starts.len() * INPUT_STRIDE;
-                for (block, &start) in points.as_chunks_mut::<N>().0.iter_mut().zip(starts) {
-                    prefetch.burst();
-                    let mut x = [[simd.splat(0.0); 2]; N];
-                    for (index, x) in x.iter_mut().enumerate() {
-                        *x = input[start + reversed(index, N) * stride];
+                let mut rows = [input; N];
+                for (index, row) in rows.iter_mut().enumerate() {
+                    *row = &input[reversed(index, N) * starts.len()..][..starts.len()];
+                }
+                for spectrum in first..RUN {
+                    let Some(blocks) = blocks.split_off_mut(..starts.len()) else { break };
+                    for (index, (block, &start)) in blocks.iter_mut().zip(starts).enumerate() {
+                        if is_far && let Some(&later) = starts.get(index + 2) {
+                            for row in rows {
+                                draw_near(&row[later][spectrum]);
+                            }
+                        }
+                        let mut x = [[simd.splat(0.0); 2]; N];
+                        for (x, row) in x.iter_mut().zip(&rows) {
+                            *x = row[start][spectrum];
+                        }
+                        rounds::<S, N, true>(simd, &mut x, twiddles);
+                        *block = x;
                     }
-                    rounds::<S, N, true>(simd, &mut x, &self.first.twiddles.as_chunks().0[0]);
-                    *block = x;
                 }
             },
         )
@@ -222,25 +247,31 @@ impl<S: Simd> Fft<S> {
         )
     }
 
-    fn last_pass<const N: usize>(&self, points: &mut [Points<S>], prefetch: &mut Prefetch) {
+    fn last_pass<const N: usize>(&self, points: &mut [Points<S>], prefetch: &mut [Prefetch; 2]) {
         let (simd, half, twiddles) = (self.simd, self.last.half, self.last.twiddles.as_chunks::<N>().0);
         simd.enter(
             #[inline(always)]
             move || {
-                let (mut rows, kinds) = (rows::<_, N>(points, half), &self.last_rounds[..=Self::LANE_ROUNDS]);
-                let lane_twiddles = self.lane_twiddles.chunks_exact(Self::LANE_ROUNDS * N / 2);
-                for ((offset, twiddles), lane_twiddles) in (0..half).zip(twiddles).zip(lane_twiddles) {
-                    prefetch.burst();
-                    let mut x = column(&rows, offset);
-                    match &mut x[..] {
-                        [a, b] => [*a, *b] = butterfly(simd, kinds[0], [*a, *b], splat(simd, twiddles[1])),
-                        _ => rounds::<S, N, false>(simd, &mut x, twiddles),
+                for points in points.chunks_mut(N * half) {
+                    let (mut rows, kinds) =
+                        (rows::<_, N>(points, half), &self.last_rounds[..=Self::LANE_ROUNDS]);
+                    let lane_twiddles = self.lane_twiddles.chunks_exact(Self::LANE_ROUNDS * N / 2);
+                    for ((offset, twiddles), lane_twiddles) in (0..half).zip(twiddles).zip(lane_twiddles) {
+                        prefetch[0].burst();
+                        prefetch[1].burst();
+                        let mut x = column(&rows, offset);
+                        match &mut x[..] {
+                            [a, b] => {
+                                [*a, *b] = butterfly(simd, kinds[0], [*a, *b], splat(simd, twiddles[1]))
+                            }
+                            _ => rounds::<S, N, false>(simd, &mut x, twiddles),
+                        }
+                        lane_round::<S, N, 0>(simd, &mut x, kinds, lane_twiddles);
+                        lane_round::<S, N, 1>(simd, &mut x, kinds, lane_twiddles);
+                        lane_round::<S, N, 2>(simd, &mut x, kinds, lane_twiddles);
+                        lane_round::<S, N, 3>(simd, &mut x, kinds, lane_twiddles);
+                        set_column(&mut rows, offset, &x);
                     }
-                    lane_round::<S, N, 0>(simd, &mut x, kinds, lane_twiddles);
-                    lane_round::<S, N, 1>(simd, &mut x, kinds, lane_twiddles);
-                    lane_round::<S, N, 2>(simd, &mut x, kinds, lane_twiddles);
-                    lane_round::<S, N, 3>(simd, &mut x, kinds, lane_twiddles);
-                    set_column(&mut rows, offset, &x);
                 }
             },
         )

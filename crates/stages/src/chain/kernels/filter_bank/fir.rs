@@ -6,10 +6,11 @@
 use bytemuck::{Zeroable, cast, cast_slice, cast_slice_mut};
 
 use super::Points;
-use super::fft::{INPUT_STRIDE, vectors};
+use super::fft::{Inputs, vectors};
 use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
 use crate::chain::encoding::Encoding;
+use crate::chain::kernels::prefetch::draw_in;
 use crate::chain::kernels::scratch::Scratch;
 use crate::chain::kernels::simd::Simd;
 use crate::chain::kernels::voltages::RUN;
@@ -43,8 +44,7 @@ pub struct Fir<'a, S: Simd> {
     encoding: Encoding,
     /// One block as `[vector][row]`. A row is the samples that one spectrum pops.
     decoded: &'a mut [Points<S>],
-    /// `[vector][spectrum]`.
-    filtered: &'a mut [[Points<S>; INPUT_STRIDE]],
+    filtered: &'a mut [Inputs<S>],
 }
 
 impl<'a, S: Simd> Fir<'a, S> {
@@ -54,9 +54,9 @@ impl<'a, S: Simd> Fir<'a, S> {
         Fir { simd, channels, taps, encoding, decoded, filtered: scratch.take(vectors::<S>(channels)) }
     }
 
-    /// The FFT's input for one spectrum of the last run.
-    pub fn output(&self, spectrum: usize) -> &[Points<S>] {
-        &self.filtered.as_flattened()[spectrum..]
+    /// Of the last run.
+    pub fn output(&self) -> &[Inputs<S>] {
+        self.filtered
     }
 
     /// Filters the first `spectra` of a feed's samples.
@@ -98,6 +98,7 @@ fn decode<'r, S: Simd, const BYTES: usize>(
     height: usize,
 ) {
     for (row, bytes) in rows.enumerate() {
+        draw_in(bytes.as_ptr().wrapping_add(3 * BLOCK * BYTES));
         let bytes: &[S::Bytes] = cast_slice(&bytes[..BLOCK * BYTES]);
         for (vector, x) in bytes.chunks_exact(BYTES).enumerate() {
             decoded[vector * height + row] = match BYTES {

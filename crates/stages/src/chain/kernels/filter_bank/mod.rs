@@ -30,8 +30,14 @@ use samples::Group;
 pub use sinks::{Corrector, Gains, SpectraSink, SpectraWriter};
 use tracker::{Tracker, Tracking};
 
-/// The feeds that a core takes at a time: as many as a strip of a packed block has, so that none is unpacked twice.
-pub const GROUP: usize = 16;
+/// The feeds that a core takes at a time. They fill a cache line of a plain token, or two strips of a packed block.
+pub const GROUP: usize = 32;
+
+/// The series of a bundle leave the core's caches if they are larger than this.
+const NEAR_BYTES: usize = 256 << 10;
+
+/// Small FFTs are done together, up to this many points, since one alone would keep waiting for its own results.
+const POINTS_TOGETHER: usize = 1024;
 
 /// As many points of one spectrum as a vector has lanes.
 type Points<S> = Complex<<S as Simd>::Floats>;
@@ -64,6 +70,11 @@ impl<S: Simd> Filter<S> {
         }
     }
 
+    /// Where a [`Corrector`] puts each channel.
+    pub fn slots(&self) -> &[usize] {
+        self.fft.slots()
+    }
+
     pub fn delays(&self) -> Option<&DelayModel> {
         self.tracking.as_ref().map(Tracking::model)
     }
@@ -82,7 +93,7 @@ pub struct FilterBank<'a, S: Simd> {
     /// Where packed samples are unpacked, a page at a time.
     unpacked: &'a mut [u8],
     fir: Fir<'a, S>,
-    /// A spectrum, and room for another while real samples are untangled.
+    /// The spectra that are transformed together, and room for as many while real samples are untangled.
     spectra: [&'a mut [Points<S>]; 2],
     tracker: Option<Tracker<'a, S>>,
 }
@@ -94,7 +105,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         let lines = |tokens: usize| (tokens * encoding.bytes() + fir::OVERREACH).div_ceil(CACHE_LINE);
         // An odd number of lines spreads the feeds over cache sets.
         let pitch = (lines(RUN * op.pop() + shared) | 1) * CACHE_LINE;
-        let vectors = fft::vectors::<S>(channels);
+        let vectors = fft::vectors::<S>(channels) * (POINTS_TOGETHER / channels).clamp(1, RUN);
         FilterBank {
             simd,
             feeds,
@@ -138,7 +149,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         };
 
         // Bundles take turns in the same series, which then stay in the cache. A lone one keeps its samples in place.
-        let (bundles, mut prefetch) = (samples.bundles(), Prefetch::default());
+        let (bundles, mut prefetch) = (samples.bundles(), <[Prefetch; 2]>::default());
         let kept_by = |member: usize| {
             let start = if bundles.len() == 1 {
                 member * pitch
@@ -152,7 +163,8 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             let ((run, bundle), (next_run, next_bundle)) = (turn(index), turn(index + 1));
             let of_run = first_of(run)..first_of(run + 1).min(spectra.end);
             let count = (of_run.end - of_run.start) as usize;
-            prefetch.plan(bundle.len() * count * filter.fft.bursts(), |prefetch| {
+            let is_far = bundle.len() * pitch > NEAR_BYTES && std::env::var_os("KS").is_none();
+            prefetch[0].plan(bundle.len() * count * filter.fft.bursts(), |prefetch| {
                 samples.prefetch(next_bundle, &new_in(next_run), prefetch);
                 if next_run > 0 && bundles.len() > 1 {
                     prefetch
@@ -171,6 +183,11 @@ impl<'a, S: Simd> FilterBank<'a, S> {
                     let left = start + RUN * pop * bytes;
                     self.series.copy_within(left..left + shared * bytes, kept_by(member).start);
                 }
+                prefetch[1].plan(count * filter.fft.bursts(), |prefetch| {
+                    if is_far && member + 1 < bundle.end {
+                        prefetch.all(&self.series[start + pitch..][..pitch]);
+                    }
+                });
                 if let Some((tracker, tracking)) = self.tracker.as_mut().zip(filter.tracking.as_ref()) {
                     tracker.prepare(tracking, feeds.start + member, of_run.clone(), offsets[member]);
                 }
@@ -193,19 +210,23 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         feed: usize,
         spectra: Range<usize>,
         sink: &mut dyn SpectraSink<S>,
-        prefetch: &mut Prefetch,
+        prefetch: &mut [Prefetch; 2],
     ) {
-        let [points, spare] = &mut self.spectra;
-        for (index, spectrum) in spectra.enumerate() {
-            filter.fft.transform(self.fir.output(index), points, prefetch);
+        let (vectors, input) = (self.fir.output().len(), self.fir.output());
+        for first in (0..spectra.len()).step_by(self.spectra[0].len() / vectors) {
+            let len = self.spectra[0].len().min((spectra.len() - first) * vectors);
+            let [points, spare] = &mut self.spectra;
+            filter.fft.transform(input, first, &mut points[..len], prefetch);
             if self.encoding.is_real() {
-                filter.fft.untangle(points, spare);
+                let pairs = points[..len].chunks(vectors).zip(spare.chunks_mut(vectors));
+                pairs.for_each(|(points, spectrum)| filter.fft.untangle(points, spectrum));
                 std::mem::swap(points, spare);
             }
             if let Some((tracker, tracking)) = self.tracker.as_mut().zip(filter.tracking.as_ref()) {
-                tracker.rotate(tracking, index, points);
+                let all = (first..).zip(points[..len].chunks_mut(vectors));
+                all.for_each(|(index, spectrum)| tracker.rotate(tracking, index, spectrum));
             }
-            sink.take(feed, spectrum, points);
+            sink.take(feed, spectra.start + first, &points[..len]);
         }
     }
 }

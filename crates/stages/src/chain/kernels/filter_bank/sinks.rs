@@ -14,8 +14,8 @@ use crate::chain::kernels::tiles::{Band, row_of};
 use crate::chain::kernels::voltages::{RUN, Record};
 
 pub trait SpectraSink<S: Simd> {
-    /// Takes a spectrum, counting from the sweep's first. Each feed of the group gives a run of them in turn.
-    fn take(&mut self, feed: usize, spectrum: usize, points: &[Points<S>]);
+    /// Takes spectra of one run, counting `first` from the sweep's. Each feed of the group gives that run in turn.
+    fn take(&mut self, feed: usize, first: usize, points: &[Points<S>]);
 
     /// Follows the last spectrum that a feed has in a run.
     fn end_run(&mut self, _feed: usize, _run: usize) {}
@@ -29,11 +29,13 @@ pub struct SpectraWriter<'a, S: Simd> {
 }
 
 impl<S: Simd> SpectraSink<S> for SpectraWriter<'_, S> {
-    fn take(&mut self, feed: usize, spectrum: usize, points: &[Points<S>]) {
-        let (floats, token): (&[f32], _) = (cast_slice(points), row_of(&mut self.tokens, spectrum));
+    fn take(&mut self, feed: usize, first: usize, points: &[Points<S>]) {
         let places = self.filter.fft.places();
-        for (value, &place) in token[feed % GROUP * places.len()..].iter_mut().zip(places) {
-            *value = [floats[place], floats[place + S::LANES]];
+        for (spectrum, points) in (first..).zip(points.chunks(vectors::<S>(places.len()))) {
+            let (floats, token): (&[f32], _) = (cast_slice(points), row_of(&mut self.tokens, spectrum));
+            for (value, &place) in token[feed % GROUP * places.len()..].iter_mut().zip(places) {
+                *value = [floats[place], floats[place + S::LANES]];
+            }
         }
     }
 }
@@ -96,25 +98,33 @@ impl<'a, S: Simd> Corrector<'a, S> {
 }
 
 impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
-    fn take(&mut self, feed: usize, spectrum: usize, points: &[Points<S>]) {
-        let (simd, wild, len) = (self.simd, self.gains.wild, points.len());
+    fn take(&mut self, feed: usize, first: usize, points: &[Points<S>]) {
+        let (simd, wild, len) = (self.simd, self.gains.wild, vectors::<S>(self.channels));
         let gains = &cast_slice::<u8, Points<S>>(&self.gains.vectors)[feed * len..][..len];
-        let row = (feed & (QUAD * self.pols - 1)) * RUN + spectrum % RUN;
-        let voltages = &mut self.waiting[row * Self::pitch(self.channels)..];
-        // Each spectrum of a run fetches its share of the next feed's gains.
-        let ahead =
-            gains.as_ptr_range().end.cast::<u8>().wrapping_add(spectrum % RUN * size_of_val(gains) / RUN);
+        let (first, pitch) = (first % RUN, Self::pitch(self.channels));
+        let rows = &mut self.waiting[(feed & (QUAD * self.pols - 1)) * RUN * pitch..];
         simd.enter(
             #[inline(always)]
             move || {
-                let pairs = points.as_chunks::<2>().0.iter().zip(gains.as_chunks::<2>().0);
-                for (index, (voltages, (x, gains))) in voltages.iter_mut().zip(pairs).enumerate() {
-                    draw_in(ahead.wrapping_add(index * size_of_val(gains) / RUN));
-                    let ([a, b], [c, d]) = (product(simd, x[0], gains[0]), product(simd, x[1], gains[1]));
-                    *voltages = match wild {
-                        true => simd.quantize([simd.limit(a), simd.limit(b), simd.limit(c), simd.limit(d)]),
-                        false => simd.quantize([a, b, c, d]),
-                    };
+                for (spectrum, points) in (first..).zip(points.chunks(len)) {
+                    // Each spectrum of a run fetches its share of the next feed's gains.
+                    let ahead = gains
+                        .as_ptr_range()
+                        .end
+                        .cast::<u8>()
+                        .wrapping_add(spectrum * size_of_val(gains) / RUN);
+                    let voltages = &mut rows[spectrum * pitch..];
+                    let pairs = points.as_chunks::<2>().0.iter().zip(gains.as_chunks::<2>().0);
+                    for (index, (voltages, (x, gains))) in voltages.iter_mut().zip(pairs).enumerate() {
+                        draw_in(ahead.wrapping_add(index * size_of_val(gains) / RUN));
+                        let ([a, b], [c, d]) = (product(simd, x[0], gains[0]), product(simd, x[1], gains[1]));
+                        *voltages = match wild {
+                            true => {
+                                simd.quantize([simd.limit(a), simd.limit(b), simd.limit(c), simd.limit(d)])
+                            }
+                            false => simd.quantize([a, b, c, d]),
+                        };
+                    }
                 }
             },
         );
@@ -127,7 +137,7 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
         }
         let (pitch, pol) = (Self::pitch(channels), feed % pols);
         let first = (feed % GROUP / (QUAD * pols) * pols + pol) * (channels + 1);
-        let (waiting, records) =
+        let (waiting, mut records) =
             (&self.waiting[pol * RUN * pitch..], &mut row_of(&mut self.records, run)[first..]);
         simd.enter(
             #[inline(always)]
@@ -142,10 +152,8 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
                             quads[spectrum] = cast(*words);
                         }
                     }
-                    for (parts, order) in quads.iter().zip(order.chunks_exact(S::LANES)) {
-                        for (part, spectra) in parts.iter().enumerate() {
-                            store(simd, transposed(simd, *spectra), order, part, records);
-                        }
+                    for ([re, im], order) in quads.iter().zip(order.chunks_exact(S::LANES)) {
+                        store(simd, &[transposed(simd, *re), transposed(simd, *im)], order, &mut records);
                     }
                 }
             },
@@ -159,20 +167,18 @@ impl<S: Simd> Drop for Corrector<'_, S> {
     }
 }
 
-/// Fills one part of the record of each of a vector's channels.
+/// Fills the next record for each of a vector's lanes that has a channel.
 #[inline(always)]
 fn store<S: Simd>(
     simd: S,
-    squares: [S::Floats; RUN],
+    parts: &Complex<[S::Floats; RUN]>,
     order: &[Option<u32>],
-    part: usize,
-    records: &mut [Record],
+    records: &mut &mut [Record],
 ) {
-    for (lane, &channel) in order[..S::LANES].iter().enumerate() {
-        let Some(channel) = channel else { continue };
-        let line: &mut [S::Words] = cast_slice_mut(&mut records[channel as usize][part..=part]);
-        for (square, words) in line.iter_mut().enumerate() {
-            simd.stream(words, cast(squares[square * S::LANES + lane]));
+    for (lane, channel) in order[..S::LANES].iter().enumerate() {
+        let Some(record) = channel.and_then(|_| records.split_off_first_mut()) else { continue };
+        for (index, words) in cast_slice_mut::<_, S::Words>(record).iter_mut().enumerate() {
+            simd.stream(words, cast(parts.as_flattened()[index * S::LANES + lane]));
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use bytemuck::{Zeroable, bytes_of};
 
+use crate::chain::kernels::prefetch::draw_in;
+use crate::chain::kernels::scratch::CACHE_LINE;
 use crate::chain::kernels::simd::{SEGMENT, Simd};
 
 /// Tokens are read a segment at a time. The last few go one by one, unless this many bytes follow them.
@@ -38,6 +40,11 @@ fn in_squares<S: Simd, const N: usize, const KEPT: usize>(
             let (bytes, step, mut done) = (SEGMENT / N, size_of::<S::Words>() / SEGMENT * N, 0);
             let reach = stride.saturating_mul(step - 1).saturating_add(SEGMENT);
             while done + step <= tokens && done * stride + (feeds - 1) * bytes + reach <= from.len() {
+                if stride >= CACHE_LINE {
+                    for token in done + 2 * step..done + 3 * step {
+                        draw_in(from.as_ptr().wrapping_add(token * stride));
+                    }
+                }
                 for first in (0..feeds).step_by(KEPT) {
                     let (square, mut x) =
                         (&from[done * stride + first * bytes..][..reach], [Zeroable::zeroed(); N]);

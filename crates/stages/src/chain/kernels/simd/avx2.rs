@@ -59,6 +59,7 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
         neg_mul_add(a: __m256, b: __m256, c: __m256) -> __m256 = _mm256_fnmadd_ps;
         splat_word(word: i32) -> __m256i = _mm256_set1_epi32;
         add_words(a: __m256i, b: __m256i) -> __m256i = _mm256_add_epi32;
+        add_halves(a: __m256i, b: __m256i) -> __m256i = _mm256_add_epi16;
         sub_words(a: __m256i, b: __m256i) -> __m256i = _mm256_sub_epi32;
         xor(a: __m256i, b: __m256i) -> __m256i = _mm256_xor_si256;
         and(a: __m256i, b: __m256i) -> __m256i = _mm256_and_si256;
@@ -195,6 +196,21 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
                 _mm256_add_epi64(sums[1], _mm256_mul_epi32(odd_a, odd_b)),
             ]
         }
+    }
+
+    #[inline(always)]
+    fn settle(self, words: __m256i) -> __m256i {
+        #[inline]
+        #[target_feature(enable = "avx2")]
+        fn opaque(mut words: __m256i) -> __m256i {
+            // SAFETY: there is no instruction.
+            unsafe {
+                std::arch::asm!("/* {} */", inout(ymm_reg) words, options(nomem, nostack, preserves_flags))
+            };
+            words
+        }
+        // SAFETY: as above.
+        unsafe { opaque(words) }
     }
 
     #[inline(always)]

@@ -52,6 +52,7 @@ impl Simd for Avx512 {
         neg_mul_add(a: __m512, b: __m512, c: __m512) -> __m512 = _mm512_fnmadd_ps;
         splat_word(word: i32) -> __m512i = _mm512_set1_epi32;
         add_words(a: __m512i, b: __m512i) -> __m512i = _mm512_add_epi32;
+        add_halves(a: __m512i, b: __m512i) -> __m512i = _mm512_add_epi16;
         sub_words(a: __m512i, b: __m512i) -> __m512i = _mm512_sub_epi32;
         xor(a: __m512i, b: __m512i) -> __m512i = _mm512_xor_si512;
         dot(sums: __m512i, v: __m512i, w: __m512i) -> __m512i = _mm512_dpbusd_epi32;

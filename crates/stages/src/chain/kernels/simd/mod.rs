@@ -77,6 +77,8 @@ pub trait Simd: Copy + Send + Sync + 'static {
     fn splat_word(self, word: i32) -> Self::Words;
     /// Wraps, as do all operations on words.
     fn add_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    /// Adds the 16-bit halves of words apart.
+    fn add_halves(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn sub_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn xor(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn and(self, a: Self::Words, b: Self::Words) -> Self::Words;
@@ -109,6 +111,12 @@ pub trait Simd: Copy + Send + Sync + 'static {
     /// All of them must be readable.
     #[allow(unsafe_code)]
     unsafe fn load_segments(self, first: *const u8, stride: usize) -> Self::Words;
+
+    /// Returns `words`. The compiler cannot see that, and so cannot regroup sums until they overflow the registers.
+    #[inline(always)]
+    fn settle(self, words: Self::Words) -> Self::Words {
+        words
+    }
 
     /// Stores past the caches, where it can. [`Simd::end_streaming`] must come before any other use of `to`.
     fn stream(self, to: &mut Self::Words, words: Self::Words) {

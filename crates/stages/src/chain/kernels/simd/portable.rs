@@ -131,6 +131,11 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn add_halves(self, a: Words, b: Words) -> Words {
+        cast(cast::<_, i16x8>(a) + cast::<_, i16x8>(b))
+    }
+
+    #[inline(always)]
     fn sub_words(self, a: Words, b: Words) -> Words {
         a - b
     }
