@@ -214,7 +214,7 @@ impl<'a> Voltages<'a> {
                     for antenna in quad * QUAD..antennas.min((quad + 1) * QUAD) {
                         let voltages = &mut token[(antenna * pols + pol) * channels + stretch * STRETCH..];
                         let byte = spectrum * QUAD + antenna % QUAD;
-                        for (voltage, [re, im]) in voltages.iter_mut().zip(&columns) {
+                        for (voltage, [re, im]) in voltages.iter_mut().zip(&columns[..slots.len()]) {
                             *voltage = [bytes_of(re)[byte], bytes_of(im)[byte]];
                         }
                     }

@@ -90,9 +90,7 @@ impl<S: Simd> Fft<S> {
             Pass { len, half, twiddles: (0..half * len).map(entry).collect() }
         };
 
-        let longest = if S::MANY_REGISTERS || std::env::var_os("K8").is_some() { 8 } else { 4 };
-        let last =
-            if vectors >= 4 * longest { pass(longest, vectors / longest) } else { pass(2, vectors / 2) };
+        let last = if vectors >= 32 { pass(8, vectors / 8) } else { pass(2, vectors / 2) };
         let next = |half: usize| {
             let rounds = (last.half / half).ilog2();
             pass(1 << rounds.div_ceil(rounds.div_ceil(MOST_ROUNDS).max(1)), half)
@@ -178,7 +176,7 @@ impl<S: Simd> Fft<S> {
         input: &[Inputs<S>],
         first: usize,
         points: &mut [Points<S>],
-        prefetch: &mut [Prefetch; 2],
+        prefetch: &mut Prefetch,
     ) {
         match self.first.len {
             1 => self.first_pass::<1>(input, first, points),
@@ -195,8 +193,7 @@ impl<S: Simd> Fft<S> {
         }
         match self.last.len {
             2 => self.last_pass::<2>(points, prefetch),
-            8 => self.last_pass::<8>(points, prefetch),
-            _ => self.last_pass::<4>(points, prefetch),
+            _ => self.last_pass::<8>(points, prefetch),
         }
     }
 
@@ -247,7 +244,7 @@ impl<S: Simd> Fft<S> {
         )
     }
 
-    fn last_pass<const N: usize>(&self, points: &mut [Points<S>], prefetch: &mut [Prefetch; 2]) {
+    fn last_pass<const N: usize>(&self, points: &mut [Points<S>], prefetch: &mut Prefetch) {
         let (simd, half, twiddles) = (self.simd, self.last.half, self.last.twiddles.as_chunks::<N>().0);
         simd.enter(
             #[inline(always)]
@@ -257,8 +254,7 @@ impl<S: Simd> Fft<S> {
                         (rows::<_, N>(points, half), &self.last_rounds[..=Self::LANE_ROUNDS]);
                     let lane_twiddles = self.lane_twiddles.chunks_exact(Self::LANE_ROUNDS * N / 2);
                     for ((offset, twiddles), lane_twiddles) in (0..half).zip(twiddles).zip(lane_twiddles) {
-                        prefetch[0].burst();
-                        prefetch[1].burst();
+                        prefetch.burst();
                         let mut x = column(&rows, offset);
                         match &mut x[..] {
                             [a, b] => {

@@ -33,9 +33,6 @@ use tracker::{Tracker, Tracking};
 /// The feeds that a core takes at a time. They fill a cache line of a plain token, or two strips of a packed block.
 pub const GROUP: usize = 32;
 
-/// The series of a bundle leave the core's caches if they are larger than this.
-const NEAR_BYTES: usize = 256 << 10;
-
 /// Small FFTs are done together, up to this many points, since one alone would keep waiting for its own results.
 const POINTS_TOGETHER: usize = 1024;
 
@@ -149,7 +146,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         };
 
         // Bundles take turns in the same series, which then stay in the cache. A lone one keeps its samples in place.
-        let (bundles, mut prefetch) = (samples.bundles(), <[Prefetch; 2]>::default());
+        let (bundles, mut prefetch) = (samples.bundles(), Prefetch::default());
         let kept_by = |member: usize| {
             let start = if bundles.len() == 1 {
                 member * pitch
@@ -163,8 +160,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             let ((run, bundle), (next_run, next_bundle)) = (turn(index), turn(index + 1));
             let of_run = first_of(run)..first_of(run + 1).min(spectra.end);
             let count = (of_run.end - of_run.start) as usize;
-            let is_far = bundle.len() * pitch > NEAR_BYTES && std::env::var_os("KS").is_none();
-            prefetch[0].plan(bundle.len() * count * filter.fft.bursts(), |prefetch| {
+            prefetch.plan(bundle.len() * count * filter.fft.bursts(), |prefetch| {
                 samples.prefetch(next_bundle, &new_in(next_run), prefetch);
                 if next_run > 0 && bundles.len() > 1 {
                     prefetch
@@ -183,11 +179,6 @@ impl<'a, S: Simd> FilterBank<'a, S> {
                     let left = start + RUN * pop * bytes;
                     self.series.copy_within(left..left + shared * bytes, kept_by(member).start);
                 }
-                prefetch[1].plan(count * filter.fft.bursts(), |prefetch| {
-                    if is_far && member + 1 < bundle.end {
-                        prefetch.all(&self.series[start + pitch..][..pitch]);
-                    }
-                });
                 if let Some((tracker, tracking)) = self.tracker.as_mut().zip(filter.tracking.as_ref()) {
                     tracker.prepare(tracking, feeds.start + member, of_run.clone(), offsets[member]);
                 }
@@ -210,7 +201,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         feed: usize,
         spectra: Range<usize>,
         sink: &mut dyn SpectraSink<S>,
-        prefetch: &mut [Prefetch; 2],
+        prefetch: &mut Prefetch,
     ) {
         let (vectors, input) = (self.fir.output().len(), self.fir.output());
         for first in (0..spectra.len()).step_by(self.spectra[0].len() / vectors) {

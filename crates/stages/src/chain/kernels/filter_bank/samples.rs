@@ -101,7 +101,6 @@ impl<'a> Group<'a> {
             let width = strip.members.len() * self.feed_bytes;
             match strip.stride < width + CACHE_LINE {
                 true => prefetch.all(&bytes[..(count - 1) * strip.stride + width]),
-                false if std::env::var_os("KP").is_some() => {}
                 false => prefetch.strided(bytes.as_ptr(), width, strip.stride, count),
             }
         }
