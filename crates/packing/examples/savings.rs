@@ -28,12 +28,15 @@ fn report(name: &str, mut sample: impl FnMut() -> f32) {
     let block: Vec<u8> = (0..BLOCK).map(|_| sample().round() as i8 as u8).collect();
     let blocks: Vec<Bytes> = (0..BLOCKS).map(|_| block.clone().into()).collect();
     retune_buffer::reserve(2 * BLOCK * BLOCKS);
+    // As in a run, each result is dropped soon, so that its memory is used again.
     let timed = |blocks: &[Bytes], work: &dyn Fn(&Bytes) -> Bytes| {
-        // A first round has the operating system provide the memory.
-        drop(Vec::from_iter(blocks.iter().map(work)));
-        let start = Instant::now();
-        let done: Vec<Bytes> = blocks.iter().map(work).collect();
-        (done, start.elapsed().as_secs_f64() * 1e9 / (BLOCK * BLOCKS) as f64)
+        let rounds = (0..9).map(|_| {
+            let start = Instant::now();
+            blocks.iter().map(work).for_each(drop);
+            start.elapsed().as_secs_f64() * 1e9 / (BLOCK * BLOCKS) as f64
+        });
+        let least = rounds.fold(f64::INFINITY, f64::min);
+        (Vec::from_iter(blocks.iter().map(work)), least)
     };
     let (bodies, packing) = timed(&blocks, &|block| Packing::InStrips(Strips::of(0..ROW)).pack(block));
     let (again, unpacking) = timed(&bodies, &|body| unpack(body, BLOCK, 0..BLOCK));

@@ -53,17 +53,41 @@ fn gather_by(
     tail: &mut Tail,
 ) {
     let (words, mut bits, mut open) = (&mut tail.words, 0usize, 0u64);
-    for (masks, values) in [(first, second), (second, third)] {
-        for (&mask, &value) in masks.iter().zip(values) {
-            let both = u128::from(open) | u128::from(extract(value, mask)) << (bits % 64);
-            let end = bits.wrapping_add(mask.count_ones() as usize);
-            words[bits / 64] = (both as u64).to_le_bytes();
-            open = std::hint::select_unpredictable(end / 64 == bits / 64, both as u64, (both >> 64) as u64);
-            bits = end;
-        }
-    }
+    let mut append = |new: u64, count: u32| {
+        let (both, end) =
+            (u128::from(open) | u128::from(new) << (bits % 64), bits.wrapping_add(count as usize));
+        words[bits / 64] = (both as u64).to_le_bytes();
+        open = std::hint::select_unpredictable(end / 64 == bits / 64, both as u64, (both >> 64) as u64);
+        bits = end;
+    };
+    gather_plane::<2>(&extract, first, second, &mut append);
+    gather_plane::<4>(&extract, second, third, &mut append);
     words[bits / 64] = open.to_le_bytes();
     tail.bits = bits;
+}
+
+/// The bits of `N` words usually fit one, and are then appended together.
+#[inline(always)]
+fn gather_plane<const N: usize>(
+    extract: &impl Fn(u64, u64) -> u64,
+    masks: &Plane,
+    values: &Plane,
+    append: &mut impl FnMut(u64, u32),
+) {
+    for (masks, values) in masks.as_chunks::<N>().0.iter().zip(values.as_chunks::<N>().0) {
+        let (mut joined, mut count) = (0u64, 0);
+        for (&mask, &value) in masks.iter().zip(values).rev() {
+            joined = joined.wrapping_shl(mask.count_ones()) | extract(value, mask);
+            count += mask.count_ones();
+        }
+        if count <= u64::BITS {
+            append(joined, count);
+            continue;
+        }
+        for (&mask, &value) in masks.iter().zip(values) {
+            append(extract(value, mask), mask.count_ones());
+        }
+    }
 }
 
 #[inline(always)]

@@ -4,8 +4,7 @@
 //! own eight bytes, the lowest first.
 
 use multiversion::multiversion;
-
-use crate::bits::{Plane, places};
+use wide::u8x16;
 
 pub const GROUP: usize = 1024;
 pub const LANES: usize = GROUP / 8;
@@ -61,42 +60,41 @@ pub fn unpack(packed: &[u8], width: u8, plain: &mut [Group]) {
     })
 }
 
-/// The bytes of a group that do not fit some width.
-pub struct Misfits {
-    /// A byte for each lane, with a bit for each row.
-    lanes: Plane,
-    /// A bit for each word of `lanes` that is not zero. Misfits are few, and a branch for each word would often be
-    /// mispredicted.
-    words: u64,
+/// Zero if the byte fits.
+#[inline(always)]
+fn excess(distance_from_lowest: u8, width: u8) -> u8 {
+    distance_from_lowest & !(u8::MAX >> (8 - width))
+}
+
+#[inline(always)]
+pub fn fits(byte: u8, width: u8) -> bool {
+    excess(byte.wrapping_sub(lowest(width)), width) == 0
 }
 
 #[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
-pub fn misfits(plain: &Group, width: u8) -> Misfits {
-    let (lowest, highest_distance) = (lowest(width), u8::MAX >> (8 - width));
-    let mut flags: Row = [0; LANES];
-    for (lane, flags) in flags.iter_mut().enumerate() {
+pub fn count_misfits(plain: &Group, width: u8) -> usize {
+    let mut counts: Row = [0; LANES];
+    for (lane, count) in counts.iter_mut().enumerate() {
         for row in 0..8 {
-            *flags |= u8::from(plain[row * LANES + lane].wrapping_sub(lowest) > highest_distance) << row;
+            *count += u8::from(!fits(plain[row * LANES + lane], width));
         }
     }
-    let lanes: Plane = std::array::from_fn(|word| u64::from_le_bytes(flags.as_chunks().0[word]));
-    let words = lanes.iter().enumerate().fold(0, |words, (word, &bits)| words | u64::from(bits != 0) << word);
-    Misfits { lanes, words }
+    counts.iter().map(|&count| u32::from(count)).sum::<u32>() as usize
 }
 
-impl Misfits {
-    pub fn count(&self) -> usize {
-        self.lanes.iter().map(|word| word.count_ones() as usize).sum()
+/// A bit for each lane that has a byte that does not fit. Such lanes are few.
+#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
+pub fn lanes_with_misfits(plain: &Group, width: u8) -> u128 {
+    let mut flags: Row = [0; LANES];
+    for (lane, flag) in flags.iter_mut().enumerate() {
+        let all = (0..8).fold(0, |all, row| all | plain[row * LANES + lane].wrapping_sub(lowest(width)));
+        *flag = if excess(all, width) == 0 { 0 } else { u8::MAX };
     }
-
-    /// Calls `visit` with the place of each in the group, lane by lane.
-    pub fn for_each(&self, mut visit: impl FnMut(usize)) {
-        for word in places(self.words).map(|word| word as usize) {
-            for bit in places(self.lanes[word]).map(|bit| 64 * word + bit as usize) {
-                visit(bit % 8 * LANES + bit / 8);
-            }
-        }
+    let mut lanes = 0;
+    for (index, &flags) in flags.as_chunks().0.iter().enumerate() {
+        lanes |= u128::from(u8x16::from_array(flags).to_bitmask()) << (16 * index);
     }
+    lanes
 }
 
 /// Keeps the low `WIDTH` bits of a lane's eight values.

@@ -23,7 +23,7 @@ pub trait Multiplier<'a, S: Simd> {
 
     fn new(simd: S, geometry: Geometry, tiles: usize, scratch: &mut Scratch<'a>) -> Self;
 
-    /// Turns to the first `tiles` of a channel's voltages, and says how many steps a prefetch takes for a panel.
+    /// Turns to the first `tiles` of a channel's voltages, and says how many steps or bursts a prefetch takes for a panel.
     fn load(
         &mut self,
         voltages: &Voltages,

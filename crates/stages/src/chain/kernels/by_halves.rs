@@ -11,15 +11,12 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use super::beamformer::{Multiplier, Sums, combine};
 use super::factor::{FACTORS, Factor};
 use super::prefetch::Prefetch;
-use super::product::{Column, Wide};
+use super::product::{Column, UNROLL, Wide};
 use super::scratch::Scratch;
 use super::simd::{Simd, TILE};
 use super::voltages::Voltages;
 use super::weights::{Geometry, Plane};
 use crate::chain::Complex;
-
-/// A prefetch takes a step for this many.
-const QUADS_PER_STEP: usize = 16;
 
 /// One real product at a time.
 pub struct Halves<'a, S: Simd> {
@@ -45,18 +42,17 @@ impl<'a, S: Simd> Halves<'a, S> {
         }
     }
 
-    /// Takes `[tile][quad]` voltages, and says how many steps a prefetch takes in each product.
+    /// Takes `[tile][quad]` voltages, and says how many bursts a prefetch makes in each product.
     pub fn load(&mut self, factor: Factor, [re, im]: Complex<&[Column]>) -> usize {
         let (simd, quads) = (self.simd, self.quads);
         let tiles =
             self.voltages[factor as usize].chunks_mut(2 * quads).zip(&mut *self.own_terms[factor as usize]);
         for ((re, im), (wide, own_terms)) in re.chunks(quads).zip(im.chunks(quads)).zip(tiles) {
-            widen(simd, factor, [cast_slice(re), cast_slice(im)], cast_slice_mut(wide));
-            let sums = sum_own_terms::<S, 1>(simd, cast_slice(wide));
+            let sums = widen::<S, 1>(simd, factor, [cast_slice(re), cast_slice(im)], cast_slice_mut(wide));
             let columns: &[Column] = cast_slice(&sums);
             *own_terms = from_fn(|spectrum| columns.iter().fold(0, |sum, it| it[spectrum].wrapping_add(sum)));
         }
-        re.len() / quads * quads.div_ceil(QUADS_PER_STEP)
+        re.len() / quads
     }
 
     pub fn multiply(
@@ -66,16 +62,16 @@ impl<'a, S: Simd> Halves<'a, S> {
         sums: &mut [Wide<S>],
         prefetch: &mut Prefetch,
     ) {
-        widen(self.simd, factor, weights.map(|plane| cast_slice(plane.quads)), cast_slice_mut(self.weights));
+        let of_beams = widen(self.simd, factor, weights.map(|plane| plane.quads), self.weights);
         let (simd, quads, weights) = (self.simd, self.quads, &*self.weights);
         let (voltages, own_terms) = (&*self.voltages[factor as usize], &*self.own_terms[factor as usize]);
-        let of_beams = sum_own_terms(simd, weights);
         simd.enter(
             #[inline(always)]
             move || {
                 let tiles = voltages.chunks(2 * quads).zip(own_terms);
                 for (sums, (voltages, of_spectra)) in sums.as_chunks_mut::<TILE>().0.iter_mut().zip(tiles) {
-                    let totals = pair_up(simd, weights.split_at(quads), voltages.split_at(quads), prefetch);
+                    prefetch.burst();
+                    let totals = pair_up(simd, weights.split_at(quads), voltages.split_at(quads));
                     for ((sums, totals), &of_spectrum) in sums.iter_mut().zip(&totals).zip(of_spectra) {
                         for vector in 0..2 {
                             let own = simd.add_words(of_beams[vector], simd.splat_word(of_spectrum));
@@ -94,41 +90,28 @@ fn pair_up<S: Simd>(
     simd: S,
     (w0, w1): (&[Wide<S>], &[Wide<S>]),
     (v0, v1): (&[Column], &[Column]),
-    prefetch: &mut Prefetch,
 ) -> [Wide<S>; TILE] {
-    let (mut sums, quads, mut first) = ([[simd.splat_word(0); 2]; TILE], w0.len(), 0);
-    while first < quads {
-        prefetch.step();
-        let some = first..quads.min(first + QUADS_PER_STEP);
-        let weights = w0[some.clone()].iter().zip(&w1[some.clone()]);
-        for ((&w0, &w1), (v0, v1)) in weights.zip(v0[some.clone()].iter().zip(&v1[some])) {
-            for (spectrum, sums) in sums.iter_mut().enumerate() {
-                let (v0, v1) = (simd.splat_word(v0[spectrum]), simd.splat_word(v1[spectrum]));
-                for vector in 0..2 {
-                    let factors = (simd.add_halves(w0[vector], v1), simd.add_halves(w1[vector], v0));
-                    sums[vector] = simd.settle(simd.dot(sums[vector], factors.0, factors.1));
-                }
-            }
-        }
-        first += QUADS_PER_STEP;
+    let mut sums = [[simd.splat_word(0); 2]; TILE];
+    let weights = w0.as_chunks::<UNROLL>().0.iter().zip(w1.as_chunks::<UNROLL>().0);
+    for ((w0, w1), (v0, v1)) in weights.zip(v0.as_chunks::<UNROLL>().0.iter().zip(v1.as_chunks::<UNROLL>().0))
+    {
+        add_quad(simd, &mut sums, [w0[0], w1[0]], [&v0[0], &v1[0]]);
+        add_quad(simd, &mut sums, [w0[1], w1[1]], [&v0[1], &v1[1]]);
+        add_quad(simd, &mut sums, [w0[2], w1[2]], [&v0[2], &v1[2]]);
+        add_quad(simd, &mut sums, [w0[3], w1[3]], [&v0[3], &v1[3]]);
     }
     sums
 }
 
-/// The dot product of the first half of `halves` with the second.
-fn sum_own_terms<S: Simd, const N: usize>(simd: S, halves: &[[S::Words; N]]) -> [S::Words; N] {
-    simd.enter(
-        #[inline(always)]
-        move || {
-            let mut sums = [simd.splat_word(0); N];
-            for (even, odd) in halves.iter().zip(&halves[halves.len() / 2..]) {
-                for vector in 0..N {
-                    sums[vector] = simd.dot(sums[vector], even[vector], odd[vector]);
-                }
-            }
-            sums
-        },
-    )
+#[inline(always)]
+fn add_quad<S: Simd>(simd: S, sums: &mut [Wide<S>; TILE], [w0, w1]: [Wide<S>; 2], [v0, v1]: [&Column; 2]) {
+    for (spectrum, sums) in sums.iter_mut().enumerate() {
+        let (v0, v1) = (simd.splat_word(v0[spectrum]), simd.splat_word(v1[spectrum]));
+        for vector in 0..2 {
+            let factors = (simd.add_halves(w0[vector], v1), simd.add_halves(w1[vector], v0));
+            sums[vector] = simd.settle(simd.dot(sums[vector], factors.0, factors.1));
+        }
+    }
 }
 
 pub struct ByHalves<'a, S: Simd> {
@@ -166,14 +149,31 @@ impl<'a, S: Simd> Multiplier<'a, S> for ByHalves<'a, S> {
     }
 }
 
-/// From pairs of bytes: all the low ones, then all the high ones.
-fn widen<S: Simd>(simd: S, factor: Factor, parts: Complex<&[i16]>, wide: &mut [i16]) {
-    let (low, high) = wide.split_at_mut(parts[0].len());
+/// From pairs of bytes: all the low ones, then all the high ones. Returns the dot product of the two.
+fn widen<S: Simd, const N: usize>(
+    simd: S,
+    factor: Factor,
+    [re, im]: Complex<&[[S::Words; N]]>,
+    wide: &mut [[S::Words; N]],
+) -> [S::Words; N] {
+    let (low, high) = wide.split_at_mut(re.len());
+    let (first, adds) = (if factor == Factor::Imaginary { im } else { re }, factor == Factor::Sum);
     simd.enter(
         #[inline(always)]
-        || {
-            factor.fill(low, parts, |a, b| (a << 8 >> 8).wrapping_add(b << 8 >> 8));
-            factor.fill(high, parts, |a, b| (a >> 8).wrapping_add(b >> 8));
+        move || {
+            let mut sums = [simd.splat_word(0); N];
+            for ((low, high), (first, im)) in low.iter_mut().zip(high).zip(first.iter().zip(im)) {
+                for vector in 0..N {
+                    let [mut even, mut odd] = simd.halves_of_bytes(first[vector]);
+                    if adds {
+                        let other = simd.halves_of_bytes(im[vector]);
+                        (even, odd) = (simd.add_halves(even, other[0]), simd.add_halves(odd, other[1]));
+                    }
+                    (low[vector], high[vector], sums[vector]) =
+                        (even, odd, simd.dot(sums[vector], even, odd));
+                }
+            }
+            sums
         },
     )
 }

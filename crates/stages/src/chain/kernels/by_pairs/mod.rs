@@ -76,7 +76,7 @@ impl<'a> Multiplier<'a, S> for ByPairs<'a> {
                 limits.is_some_and(|limits| unsafe { trimmed.load(factor, parts.map(cast_slice), limits) });
             self.in_use[factor as usize] = fits;
             steps += match fits {
-                true => tiles * product::prefetch_steps(quads),
+                true => tiles,
                 false => self.halves.load(factor, parts),
             };
         }

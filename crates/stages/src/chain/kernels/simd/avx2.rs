@@ -89,6 +89,12 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     }
 
     #[inline(always)]
+    fn halves_of_bytes(self, words: __m256i) -> [__m256i; 2] {
+        // SAFETY: as above.
+        unsafe { [_mm256_srai_epi16::<8>(_mm256_slli_epi16::<8>(words)), _mm256_srai_epi16::<8>(words)] }
+    }
+
+    #[inline(always)]
     fn byte_up(self, words: __m256i) -> __m256i {
         // SAFETY: as above.
         unsafe { _mm256_slli_epi32::<8>(words) }

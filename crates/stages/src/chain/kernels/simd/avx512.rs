@@ -83,6 +83,12 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn halves_of_bytes(self, words: __m512i) -> [__m512i; 2] {
+        // SAFETY: as above.
+        unsafe { [_mm512_srai_epi16::<8>(_mm512_slli_epi16::<8>(words)), _mm512_srai_epi16::<8>(words)] }
+    }
+
+    #[inline(always)]
     fn byte_up(self, words: __m512i) -> __m512i {
         // SAFETY: as above.
         unsafe { _mm512_slli_epi32::<8>(words) }

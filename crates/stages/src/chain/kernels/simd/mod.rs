@@ -77,6 +77,8 @@ pub trait Simd: Copy + Send + Sync + 'static {
     fn splat_word(self, word: i32) -> Self::Words;
     /// Wraps, as do all operations on words.
     fn add_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    /// The low byte of each half, and the high byte, both signed.
+    fn halves_of_bytes(self, words: Self::Words) -> [Self::Words; 2];
     /// Adds the 16-bit halves of words apart.
     fn add_halves(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn sub_words(self, a: Self::Words, b: Self::Words) -> Self::Words;

@@ -151,6 +151,12 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn halves_of_bytes(self, words: Words) -> [Words; 2] {
+        let halves: i16x8 = cast(words);
+        cast::<[i16x8; 2], _>([(halves << 8u32) >> 8u32, halves >> 8u32])
+    }
+
+    #[inline(always)]
     fn byte_up(self, words: Words) -> Words {
         words << 8
     }
