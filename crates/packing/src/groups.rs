@@ -6,6 +6,8 @@
 use multiversion::multiversion;
 use wide::u8x16;
 
+use crate::bits::places;
+
 pub const GROUP: usize = 1024;
 pub const LANES: usize = GROUP / 8;
 pub type Group = [u8; GROUP];
@@ -60,41 +62,41 @@ pub fn unpack(packed: &[u8], width: u8, plain: &mut [Group]) {
     })
 }
 
-/// Zero if the byte fits.
-#[inline(always)]
-fn excess(distance_from_lowest: u8, width: u8) -> u8 {
-    distance_from_lowest & !(u8::MAX >> (8 - width))
-}
-
-#[inline(always)]
-pub fn fits(byte: u8, width: u8) -> bool {
-    excess(byte.wrapping_sub(lowest(width)), width) == 0
-}
+/// The bytes of a group that do not fit some width: a byte for each lane, with a bit for each row.
+pub struct Misfits(Row);
 
 #[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
-pub fn count_misfits(plain: &Group, width: u8) -> usize {
-    let mut counts: Row = [0; LANES];
-    for (lane, count) in counts.iter_mut().enumerate() {
+pub fn misfits(plain: &Group, width: u8) -> Misfits {
+    // This moves the values that fit to the bottom of the signed range, where one comparison tells them.
+    let (shift, highest) = (0x80u8.wrapping_sub(lowest(width)), (u8::MAX >> (8 - width) ^ 0x80) as i8);
+    let mut flags: Row = [0; LANES];
+    for (lane, flags) in flags.iter_mut().enumerate() {
         for row in 0..8 {
-            *count += u8::from(!fits(plain[row * LANES + lane], width));
+            *flags |= u8::from(plain[row * LANES + lane].wrapping_add(shift) as i8 > highest) << row;
         }
     }
-    counts.iter().map(|&count| u32::from(count)).sum::<u32>() as usize
+    Misfits(flags)
 }
 
-/// A bit for each lane that has a byte that does not fit. Such lanes are few.
-#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
-pub fn lanes_with_misfits(plain: &Group, width: u8) -> u128 {
-    let mut flags: Row = [0; LANES];
-    for (lane, flag) in flags.iter_mut().enumerate() {
-        let all = (0..8).fold(0, |all, row| all | plain[row * LANES + lane].wrapping_sub(lowest(width)));
-        *flag = if excess(all, width) == 0 { 0 } else { u8::MAX };
+impl Misfits {
+    pub fn count(&self) -> usize {
+        self.0.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word).count_ones() as usize).sum()
     }
-    let mut lanes = 0;
-    for (index, &flags) in flags.as_chunks().0.iter().enumerate() {
-        lanes |= u128::from(u8x16::from_array(flags).to_bitmask()) << (16 * index);
+
+    /// Calls `visit` with the place of each in the group, lane by lane.
+    pub fn for_each(&self, mut visit: impl FnMut(usize)) {
+        // Misfits are few, and a branch for each lane would often be mispredicted.
+        let mut lanes = u128::MAX;
+        for (index, &flags) in self.0.as_chunks().0.iter().enumerate() {
+            lanes ^=
+                u128::from(u8x16::from_array(flags).simd_eq(u8x16::splat(0)).to_bitmask()) << (16 * index);
+        }
+        while lanes != 0 {
+            let lane = lanes.trailing_zeros() as usize;
+            places(self.0[lane].into()).for_each(|row| visit(row as usize * LANES + lane));
+            lanes &= lanes - 1;
+        }
     }
-    lanes
 }
 
 /// Keeps the low `WIDTH` bits of a lane's eight values.

@@ -4,7 +4,7 @@
 //! byte that did not fit. In a Rice code, the groups are followed by half the length of each one's tail, in a byte,
 //! and by those tails. Other numbers have two bytes, the low one first. A short last group is filled up with zeros.
 
-use crate::groups::{self, GROUP, Group, LANES, count_misfits, fits, lanes_with_misfits, packed_bytes};
+use crate::groups::{self, GROUP, Group, misfits, packed_bytes};
 use crate::hint::{CACHE_LINE, draw_near};
 use crate::{bits, rice};
 
@@ -128,7 +128,7 @@ pub fn judge(plain: &[u8], len: usize) -> (Code, usize) {
     let (mut spare, mut too_large) = ([0; GROUP], [GROUP; 9]);
     let sample = padded(&plain[..plain.len().min(GROUP)], &mut spare);
     for width in (1..=8).rev() {
-        let count = count_misfits(sample, width);
+        let count = misfits(sample, width).count();
         too_large[usize::from(width)] = count;
         // Narrower ones could only be worse.
         if count > GROUP / 4 {
@@ -175,17 +175,10 @@ fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
                 rest.split_off_mut(..tail.bytes().len())?.copy_from_slice(tail.bytes());
             }
         }
-        let mut lanes = lanes_with_misfits(group, code.width());
-        while lanes != 0 {
-            let place = |row: usize| row * LANES + lanes.trailing_zeros() as usize % LANES;
-            let rows =
-                (0..8).fold(0, |rows, row| rows | u64::from(!fits(group[place(row)], code.width())) << row);
-            for place in bits::places(rows).map(|row| place(row as usize)) {
-                let [low, high] = ((index * GROUP + place) as u16).to_le_bytes();
-                patches.push([low, high, group[place]]);
-            }
-            lanes &= lanes - 1;
-        }
+        misfits(group, code.width()).for_each(|place| {
+            let [low, high] = ((index * GROUP + place) as u16).to_le_bytes();
+            patches.push([low, high, group[place]]);
+        });
         rest.get(..patches.len() * PATCH)?;
     }
     rest.split_off_mut(..patches.len() * PATCH)?.copy_from_slice(patches.as_flattened());

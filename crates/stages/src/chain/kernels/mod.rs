@@ -1,10 +1,10 @@
 //! Fast ways to the chain's bits.
 //!
-//! The whole chain goes through a `pipeline` in two phases. The `filter_bank` takes one antenna at a time,
-//! filters its samples, does their FFT and stores 8-bit `voltages`. Then the
-//! `beamformer` takes one channel at a time through a matrix `product` with the `weights`, and detects the
-//! `beams`. Cores share both phases as `tiles`. Shorter stretches of the chain are the same code with other ends.
-//! `journal/kernels.md` has the measurements behind each choice. The `correlator` is a kernel by itself.
+//! The whole chain goes through a `pipeline` in two phases. The `filter_bank` takes one antenna at a time, filters
+//! its samples, does their FFT and stores 8-bit `voltages`. Then the `beamformer` takes one channel at a time through
+//! a matrix `product` with the `weights`, and detects the `beams`; a `small_array` has a simpler way. Cores share
+//! both phases as `tiles`. Shorter stretches of the chain are the same code with other ends. `journal/kernels.md` and
+//! `journal/lanes-along-time.md` have the measurements behind each choice. The `correlator` is a kernel by itself.
 
 mod beamformer;
 mod beams;

@@ -1,4 +1,4 @@
-//! Beams are exact at, and just beyond, each limit on which AVX2's sums of 16 bits rely.
+//! Beams are exact at, and just beyond, each limit on which AVX2's sums of 16 bits and AVX-512's tables rely.
 //!
 //! Each case is silent but for a few voltages, so that no kernel has a reason to fall back on wider sums.
 
@@ -82,6 +82,26 @@ fn sums_of_parts_that_nearly_or_just_fit_a_byte() {
         let antenna = rng.random_range(0..SIZES.antennas);
         let only = |value| move |row, at| if (row, at) == (37, antenna) { value } else { [0; 2] };
         check(&Case::beamform(SIZES, SPECTRA, only(w), only(v), rng), rng, &format!("{w:?} times {v:?}"));
+    }
+}
+
+#[test]
+fn quads_whose_tables_nearly_or_just_fit_bytes() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    // The sums of these weights' parts need nine bits, and among the beams they are odd in every pattern.
+    let weight = |beam: usize, antenna: usize| [127, 127 - (beam >> (antenna % 4) & 1) as i8];
+    for (last, signs) in
+        (60..=65).flat_map(|last| [0b0000, 0b0110, 0b1000, 0b1111].map(|signs| (last, signs)))
+    {
+        let voltage = |spectrum, antenna: usize| {
+            let size = if (spectrum, antenna / 4) == (37, 5) { [64, 64, 64, last][antenna % 4] } else { 0 };
+            SPREADS[2](if signs >> (antenna % 4) & 1 == 1 { -size } else { size })
+        };
+        check(
+            &Case::beamform(SIZES, SPECTRA, weight, voltage, rng),
+            rng,
+            &format!("{last}, signs {signs:04b}"),
+        );
     }
 }
 

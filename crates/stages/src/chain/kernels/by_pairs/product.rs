@@ -15,7 +15,6 @@ use crate::chain::kernels::simd::TILE;
 #[target_feature(enable = "avx2")]
 pub fn product(weights: &[Wide<S>], voltages: &Trimmed, sums: &mut [Wide<S>], prefetch: &mut Prefetch) {
     let (octets, chunk) = (weights.as_chunks::<2>().0, voltages.chunk);
-    let whole = octets.len() / chunk * chunk;
     let tiles = cast_slice::<_, [Column; 2]>(voltages.kept).chunks_exact(octets.len());
     let starts = voltages.starts.chunks_exact(octets.len().div_ceil(chunk));
     for (sums, &offset) in sums.iter_mut().zip(&*voltages.offsets) {
@@ -23,15 +22,9 @@ pub fn product(weights: &[Wide<S>], voltages: &Trimmed, sums: &mut [Wide<S>], pr
     }
     for (sums, (tile, starts)) in sums.as_chunks_mut().0.iter_mut().zip(tiles.zip(starts)) {
         prefetch.burst();
-        add_chunks(sums, starts, &octets[..whole], &tile[..whole], chunk);
-        if whole < octets.len() {
-            add_chunks(
-                sums,
-                &starts[starts.len() - 1..],
-                &octets[whole..],
-                &tile[whole..],
-                octets.len() - whole,
-            );
+        match chunk {
+            1 => add_tile_of_octets(sums, starts, octets, tile),
+            _ => add_tile(sums, starts, octets, tile, chunk),
         }
     }
 
@@ -42,29 +35,6 @@ pub fn product(weights: &[Wide<S>], voltages: &Trimmed, sums: &mut [Wide<S>], pr
             *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(_mm256_maddubs_epi16(quad, only_antenna), value));
         }
     }
-}
-
-/// Adds whole chunks of a tile.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn add_chunks(
-    sums: &mut [Wide<S>; TILE],
-    starts: &[Column],
-    weights: &[[Wide<S>; 2]],
-    voltages: &[[Column; 2]],
-    chunk: usize,
-) {
-    macro_rules! by_length {
-        ($($length:literal)*) => {
-            match chunk {
-                _ if weights.is_empty() => {}
-                1 => add_tile_of_octets(sums, starts, weights, voltages),
-                $($length => add_tile::<$length>(sums, starts, weights, voltages),)*
-                _ => unreachable!("no chunk is longer"),
-            }
-        };
-    }
-    by_length!(2 3 4 5 6 7 8)
 }
 
 /// With chunks of one octet the lanes are short-lived, so the sums can have the registers.
@@ -98,46 +68,45 @@ macro_rules! for_each_spectrum {
 
 /// In assembly, because the compiler regroups these sums until they spill, and on AMD Zen that doubled their time.
 ///
-/// Registers 0 to 3 hold each spectrum's lanes for the first vector of beams, and 10 to 13 for the second. Each turn
-/// of the loop starts a chunk, adds its quads, and widens it.
+/// Registers 0 to 3 hold each spectrum's lanes for the first vector of beams, and 10 to 13 for the second. The outer
+/// loop starts a chunk, and widens it at the end. The inner one adds an octet; `at` counts bytes of voltages.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn add_tile<const CHUNK: usize>(
+fn add_tile(
     sums: &mut [Wide<S>; TILE],
     starts: &[Column],
     weights: &[[Wide<S>; 2]],
     voltages: &[[Column; 2]],
+    chunk: usize,
 ) {
-    assert!(voltages.len() == weights.len() && (1..=starts.len() * CHUNK).contains(&weights.len()));
-    assert!(weights.len().is_multiple_of(CHUNK));
+    assert!(voltages.len() == weights.len() && (1..=starts.len() * chunk).contains(&weights.len()));
     // SAFETY: it reads each octet of weights and voltages and a start for each chunk, and writes only `sums`.
     unsafe {
         asm!(
-            ".p2align 5",
             "2:",
-            "vmovdqa ymm4, [{weights}]",
-            "vmovdqa ymm5, [{weights} + 32]",
             for_each_spectrum!(
                 r"vbroadcastss ymm\s, dword ptr [{starts} + 4 * \s]",
-                r"vbroadcastss ymm6, dword ptr [{voltages} + 4 * \s]",
-                "vpmaddubsw ymm7, ymm4, ymm6",
-                "vpmaddubsw ymm6, ymm5, ymm6",
-                r"vpaddw ymm1\s, ymm\s, ymm6",
-                r"vpaddw ymm\s, ymm\s, ymm7"
+                r"vmovdqa ymm1\s, ymm\s"
             ),
-            ".irp quad, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
-            r".if \quad < 2 * {chunk}",
-            r"vmovdqa ymm4, [{weights} + 64 * \quad]",
-            r"vmovdqa ymm5, [{weights} + 64 * \quad + 32]",
+            "lea {stop}, [{at} + {chunk}]",
+            "cmp {stop}, {end}",
+            "cmova {stop}, {end}",
+            ".p2align 5",
+            "3:",
+            ".irp quad, 0, 1",
+            r"vmovdqa ymm4, [{weights} + 4 * {at} + 64 * \quad]",
+            r"vmovdqa ymm5, [{weights} + 4 * {at} + 64 * \quad + 32]",
             for_each_spectrum!(
-                r"vbroadcastss ymm6, dword ptr [{voltages} + 16 * \quad + 4 * \s]",
+                r"vbroadcastss ymm6, dword ptr [{voltages} + {at} + 16 * \quad + 4 * \s]",
                 "vpmaddubsw ymm7, ymm4, ymm6",
                 "vpmaddubsw ymm6, ymm5, ymm6",
                 r"vpaddw ymm\s, ymm\s, ymm7",
                 r"vpaddw ymm1\s, ymm1\s, ymm6"
             ),
-            ".endif",
             ".endr",
+            "add {at}, 32",
+            "cmp {at}, {stop}",
+            "jb 3b",
             for_each_spectrum!(
                 r"vpmaddwd ymm\s, ymm\s, ymm8",
                 r"vpmaddwd ymm1\s, ymm1\s, ymm8",
@@ -147,16 +116,16 @@ fn add_tile<const CHUNK: usize>(
                 r"vmovdqa [{sums} + 64 * \s + 32], ymm1\s"
             ),
             "add {starts}, 16",
-            "add {weights}, 128 * {chunk}",
-            "add {voltages}, 32 * {chunk}",
-            "cmp {voltages}, {end}",
+            "cmp {at}, {end}",
             "jb 2b",
             sums = in(reg) sums,
             starts = inout(reg) starts.as_ptr() => _,
-            weights = inout(reg) weights.as_ptr() => _,
-            voltages = inout(reg) voltages.as_ptr() => _,
-            chunk = const CHUNK,
-            end = in(reg) voltages.as_ptr_range().end,
+            weights = in(reg) weights.as_ptr(),
+            voltages = in(reg) voltages.as_ptr(),
+            at = inout(reg) 0usize => _,
+            chunk = in(reg) chunk * size_of::<[Column; 2]>(),
+            end = in(reg) size_of_val(voltages),
+            stop = out(reg) _,
             in("ymm8") _mm256_set1_epi16(1),
             out("ymm0") _, out("ymm1") _, out("ymm2") _, out("ymm3") _,
             out("ymm4") _, out("ymm5") _, out("ymm6") _, out("ymm7") _,
