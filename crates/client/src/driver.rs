@@ -7,7 +7,8 @@ use std::time::Duration;
 use retune_net::{Limits, LinkError, Security};
 use retune_protocol::{Link, Message, Net, StateMachine, Time};
 use retune_shell::{Clock, Event, Links};
-use tokio::sync::Notify;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
 
 use crate::{Error, Result};
@@ -24,6 +25,8 @@ pub struct Driver<M> {
     controllers: String,
     clock: Clock,
     task: AbortHandle,
+    /// Dropping it ends the driver's own thread, if it has one.
+    _thread: Option<oneshot::Sender<()>>,
 }
 
 struct Shared<M> {
@@ -80,7 +83,27 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
         let shared = Arc::new(Shared { state, work: Notify::new(), news: Notify::new() });
         let clock = links.clock();
         let task = tokio::spawn(shared.clone().drive(links)).abort_handle();
-        Driver { shared, controllers: access.controllers.join(", "), clock, task }
+        Driver { shared, controllers: access.controllers.join(", "), clock, task, _thread: None }
+    }
+
+    /// The same, but the machine and all its links share one thread, which is a new one if the runtime has several.
+    /// Among several, each small message would wake two or three.
+    pub fn start_on_one_thread(access: &Access, machine: M) -> Driver<M> {
+        if Handle::current().metrics().num_workers() == 1 {
+            return Driver::start(access, machine);
+        }
+        let runtime = Builder::new_current_thread().enable_all().build().expect("a runtime can be made");
+        let entered = runtime.enter();
+        let (mut driver, (alive, dropped)) = (Driver::start(access, machine), oneshot::channel());
+        drop(entered);
+        driver._thread = Some(alive);
+        let life = async {
+            let _ = dropped.await;
+            tokio::time::sleep(retune_net::LINGER).await;
+        };
+        let thread = std::thread::Builder::new().name("links".into());
+        thread.spawn(move || runtime.block_on(life)).expect("a thread can be started");
+        driver
     }
 
     pub fn look<T>(&self, look: impl FnOnce(&M) -> T) -> T {
@@ -108,8 +131,21 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
         self.until_or_alone(Duration::MAX, attempt).await
     }
 
-    /// The same, but gives up once no controller has spoken for as long as `patience`.
+    /// The same for a `look` that changes nothing, and so need not wake the machine.
+    pub async fn until_seen<T>(&self, mut look: impl FnMut(&M) -> Result<Option<T>>) -> Result<T> {
+        self.wait(Duration::MAX, |machine| look(machine)).await
+    }
+
+    /// Like [`Driver::until`], but gives up once no controller has spoken for as long as `patience`.
     pub async fn until_or_alone<T>(
+        &self,
+        patience: Duration,
+        attempt: impl FnMut(&mut M) -> Result<Option<T>>,
+    ) -> Result<T> {
+        self.wait(patience, attempt).await.inspect(|_| self.shared.work.notify_one())
+    }
+
+    async fn wait<T>(
         &self,
         patience: Duration,
         mut attempt: impl FnMut(&mut M) -> Result<Option<T>>,
@@ -123,7 +159,6 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
                     return Err(Error::Denied(reason.clone()));
                 }
                 if let Some(result) = attempt(machine)? {
-                    self.shared.work.notify_one();
                     return Ok(result);
                 }
                 if self.clock.now() - contact.heard_at.unwrap_or(began).max(began) > patience {

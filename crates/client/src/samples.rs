@@ -19,6 +19,8 @@ const PROBE_BYTES: usize = 16 << 10;
 const MAX_FULLY_HASHED_BYTES: u64 = 64 << 20;
 /// One core makes the sky more slowly than one link carries it, so it is made in stretches of this length.
 const SKY_TOKENS: usize = 4096;
+/// So much is still in a cache when it is packed.
+const READ_BYTES: usize = 2 << 20;
 
 /// Tokens of one slice of an input's first axis.
 pub struct Samples {
@@ -123,6 +125,12 @@ impl Samples {
             hasher.update(&self.read(first..tokens.min(first + stretch))?);
         }
         Ok(format!("{tokens}:{}", &hasher.finalize().to_hex()[..12]))
+    }
+
+    /// How many tokens are worth a call of [`Samples::read`] on another thread.
+    pub(crate) fn tokens_a_read(&self) -> u64 {
+        let holds_more = matches!(self.origin, Origin::File { holds_more: true, .. });
+        (READ_BYTES / if holds_more { self.whole.bytes() } else { self.token_bytes() }) as u64
     }
 
     /// Of the slice.

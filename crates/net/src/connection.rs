@@ -20,7 +20,7 @@ use crate::transport::Transport;
 use crate::{Limits, LinkError, Right, Security, handshake};
 
 /// How long a closed link may take to deliver what was sent before.
-const LINGER: Duration = Duration::from_secs(1);
+pub const LINGER: Duration = Duration::from_secs(1);
 
 /// What all the connections of one switchboard share.
 pub struct Exchange<L, M> {

@@ -86,7 +86,7 @@ pub struct Feed {
 
 impl Feed {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        cluster.with_sender(async |client| {
+        cluster.with_sender(self.rate, async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
             let (slice, range) = (self.slice.slice()?, self.slice.first_axis(&self.input, shape)?);

@@ -107,7 +107,7 @@ impl Gateway {
             miette::bail!(help = help, "--interface is only for an IPv4 multicast group");
         }
         retune_buffer::reserve(WARM_BYTES.min(self.buffer as usize));
-        cluster.with_sender(async |client| {
+        cluster.with_sender(None, async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let shape = find_input(&graph, &self.input).into_diagnostic()?.1;
             let usual_gap = client

@@ -14,6 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use retune_graph::overlap;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
@@ -128,7 +129,7 @@ impl Feed {
 
     /// Returns once everything is acknowledged. `rate` is in bytes a second, and `sent` is told of each piece.
     pub async fn run(mut self, rate: Option<f64>, close: bool, mut sent: impl FnMut(u64)) -> Result<()> {
-        let mut due = Instant::now();
+        let (mut due, mut ahead) = (Instant::now(), Bytes::new());
         while self.tokens_left() > 0 {
             let position = self.source.position();
             if self.log_due.take_if(|due| position >= *due).is_some() {
@@ -136,10 +137,15 @@ impl Feed {
             }
             let before_note = self.log_due.map_or(u64::MAX, |due| due - position);
             let count = self.source.frame_rest().min(self.tokens_left()).min(before_note);
-            let (samples, first) = (self.samples.clone(), position - self.start);
-            let bytes = spawn_blocking(move || samples.read(first..first + count))
-                .await
-                .expect("reading panicked")?;
+            let len = count as usize * self.source.shape().bytes();
+            if ahead.len() < len {
+                // Small frames are read several at a time, since each read wakes two threads.
+                let frames = (self.samples.tokens_a_read() / count.max(1)).max(1);
+                let (samples, first) = (self.samples.clone(), position - self.start);
+                let tokens = first..first + self.tokens_left().min(frames * count);
+                ahead = spawn_blocking(move || samples.read(tokens)).await.expect("reading panicked")?;
+            }
+            let bytes = ahead.split_to(len);
             if let Some(rate) = rate {
                 due += Duration::from_secs_f64(bytes.len() as f64 / rate);
                 sleep_until(due).await;
