@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::arena::Arena;
+use crate::arena::{self, Arena};
 use crate::frame::{self, Kind};
 use crate::meter::Meter;
 use crate::outbox::Outbox;
@@ -29,6 +29,7 @@ pub struct Exchange<L, M> {
     pub limits: Limits,
     /// In the order of [`Right::ALL`].
     pub pools: [Pools; Right::ALL.len()],
+    pub arenas: arena::Budget,
     pub total: Arc<Meter>,
     /// How many callers have yet to shake hands.
     pub strangers: AtomicUsize,

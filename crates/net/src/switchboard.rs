@@ -19,7 +19,7 @@ use crate::connection::{Connection, Exchange, Report};
 use crate::frame::Kind;
 use crate::pools::Pools;
 use crate::reader::Received;
-use crate::{Limits, LinkError, Listener, Right, Security, Traffic};
+use crate::{Limits, LinkError, Listener, Right, Security, Traffic, arena};
 
 /// TLS keeps all of a message of up to 64 KiB until it is complete.
 const HANDSHAKE_BYTES: usize = 72 << 10;
@@ -94,7 +94,9 @@ where
         let (sender, reports) = mpsc::unbounded_channel();
         let pools = Right::ALL.map(|right| Pools::new(right, &limits));
         let (total, strangers) = Default::default();
-        let exchange = Exchange { security, version, limits, pools, total, strangers, reports: sender };
+        let arenas = arena::Budget::new(limits.intake_bytes);
+        let exchange =
+            Exchange { security, version, limits, pools, arenas, total, strangers, reports: sender };
         Switchboard {
             exchange: Arc::new(exchange),
             reports,
@@ -204,7 +206,7 @@ where
         self.open.values().map(|open| open.connection.outbox.bytes()).sum()
     }
 
-    /// About how much memory the links of clients and strangers take, without the large bodies that are being sent to them.
+    /// About how much memory arenas and the links of clients and strangers take, without the large bodies that are being sent.
     ///
     /// Call it regularly or never: a client's message that is larger than the intake waits until a call has counted it.
     /// The caller can then make room before it next lets the runtime run.
@@ -213,6 +215,7 @@ where
         let handshake_bytes = if self.exchange.security.has_credentials() { HANDSHAKE_BYTES } else { 0 };
         clients.map(|right| self.exchange.pools(right).meter()).sum::<usize>()
             + self.exchange.strangers.load(Relaxed) * handshake_bytes
+            + self.exchange.arenas.used_bytes()
     }
 
     /// A body from a peer with `right` that is larger than this, and than the intake, never comes into memory. Its message

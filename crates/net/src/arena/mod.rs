@@ -4,22 +4,22 @@
 //! two passes through TCP. The dialler copies a body into the arena and sends its offset. The listener copies it out and
 //! says so with its next message. A body that finds no room goes over the link, so nobody ever waits for the arena.
 //!
-//! The listener does not trust the dialler. It never maps the memory, and it checks and keeps only its own copy.
+//! The listener does not trust the dialler. It fixes the memory's size, and it checks and keeps only its own copy.
 
 mod setup;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::sync::Mutex;
+use std::sync::atomic::{Ordering, fence};
+use std::sync::{Arc, Mutex};
 
-use memmap2::MmapMut;
+use memmap2::{MmapMut, MmapRaw};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::setup::{offer, request};
 use crate::LinkError;
 
 /// Only the pages that have been used take memory.
-const ARENA_BYTES: usize = 64 << 20;
+const ARENA_BYTES: usize = 16 << 20;
 /// A smaller body shares a record and a packet with its message.
 const MIN_BODY_BYTES: usize = 16 << 10;
 const MAX_BODIES: usize = 256;
@@ -27,7 +27,24 @@ const CACHE_LINE_BYTES: usize = 64;
 
 pub enum Arena {
     Writer(Mutex<Writer>),
-    Reader(File),
+    Reader { memory: MmapRaw, _permit: OwnedSemaphorePermit },
+}
+
+/// The memory that a listener has for arenas. A dialler that finds it used up gets none.
+pub struct Budget {
+    free: Arc<Semaphore>,
+    arenas: usize,
+}
+
+impl Budget {
+    pub fn new(bytes: usize) -> Budget {
+        let arenas = bytes / ARENA_BYTES;
+        Budget { free: Arc::new(Semaphore::new(arenas)), arenas }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        (self.arenas - self.free.available_permits()) * ARENA_BYTES
+    }
 }
 
 pub struct Writer {
@@ -72,9 +89,18 @@ impl Arena {
         Ok(())
     }
 
-    pub fn read(&self, offset: u64, into: &mut [u8]) -> Result<(), LinkError> {
-        let Arena::Reader(file) = self else { return Err(MISUSE) };
-        file.read_exact_at(into, offset).map_err(|_| MISUSE)
+    /// If the dialler changes the bytes meanwhile, `into` gets a mixture, which is no worse than any other that it could send.
+    #[allow(unsafe_code)]
+    pub fn read(&self, offset: usize, into: &mut [u8]) -> Result<(), LinkError> {
+        let Arena::Reader { memory, .. } = self else { return Err(MISUSE) };
+        if offset.saturating_add(into.len()) > memory.len() {
+            return Err(MISUSE);
+        }
+        // SAFETY: the bytes lie within the mapping, whose file cannot shrink. No reference to them is ever made.
+        unsafe { memory.as_ptr().add(offset).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) };
+        // Later reads of the copy must not be turned into reads of the arena.
+        fence(Ordering::SeqCst);
+        Ok(())
     }
 }
 
@@ -86,7 +112,8 @@ mod tests {
 
     async fn pair() -> (Arena, Arena) {
         let (mut near, mut far) = tokio::io::duplex(64);
-        let (writer, reader) = tokio::try_join!(request(&mut near), offer(&mut far)).unwrap();
+        let budget = Budget::new(ARENA_BYTES);
+        let (writer, reader) = tokio::try_join!(request(&mut near), offer(&mut far, &budget)).unwrap();
         (writer.unwrap(), reader.unwrap())
     }
 
@@ -101,18 +128,24 @@ mod tests {
         assert_eq!([put(3, 3), put(4, 2)], [Some(3), Some(0)]);
         assert_eq!([put(0, 0), put(0, ARENA_BYTES / MIN_BODY_BYTES)], [None; 2]);
         let mut body = [0; MIN_BODY_BYTES];
-        reader.read(2 * MIN_BODY_BYTES as u64, &mut body).unwrap();
+        reader.read(2 * MIN_BODY_BYTES, &mut body).unwrap();
         assert!(body == [2; MIN_BODY_BYTES]);
     }
 
     #[tokio::test]
-    async fn misuse_is_an_error_and_the_size_is_sealed() {
+    async fn misuse_is_an_error() {
         let (writer, reader) = pair().await;
         assert!(writer.release().is_err() && reader.release().is_err());
-        assert!(
-            writer.read(0, &mut [0]).is_err() && reader.read(ARENA_BYTES as u64 - 1, &mut [0; 2]).is_err()
-        );
-        let Arena::Reader(file) = reader else { unreachable!() };
-        assert!(file.set_len(0).is_err() && file.set_len(1 << 40).is_err());
+        assert!(writer.read(0, &mut [0]).is_err() && reader.read(ARENA_BYTES - 1, &mut [0; 2]).is_err());
+    }
+
+    #[tokio::test]
+    async fn arenas_keep_within_their_budget() {
+        let ((mut near, mut far), budget) = (tokio::io::duplex(64), Budget::new(ARENA_BYTES));
+        let mut set_up = async || tokio::try_join!(request(&mut near), offer(&mut far, &budget)).unwrap();
+        let first = set_up().await;
+        assert!(budget.used_bytes() == ARENA_BYTES && matches!(set_up().await, (None, None)));
+        drop(first);
+        assert!(budget.used_bytes() == 0 && matches!(set_up().await, (Some(_), Some(_))));
     }
 }

@@ -15,7 +15,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 
-use memmap2::MmapMut;
+use memmap2::{MmapMut, MmapOptions, MmapRaw};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fcntl_get_seals, memfd_create};
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -23,7 +23,7 @@ use rustix::net::{
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use super::{ARENA_BYTES, Arena};
+use super::{ARENA_BYTES, Arena, Budget};
 
 type Secret = [u8; 32];
 
@@ -38,15 +38,21 @@ pub async fn request(link: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Re
 }
 
 /// The listener's half. It always has the last word.
-pub async fn offer(link: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Option<Arena>> {
+pub async fn offer(
+    link: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    budget: &Budget,
+) -> io::Result<Option<Arena>> {
     let secret: Secret = rand::random();
     let socket = or_without(listen(&secret));
     // A name that we do not hold is never given out.
     say(link, &if socket.is_some() { secret } else { rand::random() }).await?;
     let is_connected = link.read_u8().await? == 1;
-    let file = socket.filter(|_| is_connected).and_then(|socket| or_without(send_memory(&socket, &secret)));
-    say(link, &[file.is_some().into()]).await?;
-    Ok(file.map(Arena::Reader))
+    let arena = socket.filter(|_| is_connected).and_then(|socket| {
+        let _permit = budget.free.clone().try_acquire_owned().ok()?;
+        Some(Arena::Reader { memory: or_without(send_memory(&socket, &secret))?, _permit })
+    });
+    say(link, &[arena.is_some().into()]).await?;
+    Ok(arena)
 }
 
 async fn say(link: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
@@ -86,16 +92,23 @@ fn connect(secret: &Secret) -> io::Result<OwnedFd> {
     Ok(socket)
 }
 
-fn send_memory(socket: &OwnedFd, secret: &Secret) -> io::Result<File> {
+/// Its size is sealed, because touching a mapping beyond the end of its file kills the process.
+fn memory_file() -> io::Result<File> {
     let file = File::from(memfd_create("retune-arena", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
     file.set_len(ARENA_BYTES as u64)?;
     fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(file)
+}
+
+fn send_memory(socket: &OwnedFd, secret: &Secret) -> io::Result<MmapRaw> {
+    let file = memory_file()?;
+    let memory = MmapOptions::new().map_raw_read_only(&file)?;
     let (mut space, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file.as_fd()]);
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&files));
     let to = address(secret, "dialler")?;
     net::sendmsg_addr(socket, &to, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?;
-    Ok(file)
+    Ok(memory)
 }
 
 #[allow(unsafe_code)]
@@ -118,6 +131,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_dialler_cannot_resize_the_memory() {
+        let file = memory_file().unwrap();
+        assert!(file.set_len(0).is_err() && file.set_len(1 << 40).is_err());
+    }
+
+    #[test]
     fn a_third_process_can_send_to_neither_socket() {
         let secret = rand::random();
         let _both = (listen(&secret).unwrap(), connect(&secret).unwrap());
@@ -137,7 +156,9 @@ mod tests {
             near.write_all(&rand::random::<Secret>()).await?;
             tokio::io::copy_bidirectional(&mut near, &mut far).await
         });
-        let (writer, reader) = tokio::try_join!(request(&mut dialler), offer(&mut listener)).unwrap();
+        let budget = Budget::new(ARENA_BYTES);
+        let (writer, reader) =
+            tokio::try_join!(request(&mut dialler), offer(&mut listener, &budget)).unwrap();
         assert!(writer.is_none() && reader.is_none());
     }
 }
