@@ -3,7 +3,6 @@
 import pathlib
 
 import numpy as np
-
 from durability_kit import kill, restart, start
 from testbed import Reader, eventually, noise
 

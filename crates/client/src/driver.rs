@@ -89,20 +89,12 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
     /// The same, but the machine and all its links share one thread, which is a new one if the runtime has several.
     /// Among several, each small message would wake two or three.
     pub fn start_on_one_thread(access: &Access, machine: M) -> Driver<M> {
-        if Handle::current().metrics().num_workers() == 1 {
-            return Driver::start(access, machine);
-        }
-        let runtime = Builder::new_current_thread().enable_all().build().expect("a runtime can be made");
-        let entered = runtime.enter();
-        let (mut driver, (alive, dropped)) = (Driver::start(access, machine), oneshot::channel());
-        drop(entered);
-        driver._thread = Some(alive);
-        let life = async {
-            let _ = dropped.await;
-            tokio::time::sleep(retune_net::LINGER).await;
-        };
-        let thread = std::thread::Builder::new().name("links".into());
-        thread.spawn(move || runtime.block_on(life)).expect("a thread can be started");
+        // A process that has run out of files or threads is only slower for it.
+        let is_shared = Handle::current().metrics().num_workers() > 1;
+        let (runtime, thread) = is_shared.then(spawn_runtime).flatten().unzip();
+        let _entered = runtime.as_ref().map(Handle::enter);
+        let mut driver = Driver::start(access, machine);
+        driver._thread = thread;
         driver
     }
 
@@ -169,6 +161,21 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
             news.await;
         }
     }
+}
+
+/// A runtime on a thread of its own. Once the sender is dropped, its links get time for their last words.
+fn spawn_runtime() -> Option<(Handle, oneshot::Sender<()>)> {
+    let ((announce, handle), (alive, dropped)) = (std::sync::mpsc::channel(), oneshot::channel());
+    let life = move || {
+        let Ok(runtime) = Builder::new_current_thread().enable_all().build() else { return };
+        let _ = announce.send(runtime.handle().clone());
+        runtime.block_on(async {
+            let _ = dropped.await;
+            tokio::time::sleep(retune_net::LINGER).await;
+        });
+    };
+    std::thread::Builder::new().name("links".into()).spawn(life).ok()?;
+    Some((handle.recv().ok()?, alive))
 }
 
 impl<M> Drop for Driver<M> {
