@@ -1,6 +1,7 @@
 //! `cargo xtask plant`: shows that the checks of the simulators can fail.
 
 mod gateway;
+mod trailing;
 
 use std::path::Path;
 
@@ -18,8 +19,9 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 2] = [
+const SUBJECTS: [Subject; 3] = [
     gateway::SUBJECT,
+    trailing::SUBJECT,
     Subject {
         name: "protocol",
         source: "crates/protocol/src",

@@ -19,6 +19,8 @@ pub(crate) enum Origin {
     Need { epoch: Epoch, urgency: Urgency },
     /// As part of the carry at `position`: by the next task of `epoch`, or else for a snapshot.
     Carry { position: Position, epoch: Option<Epoch>, urgency: Urgency },
+    /// For a reader that trails, if this node has kept it. No plan has a say.
+    Cache(NodeId),
 }
 
 impl Origin {
@@ -26,6 +28,7 @@ impl Origin {
     pub fn urgency(self) -> Option<Urgency> {
         match self {
             Origin::Output => None,
+            Origin::Cache(_) => Some(Urgency::Replay),
             Origin::Need { urgency, .. } | Origin::Carry { urgency, .. } => Some(urgency),
         }
     }
@@ -64,6 +67,16 @@ impl Router<'_> {
     pub fn route(&self, origin: Origin, name: &Name) -> Vec<Route> {
         let routes = match (origin, self.run.graph[name.stream].writer) {
             (_, Writer::Input(input)) => self.input(input, name),
+            (Origin::Cache(node), _) => {
+                let nodes = [node].into_iter().collect();
+                Some(vec![Route {
+                    name: name.clone(),
+                    via: Some(Via::Cache),
+                    nodes,
+                    width: 1,
+                    undealt: None,
+                }])
+            }
             (Origin::Output, _) => self.output(name),
             (Origin::Need { epoch, .. }, _) => self.written(epoch, name),
             (Origin::Carry { position, epoch, .. }, _) => self.carry(position, epoch, name),

@@ -31,6 +31,8 @@ pub struct Job {
 pub enum Via {
     Block(Key),
     Job(Job),
+    /// Only from its cache of results, in memory or on disk. Nodes ask this of each other.
+    Cache,
 }
 
 /// A request for a value. It stands until it is answered or cancelled.
@@ -315,6 +317,11 @@ pub enum Message {
     /// From now on the source may send blocks without offering them, while no more than this of them lack a receipt.
     Credit {
         bytes: u32,
+    },
+
+    /// Ends a request [`Via::Cache`] for a value that the node lacks.
+    NotCached {
+        id: u64,
     },
 }
 

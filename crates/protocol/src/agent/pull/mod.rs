@@ -70,12 +70,12 @@ pub(crate) struct Puller<T> {
     answer_clock: Time,
 }
 
-/// A stream, and whether the asks are for its snapshot. Those have a queue of their own, since a task that is
-/// asked for earlier tokens may be waiting for them.
+/// A stream, and whether the asks are for its snapshot or a node's cache. Those have a queue of their own, since a
+/// task that is asked for earlier tokens may be waiting for them.
 type QueueId = (StreamId, bool);
 
 fn queue_of(route: &Route) -> QueueId {
-    (route.name.stream, matches!(route.via, Some(Via::Block(Key::Snapshot { .. }))))
+    (route.name.stream, matches!(route.via, Some(Via::Block(Key::Snapshot { .. }) | Via::Cache)))
 }
 
 /// The asks for one stream, which are each other's peers.
@@ -133,6 +133,10 @@ impl<T: Copy + Ord> Puller<T> {
 
     fn tagged(&self, tag: T) -> impl Iterator<Item = u64> + '_ {
         self.by_tag.range((tag, 0)..=(tag, u64::MAX)).map(|&(_, id)| id)
+    }
+
+    pub fn tag_of(&self, id: u64) -> Option<T> {
+        self.requests.get(&id).map(|request| request.tag)
     }
 
     pub fn is_waiting(&self, tag: T) -> bool {

@@ -6,6 +6,7 @@ use retune_compiler::budget;
 
 use super::Compute;
 use super::results::Limits;
+use super::spill::Reason;
 use crate::node::Context;
 use crate::node::storage::Storage;
 use crate::settings::WINDOW_MEMORY_PARTS;
@@ -15,7 +16,7 @@ use crate::settings::WINDOW_MEMORY_PARTS;
 const PINNED_MEMORY_PARTS: usize = 8;
 /// However full the memory, one of so many parts of the allowance may be on its way to the disk.
 const MIN_SPILLING_PARTS: usize = 32;
-/// Spilled results that are being read back may fill one of so many parts of the room.
+/// Spilled results that are being read back may fill one of so many parts of the room, and so may recalled ones.
 const SPILL_READING_PARTS: usize = 16;
 
 impl Compute {
@@ -48,7 +49,7 @@ impl Compute {
         // Tasks hold more than was reserved for them if several of one chain have found their carry in the cache.
         let tasks = self.work.bytes().max(self.work.held_bytes());
         let unsent = cx.answer_budget.unsent_bytes() + storage.unsent_bytes();
-        let results = self.results.bytes() + self.spill.bytes();
+        let results = self.results.bytes() + self.spill.bytes() + self.recall.bytes();
         let spoken_for = tasks + results + storage.blocks().writing_bytes + unsent + cx.shortfall_bytes;
         if spoken_for + storage.blocks().cached_bytes > self.room(cx) {
             let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
@@ -64,12 +65,10 @@ impl Compute {
     }
 
     /// While memory is short, copies what state has made to the disk, so that it can be evicted at no great loss.
+    /// While a reader trails, does the same with what is owed.
     fn spill_results(&mut self, cx: &Context, storage: &Storage) {
-        if storage.disk().trouble().is_some() || !storage.blocks().quarantine().is_empty() {
-            return self.spill.clear();
-        }
+        let Some(block_bytes) = disk_for_blocks(storage) else { return self.spill.clear() };
         let (now, room, allowance) = (cx.agent.now, self.room(cx), cx.profile.memory_bytes as usize);
-        let block_bytes = storage.blocks().held_bytes + storage.blocks().writing_bytes as u64;
         self.spill.give_way(block_bytes);
         self.spill.read_more(now, room / SPILL_READING_PARTS);
 
@@ -79,21 +78,60 @@ impl Compute {
         if is_crowded_out || pinned - carry > allowance / WINDOW_MEMORY_PARTS {
             self.spill.note_shortage(now);
         }
-        let Some(run) = cx.agent.view().run_id().filter(|_| self.spill.wants_more(now)) else { return };
+        let Some(run) =
+            cx.agent.view().run_id().filter(|_| self.spill.wants_more(now) || self.trailing.is_any())
+        else {
+            return;
+        };
         // A value stays in memory until it is synced, so it needs room that is free, or that tasks never take.
         let free = room.saturating_sub(self.work.bytes().max(self.work.held_bytes()) + pinned);
         let most_bytes =
             free.max(least_pinned.saturating_sub(carry)).clamp(allowance / MIN_SPILLING_PARTS, least_pinned);
         while self.spill.wants_more(now)
             && self.results.spill_one(most_bytes.saturating_sub(self.spill.writing_bytes()), |part, job| {
-                self.spill.write(run, part, job, block_bytes)
+                self.spill.write(run, part, job, Reason::Shortage, block_bytes)
             })
         {}
+        while self.trailing.is_any()
+            && self.spill.can_write(now)
+            && let Some((part, job)) = self.results.oldest_owed()
+        {
+            let writing = self.spill.writing_bytes();
+            if writing + cx.profile.footprint.in_memory(part.bytes.len()) <= most_bytes {
+                self.spill.write(run, part, job, Reason::Owed, block_bytes);
+            } else if writing > 0 {
+                return;
+            }
+            self.results.release_oldest_owed();
+        }
     }
 
-    /// Takes up the requests whose spilled values cannot be read after all.
+    /// Advances what the punctual readers do not ask for: state that nobody reads, and the output of the subscriptions
+    /// that trail, as long as the disk has room to keep that.
+    pub(super) fn keep_up_with_readers(&mut self, cx: &mut Context, storage: &Storage) {
+        let graph = cx.agent.resolved.run.as_ref().map(|run| run.graph.clone());
+        let block_bytes = disk_for_blocks(storage);
+        let has_room = |len| block_bytes.is_some_and(|bytes| self.spill.has_room(len, bytes));
+        let marks = &cx.agent.view().marks;
+        let is_kept = self.trailing.is_any() && has_room(cx.frame_bytes());
+        let passed = if is_kept { marks.live.max(marks.passed) } else { marks.passed };
+        self.unread.follow(&mut cx.agent, &mut self.work.puller, &self.results, passed);
+        self.trailing.prompt(&mut cx.agent, &mut self.work.puller, |name| {
+            graph.as_ref().is_some_and(|graph| has_room(graph.bytes(name)))
+                && !self.results.has(name)
+                && !self.spill.has(name)
+        });
+    }
+
+    /// Serves the values that have been recalled, and takes up the requests whose copies cannot be had after all.
     pub(super) fn resume_spilled(&mut self, cx: &mut Context, storage: &mut Storage) {
-        let orphans = self.spill.take_orphans(cx.agent.now);
+        while let Some((part, job, asker)) = self.recall.take_value() {
+            self.serve_spilled(cx, part, job, vec![asker]);
+        }
+        let most_bytes = self.room(cx) / SPILL_READING_PARTS;
+        self.recall.advance(&mut cx.agent, &mut self.work.puller, most_bytes);
+        let mut orphans = self.spill.take_orphans(cx.agent.now);
+        orphans.extend(self.recall.take_orphans());
         if !orphans.is_empty() {
             self.reconsider(cx, storage, orphans);
         }
@@ -102,7 +140,8 @@ impl Compute {
     /// Results get three tenths of the room, and tips and pinned results come on top. They give way only to bytes that
     /// tasks really hold: a chain that loses its results to a mere reservation starts again, over and over.
     fn shrink_results(&mut self, cx: &Context, storage: &Storage) {
-        let (room, writing) = (self.room(cx), storage.blocks().writing_bytes + self.spill.bytes());
+        let (room, writing) =
+            (self.room(cx), storage.blocks().writing_bytes + self.spill.bytes() + self.recall.bytes());
         let (min_share, share) = (room / 10, room * 3 / 10);
         let (allowance, kept) = (cx.profile.memory_bytes as usize, share.max(self.results.pinned_bytes()));
         self.work.shed_early_carry((self.work.held_bytes() + writing + kept).saturating_sub(room));
@@ -143,4 +182,11 @@ impl Compute {
             storage.uncache_frames(0..(run.bounds.floor.0 / run.graph.frame).saturating_sub(2));
         }
     }
+}
+
+/// The disk that blocks take, and that is kept for snapshots. `None` if the disk is in no state to hold copies too.
+fn disk_for_blocks(storage: &Storage) -> Option<u64> {
+    let blocks = storage.blocks();
+    let is_sound = storage.disk().trouble().is_none() && blocks.quarantine().is_empty();
+    is_sound.then(|| blocks.held_bytes + blocks.writing_bytes as u64 + storage.snapshot_bytes())
 }

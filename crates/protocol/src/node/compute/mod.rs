@@ -8,6 +8,7 @@
 //!
 //! `kernels` and `tables` keep ready what tasks run with. `snapshots`, `lookahead` and `unread` make requests of their
 //! own, to save state and keep it current. `memory` shares out the node's one allowance.
+//! `trailing` and `recall` see to it that nothing is computed twice for a reader that is behind the others.
 //!
 //! Everything in [`Compute`] can be made again from blocks. It borrows the node's [`Storage`] to get at them.
 
@@ -17,11 +18,14 @@ mod lookahead;
 mod memory;
 mod offers;
 mod pins;
+mod recall;
 mod results;
+mod reviews;
 mod serve;
 mod snapshots;
 mod spill;
 mod tables;
+mod trailing;
 mod unread;
 mod work;
 
@@ -34,11 +38,13 @@ use retune_compiler::{Compiled, NodeId};
 use self::kernels::Kernels;
 use self::lookahead::Lookahead;
 use self::offers::Offers;
+use self::recall::Recall;
 use self::results::Results;
 use self::serve::{Asker, Demand};
 use self::snapshots::Snapshots;
 use self::spill::Spill;
 use self::tables::Tables;
+use self::trailing::Trailing;
 use self::unread::UnreadState;
 pub use self::work::Priority;
 use self::work::{Input, Tag, Work};
@@ -61,6 +67,8 @@ pub(super) struct Compute {
     work: Work,
     results: Results,
     spill: Spill,
+    trailing: Trailing,
+    recall: Recall,
     tables: Tables,
     kernels: Kernels,
     snapshots: Snapshots,
@@ -76,6 +84,8 @@ impl Compute {
             work: Work::new(profile.cores),
             results: Results::new(profile.footprint),
             spill: Spill::new(profile),
+            trailing: Trailing::default(),
+            recall: Recall::default(),
             tables: Tables::default(),
             kernels: Kernels::default(),
             snapshots: Snapshots::default(),
@@ -115,7 +125,11 @@ impl Compute {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.work.is_idle() && self.tables.is_idle() && self.demand.is_idle() && self.spill.is_idle()
+        self.work.is_idle()
+            && self.tables.is_idle()
+            && self.demand.is_idle()
+            && self.spill.is_idle()
+            && self.recall.is_idle()
     }
 
     pub fn meter(&mut self, cx: &Context, storage: &Storage, meters: &Meters) {
@@ -145,11 +159,21 @@ impl Compute {
             Some(Answered { tag: Tag::Snapshot(key), value, .. }) => {
                 self.snapshots.arrived(&cx.agent, &self.work.puller, storage, key, value.open())
             }
+            Some(Answered { tag: Tag::Recall(number), value, .. }) => {
+                self.recall.arrived(number, value.open())
+            }
             Some(Answered { tag, value, .. }) => {
                 let value = value.within(|excess| self.work.bytes() + excess <= self.room_for_tasks(cx));
                 self.work.arrived(&mut cx.agent, tag, value)
             }
             None => {}
+        }
+    }
+
+    /// A node lacks what our request `id` has asked of its cache.
+    pub fn not_cached(&mut self, agent: &mut Agent, id: u64) {
+        if let Some(Tag::Recall(number)) = self.work.puller.tag_of(id) {
+            self.recall.give_up(agent, &mut self.work.puller, number);
         }
     }
 
@@ -246,6 +270,8 @@ impl Compute {
         self.work.clear(&mut cx.agent);
         (self.results, self.snapshots) = (Results::new(cx.profile.footprint), Default::default());
         self.spill.clear();
+        self.trailing = Trailing::default();
+        self.recall = Recall::default();
     }
 
     /// Follows a change of the view from `old`. `is_work_void` says that it has just been cleared for this change.
@@ -273,6 +299,8 @@ impl Compute {
         let are_bounds_new =
             view.plans.changed != old.plans.changed || view.sources.changed != old.sources.changed;
         self.results.follow(&cx.agent.resolved, are_bounds_new || is_amended);
+        self.trailing.follow(&cx.agent.resolved);
+        self.recall.follow(&cx.agent.resolved);
         let mut orphans = if is_amended { self.work.follow_amendment(&mut cx.agent) } else { Vec::new() };
         orphans.extend(self.work.revise(&mut cx.agent, are_bounds_new, &self.tables.index));
         if is_work_void {
@@ -281,7 +309,7 @@ impl Compute {
         self.reconsider(cx, storage, orphans);
         self.work.follow_reader(view.marks.delivered);
         self.lookahead.follow(&mut cx.agent, &mut self.work.puller, self.demand.has_parked());
-        self.unread.follow(&mut cx.agent, &mut self.work.puller, &self.results);
+        self.keep_up_with_readers(cx, storage);
         self.snapshots.pull(&mut cx.agent, &mut self.work.puller, storage.blocks());
     }
 
@@ -372,7 +400,7 @@ impl Compute {
             .pieces
             .retain(|&(epoch, _), _| view.plans.log.iter().any(|entry| entry.epoch == epoch));
         let tally = &self.work.tally;
-        let in_use = self.work.bytes() + self.results.bytes() + self.spill.bytes();
+        let in_use = self.work.bytes() + self.results.bytes() + self.spill.bytes() + self.recall.bytes();
         report.memory_bytes += (in_use + self.kernels.resident_bytes) as u64;
         report.prepared = self.kernels.epoch(view.run_id());
         report.unbuildable = self.kernels.unbuildable(view.run_id());

@@ -7,6 +7,7 @@
 //!
 //! What output is about to need from state is kept apart, and goes last. See [`Pins`]. If even that does not fit, it is
 //! copied to the disk (see [`super::spill`]), and then needs no pin.
+//! What is *owed* to a reader that trails is copied there too (see [`super::trailing`]).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +42,8 @@ pub(super) struct Results {
     pinned_bytes: [usize; 2],
     /// What only a replay could make again, and has no copy on the disk. The pinned come first, in the order in which they go.
     unspilled: BTreeSet<(bool, Option<Pin>, Place)>,
+    /// Those that are owed, the oldest first.
+    owed: BTreeMap<u64, Place>,
 }
 
 /// What a result is to the task that made it.
@@ -83,12 +86,22 @@ struct Kept {
     pin: Option<Pin>,
     /// Elements that nobody has had yet.
     unserved: usize,
+    /// Elements that subscriptions have yet to get, summed over all of them.
+    owed: usize,
     worth: Worth,
     used: u64,
     is_spilled: bool,
 }
 
 impl Kept {
+    /// So many elements are no longer owed.
+    fn settle(&mut self, elements: usize) {
+        self.owed = self.owed.saturating_sub(elements);
+        if self.worth == Worth::Unserved && self.unserved == 0 && self.owed == 0 {
+            self.worth = Worth::Served;
+        }
+    }
+
     /// Of restarts every second goes first, then every second of the rest, and so on.
     fn rank(&self) -> (u32, u64) {
         let level = (self.job.task.unit + 1).trailing_zeros();
@@ -165,6 +178,10 @@ impl Results {
     }
 
     pub fn keep(&mut self, part: Part, job: Job, role: Role) {
+        self.keep_owed(part, job, role, 0);
+    }
+
+    pub fn keep_owed(&mut self, part: Part, job: Job, role: Role, owed: usize) {
         let is_carry = role == Role::Carry;
         let (stream, end) = (part.name.stream, part.name.tokens.end);
         let mut alike = self.by_name.range((stream, end, 0)..=(stream, end, u64::MAX));
@@ -184,6 +201,7 @@ impl Results {
             (stream, end, self.clock),
             Kept {
                 unserved: part.name.elements(),
+                owed,
                 part,
                 job,
                 role,
@@ -234,14 +252,11 @@ impl Results {
         self.by_chain.range(at(units.start)..at(units.end)).map(|&(_, unit, _)| unit)
     }
 
-    pub fn serve(&mut self, name: &Name) -> Option<(&Part, Job)> {
+    pub fn serve(&mut self, name: &Name, is_for_subscriber: bool) -> Option<(&Part, Job)> {
         let place = self.find(name)?;
         let mut kept = self.remove(place);
         kept.unserved = kept.unserved.saturating_sub(name.elements());
-        kept.worth = match kept.worth {
-            Worth::Unserved if kept.unserved == 0 => Worth::Served,
-            worth => worth,
-        };
+        kept.settle(if is_for_subscriber { name.elements() } else { 0 });
         let kept = self.insert(place, kept);
         Some((&kept.part, kept.job))
     }
@@ -260,6 +275,19 @@ impl Results {
             self.insert(place, Kept { is_spilled: true, ..kept });
         }
         is_taken
+    }
+
+    pub fn oldest_owed(&self) -> Option<(&Part, Job)> {
+        let kept = &self.by_name[self.owed.values().next()?];
+        Some((&kept.part, kept.job))
+    }
+
+    /// The oldest owed result need not stay in memory for those whom it is owed to.
+    pub fn release_oldest_owed(&mut self) {
+        let Some(&place) = self.owed.values().next() else { return };
+        let mut kept = self.remove(place);
+        kept.settle(kept.owed);
+        self.index(place, kept);
     }
 
     /// Pins the result if there is a reason to.
@@ -282,6 +310,7 @@ impl Results {
         if is_dear && !kept.is_spilled {
             self.unspilled.insert((kept.pin.is_none(), kept.pin, place));
         }
+        self.owed.extend((kept.owed > 0).then_some((place.2, place)));
         if matches!(kept.worth, Worth::Restart | Worth::Tip) {
             self.by_chain.insert((Chain::of(kept.job), kept.job.task.unit, place));
         }
@@ -296,6 +325,7 @@ impl Results {
             None => drop(self.by_use[kept.worth as usize].remove(&kept.rank())),
         }
         self.unspilled.remove(&(kept.pin.is_none(), kept.pin, place));
+        self.owed.remove(&place.2);
         self.by_chain.remove(&(Chain::of(kept.job), kept.job.task.unit, place));
         *self.account(&kept) -= self.footprint.in_memory(kept.part.bytes.len());
         kept
@@ -444,7 +474,7 @@ mod tests {
             let mut results = Results::default();
             let (small, large) = (keep_tip(&mut results, 0, 500), keep_tip(&mut results, 1, 5000));
             if is_taken {
-                results.serve(&large);
+                results.serve(&large, false);
             }
             results.shrink_unpinned(most_bytes);
             assert!(results.has(&small) && !results.has(&large));

@@ -13,6 +13,8 @@ use retune_packing::unpacked_bytes;
 use super::Compute;
 use super::answers::{cut_out, detached};
 use super::results::Role;
+use super::reviews::Reviews;
+use super::trailing::owed_elements;
 use super::work::Made;
 use crate::agent::MYSELF;
 use crate::limits::MAX_MEMBER_REQUESTS;
@@ -44,54 +46,9 @@ pub(super) struct Demand {
     watched_reads: Vec<Label>,
 }
 
-/// The clients some of whose requests have been passed over.
-#[derive(Default)]
-struct Reviews(BTreeMap<Link, Review>);
-
-/// One pass over all the requests of a client.
-struct Review {
-    /// The id of the last that was looked at.
-    last: Option<u64>,
-    /// Whether another pass must follow, since more has changed.
-    is_outdated: bool,
-}
-
-impl Reviews {
-    fn add(&mut self, link: Link) {
-        let review = self.0.entry(link).or_insert(Review { last: None, is_outdated: false });
-        review.is_outdated = review.last.is_some();
-    }
-
-    /// Those of `askers` that may be looked at now. The links of the others are reviewed.
-    fn affordable(&mut self, now: Time, clients: &mut Clients, askers: &BTreeSet<Asker>) -> Vec<Asker> {
-        let (mut chosen, mut rest) = (Vec::new(), askers.range(..));
-        while let Some(&asker @ (link, _)) = rest.next() {
-            if clients.may_look(now, link) {
-                chosen.push(asker);
-            } else {
-                self.add(link);
-                rest = askers.range((Excluded((link, u64::MAX)), Unbounded));
-            }
-        }
-        chosen
-    }
-
-    /// The next request of the link's review, if it has not ended.
-    fn next(&mut self, link: Link, requests: &BTreeMap<Asker, ValueRequest>) -> Option<Asker> {
-        let review = self.0.get_mut(&link)?;
-        let from = review.last.map_or(Included((link, 0)), |id| Excluded((link, id)));
-        let next = requests.range((from, Included((link, u64::MAX)))).next().map(|(&asker, _)| asker);
-        review.last = next.map(|(_, id)| id);
-        if next.is_none() && !std::mem::take(&mut review.is_outdated) {
-            self.0.remove(&link);
-        }
-        next
-    }
-}
-
 impl Demand {
     pub fn is_idle(&self) -> bool {
-        self.blocked.is_empty() && self.reviews.0.is_empty()
+        self.blocked.is_empty() && self.reviews.links().next().is_none()
     }
 
     pub fn has_parked(&self) -> bool {
@@ -198,7 +155,7 @@ impl Compute {
     }
 
     pub(super) fn resume_reviews(&mut self, cx: &mut Context, storage: &mut Storage) {
-        let mut links: Vec<Link> = self.demand.reviews.0.keys().copied().collect();
+        let mut links: Vec<Link> = self.demand.reviews.links().collect();
         cx.clients.put_in_turn(&mut links);
         for link in links {
             while cx.clients.may_look_late(cx.agent.now, link)
@@ -244,6 +201,14 @@ impl Compute {
                     self.work.puller.widen(&mut cx.agent, asker.1);
                 }
             }
+            Via::Cache if cx.clients.contains(asker.0) => self.cancel(cx, asker),
+            Via::Cache if self.block_if_behind(cx, asker) => {}
+            Via::Cache => {
+                if !self.serve_result(cx, asker) && !self.serve_from_spill(cx, asker, &name) {
+                    cx.agent.send(asker.0, Message::NotCached { id: asker.1 });
+                    self.cancel(cx, asker);
+                }
+            }
             // A member's task goes ahead although its link is full, since that is rarely for long.
             Via::Job(_)
                 if (cx.clients.contains(asker.0) || self.results.has(&name) || self.spill.has(&name))
@@ -254,6 +219,13 @@ impl Compute {
                 let is_watcher = urgency == Some(Urgency::Watch) && cx.clients.contains(asker.0);
                 // A watcher's reads would hold up those of the subscribers.
                 if self.serve_result(cx, asker) || (!is_watcher && self.serve_from_spill(cx, asker, &name)) {
+                    return;
+                }
+                let request = &self.demand.requests[&asker];
+                if !is_watcher
+                    && self.trailing.is_any()
+                    && self.recall.take_on(&cx.agent, asker, request, job)
+                {
                     return;
                 }
                 if is_watcher && !self.work.has_room_to_watch(cx.agent.now, job, cx.profile.memory_bytes) {
@@ -328,6 +300,7 @@ impl Compute {
     fn close_request(&mut self, cx: &mut Context, asker: Asker) {
         self.demand.parked.remove(&asker);
         self.demand.blocked.remove(&asker);
+        self.recall.withdraw(&mut cx.agent, &mut self.work.puller, asker);
         self.spill.withdraw(asker);
         let Some(request) = self.demand.requests.remove(&asker) else { return };
         match request.via {
@@ -340,6 +313,7 @@ impl Compute {
                 }
             }
             Via::Job(job) => self.work.withdraw(&mut cx.agent, job, asker),
+            Via::Cache => {}
         }
     }
 
@@ -363,7 +337,8 @@ impl Compute {
                 true => Role::FromState(made.task.positions.end),
                 false => Role::Carry,
             };
-            self.results.keep(part.clone(), made.job, role);
+            let owed = owed_elements(&cx.agent.resolved, &part.name, role, made.task.positions.end);
+            self.results.keep_owed(part.clone(), made.job, role, owed);
         }
         self.serve_parts(cx, &made.parts, made.job, made.askers);
     }
@@ -408,8 +383,8 @@ impl Compute {
 
     /// Returns whether the request could be answered.
     fn serve_result(&mut self, cx: &mut Context, asker: Asker) -> bool {
-        let Some(ValueRequest { name, .. }) = self.demand.requests.get(&asker) else { return false };
-        let Some((part, job)) = self.results.serve(name) else { return false };
+        let Some(ValueRequest { name, urgency, .. }) = self.demand.requests.get(&asker) else { return false };
+        let Some((part, job)) = self.results.serve(name, urgency.is_none()) else { return false };
         let is_client = cx.clients.contains(asker.0);
         let bytes = cut_out(part, name, is_client);
         // Until its stage fires, every unit of a chain asks for the same state. They must share one copy.
@@ -565,42 +540,4 @@ fn final_bytes(resolved: &ResolvedView, item: Item) -> usize {
 fn links_of(askers: &BTreeSet<Asker>) -> Vec<Link> {
     let after = |&(link, _): &Asker| askers.range((Excluded((link, u64::MAX)), Unbounded)).next().copied();
     std::iter::successors(askers.first().copied(), after).map(|(link, _)| link).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use retune_graph::{Region, StreamId};
-
-    use super::*;
-    use crate::model::view::RunId;
-    use crate::{Right, ViewVersion};
-
-    #[test]
-    fn a_crowd_of_requests_is_looked_at_in_part_and_then_reviewed_until_none_was_missed() {
-        let (mut clients, mut reviews) = (Clients::new(1 << 30), Reviews::default());
-        let [watcher, reader] = [0, 1].map(Link::Caller);
-        clients.accept(watcher, Right::Watch);
-        clients.accept(reader, Right::Read);
-        let askers: BTreeSet<Asker> = (0..10_000).map(|id| (watcher, id)).chain([(reader, 0)]).collect();
-        let chosen = reviews.affordable(Time::ZERO, &mut clients, &askers);
-        assert!(chosen.len() < 2000 && chosen.contains(&(reader, 0)));
-
-        let via = Via::Block(Key::Input { frame: 0, source: 0 });
-        let request = ValueRequest {
-            id: 0,
-            run: RunId(1),
-            routing: ViewVersion(0),
-            name: Name { stream: StreamId(0), tokens: 0..1, region: Region::default() },
-            via,
-            ahead: Default::default(),
-            urgency: None,
-            is_repeat: false,
-        };
-        let requests = askers.iter().map(|&asker| (asker, request.clone())).collect();
-        assert_eq!(reviews.next(watcher, &requests), Some((watcher, 0)));
-        reviews.add(watcher);
-        for left in [9999, 10_000, 0] {
-            assert_eq!(std::iter::from_fn(|| reviews.next(watcher, &requests)).count(), left);
-        }
-    }
 }

@@ -1,8 +1,10 @@
-//! Copies on the disk of what state has made, for a node whose memory cannot hold all that readers need of it.
+//! Copies of results on the disk. They are made for two [`Reason`]s.
 //!
-//! Any other value costs one task to make again, but one from state costs a replay of its chain, and of every chain
+//! Most values cost one task to make again, but one from state costs a replay of its chain, and of every chain
 //! that feeds that. So once pinned results no longer fit, the node *spills*: for a while it copies all such values to
 //! its disk, ahead of their eviction, and reads them back when they are wanted. They go when the floor passes them.
+//!
+//! While a reader trails, the node also spills what is owed to that reader (see [`super::trailing`]).
 //!
 //! It is only a cache. It takes room that blocks are far from needing, and gives that back before they are written.
 //! Whatever goes wrong with it, the value is computed again. Nothing of it outlives the process.
@@ -27,11 +29,20 @@ use crate::{Footprint, Incarnation, Job, Link, Time};
 const PERIOD: Duration = ms(10_000);
 /// A block that comes just after some copies waits for their sync, so no more are begun beyond this.
 const MAX_WRITING_BYTES: usize = 8 << 20;
-/// The copies may fill one of so many parts of the disk, and leave as much free.
-const DISK_PARTS: u64 = 4;
+/// The copies leave one of so many parts of the disk free.
+const FREE_DISK_PARTS: u64 = 12;
 /// Keeping track of them may take one of so many parts of the memory.
 const INDEX_MEMORY_PARTS: usize = 32;
 const FIRST_ASKER: Asker = (Link::Node(NodeId(0)), 0);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reason {
+    /// State has made it, and memory is short. Live output may need it, so it takes the place of other copies.
+    Shortage,
+    /// It is owed to a reader that trails. Of these the oldest stay: once the reader has them, their input is freed,
+    /// which makes room for more.
+    Owed,
+}
 
 #[derive(Default)]
 pub(super) struct Spill {
@@ -41,6 +52,8 @@ pub(super) struct Spill {
     /// By number, which is by age.
     values: BTreeMap<u64, Value>,
     by_name: BTreeSet<Place>,
+    /// Those that are kept only for [`Reason::Owed`].
+    owed: BTreeSet<u64>,
     next_number: u64,
     disk_bytes: u64,
     /// What the disk has yet to answer. A value may have been dropped meanwhile.
@@ -96,25 +109,34 @@ impl Spill {
 
     /// Whether more copies should be begun now.
     pub fn wants_more(&self, now: Time) -> bool {
-        (self.paused_until..self.needed_until).contains(&now) && self.writing_bytes < MAX_WRITING_BYTES
+        now < self.needed_until && self.can_write(now)
+    }
+
+    pub fn can_write(&self, now: Time) -> bool {
+        now >= self.paused_until && self.writing_bytes < MAX_WRITING_BYTES
+    }
+
+    /// Whether a value of `len` bytes fits beside the other copies.
+    pub fn has_room(&self, len: usize, block_bytes: u64) -> bool {
+        self.disk_bytes + self.footprint.on_disk(len) <= self.disk_room(block_bytes)
+            && self.values.len() < self.max_values
     }
 
     /// The disk that copies may take, while blocks take `block_bytes`.
     fn disk_room(&self, block_bytes: u64) -> u64 {
-        let part = self.allowed_disk_bytes / DISK_PARTS;
-        part.min((self.allowed_disk_bytes - part).saturating_sub(block_bytes))
+        (self.allowed_disk_bytes - self.allowed_disk_bytes / FREE_DISK_PARTS).saturating_sub(block_bytes)
     }
 
-    /// Drops the oldest copies, as far as blocks have come near their room.
+    /// Drops copies, as far as blocks have come near their room.
     pub fn give_way(&mut self, block_bytes: u64) {
         self.shrink(self.disk_room(block_bytes), self.max_values);
     }
 
     fn shrink(&mut self, disk_bytes: u64, values: usize) {
         while (self.disk_bytes > disk_bytes || self.values.len() > values)
-            && let Some((&oldest, _)) = self.values.first_key_value()
+            && let Some(&number) = self.owed.last().or(self.values.keys().next())
         {
-            self.remove(oldest);
+            self.remove(number);
         }
     }
 
@@ -135,16 +157,23 @@ impl Spill {
     fn remove(&mut self, number: u64) {
         let Some(Value { name, label, .. }) = self.values.remove(&number) else { return };
         self.by_name.remove(&(name.stream, name.tokens.end, number));
+        self.owed.remove(&number);
         self.disk_bytes -= self.footprint.on_disk(label.len);
         self.out.push_back(Effect::Free(label));
         let askers = self.take_askers(number);
         self.orphans.extend(askers);
     }
 
-    /// Begins to copy a value, in place of the oldest if need be. Returns false if blocks leave no room for it.
-    pub fn write(&mut self, run: RunId, part: &Part, job: Job, block_bytes: u64) -> bool {
-        if self.find(&part.name).is_some() {
+    /// Begins to copy a value. Returns false if there is no room for it.
+    pub fn write(&mut self, run: RunId, part: &Part, job: Job, reason: Reason, block_bytes: u64) -> bool {
+        if let Some(number) = self.find(&part.name) {
+            if reason == Reason::Shortage {
+                self.owed.remove(&number);
+            }
             return true;
+        }
+        if reason == Reason::Owed && !self.has_room(part.bytes.len(), block_bytes) {
+            return false;
         }
         let size = self.footprint.on_disk(part.bytes.len());
         let Some((room, values)) =
@@ -158,6 +187,7 @@ impl Spill {
         let label = Label::new(run, Key::Spill { number }, Incarnation(0), &part.bytes);
         self.values.insert(number, Value { name: part.name.clone(), job, label });
         self.by_name.insert((part.name.stream, part.name.tokens.end, number));
+        self.owed.extend((reason == Reason::Owed).then_some(number));
         self.disk_bytes += size;
         self.writing.insert(number, part.bytes.clone());
         self.writing_bytes += self.footprint.in_memory(label.len);
@@ -192,7 +222,9 @@ impl Spill {
     /// Has a request wait for `name` to be read, if that can be done. Only for one that is not [`Spill::unwritten`].
     pub fn request(&mut self, now: Time, name: &Name, asker: Asker) -> bool {
         let Some(number) = self.find(name).filter(|_| !self.is_stuck(now)) else { return false };
-        self.note_shortage(now);
+        if !self.owed.contains(&number) {
+            self.note_shortage(now);
+        }
         self.withdraw(asker);
         self.waiting.insert((number, asker));
         self.awaited.insert(asker, number);
@@ -286,11 +318,21 @@ mod tests {
         Name { stream: StreamId(0), tokens: token..token + 1, region: Region::default() }
     }
 
-    /// On a disk of 1,200 bytes. Each token has 100, and is synced as the number after its own.
+    fn write(spill: &mut Spill, token: u64, reason: Reason, block_bytes: u64) -> bool {
+        spill.write(
+            RunId(1),
+            &Part { name: name(token), bytes: vec![7; 100].into() },
+            JOB,
+            reason,
+            block_bytes,
+        )
+    }
+
+    /// On a disk of 1,200 bytes, of which blocks take 800. Each token has 100, and is synced as the number after its own.
     fn with_tokens(count: u64) -> Spill {
         let mut spill = Spill::new(&Profile { disk_bytes: 1200, ..Profile::default() });
         for token in 0..count {
-            assert!(spill.write(RunId(1), &Part { name: name(token), bytes: vec![7; 100].into() }, JOB, 0));
+            assert!(write(&mut spill, token, Reason::Shortage, 800));
             spill.written(Time::ZERO, token + 1, true);
         }
         spill
@@ -301,15 +343,25 @@ mod tests {
     }
 
     #[test]
-    fn the_newest_copies_keep_to_a_quarter_of_the_disk_and_give_way_to_blocks() {
+    fn the_newest_copies_leave_a_twelfth_of_the_disk_free_and_give_way_to_blocks() {
         let mut spill = with_tokens(5);
         assert_eq!(tokens(&spill), [2, 3, 4]);
-        spill.give_way(750);
+        spill.give_way(950);
         assert_eq!(tokens(&spill), [4]);
-        spill.give_way(801);
-        assert!(!spill.write(RunId(1), &Part { name: name(5), bytes: vec![7; 100].into() }, JOB, 801));
+        spill.give_way(1001);
+        assert!(!write(&mut spill, 5, Reason::Shortage, 1001));
         assert_eq!(spill.out.iter().filter(|it| matches!(it, Effect::Free(_))).count(), 5);
         assert_eq!((spill.disk_bytes, spill.bytes()), (0, 0));
+    }
+
+    #[test]
+    fn owed_copies_displace_nothing_and_the_newest_of_them_go_first() {
+        let mut spill = with_tokens(1);
+        let taken = [1, 2, 3, 4].map(|token| write(&mut spill, token, Reason::Owed, 700));
+        assert_eq!(taken, [true, true, true, false]);
+        assert!(write(&mut spill, 5, Reason::Shortage, 700));
+        spill.give_way(800);
+        assert_eq!(tokens(&spill), [0, 1, 5]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! Work happens only on request, so such a chain would rest until a snapshot or a switch needed its carry. It would then
 //! have to catch up all at once, from values that other chains made long ago, and would have to make again. So each node
 //! asks itself for the carry of its own chains, as far as every reader has got, and discards the answers.
+//! It does not wait for a reader that trails and is served from the disk, since nothing is made again for that one.
 
 use retune_compiler::TaskId;
 use retune_graph::Position;
@@ -21,8 +22,14 @@ pub(super) struct UnreadState {
 }
 
 impl UnreadState {
-    /// Call with each new view.
-    pub fn follow(&mut self, agent: &mut Agent, puller: &mut Puller<Tag>, results: &Results) {
+    /// Call with each new view. The chains are to get as far as `passed`.
+    pub fn follow(
+        &mut self,
+        agent: &mut Agent,
+        puller: &mut Puller<Tag>,
+        results: &Results,
+        passed: Position,
+    ) {
         let view = agent.view().clone();
         // Requests stand until they are answered, because withdrawing them would also withdraw the tasks before them.
         let stands = |(epoch, position)| {
@@ -33,7 +40,6 @@ impl UnreadState {
         }
         self.asked = None;
         puller.cancel(agent, Tag::Unread);
-        let passed = view.marks.passed;
         let entry = view.plans.log.iter().rfind(|entry| entry.cut < passed);
         let (Some(run), Some(entry), Some(me)) = (&agent.resolved.run, entry, agent.me) else { return };
         let Some(plan) = run.plans.get(&entry.epoch).cloned() else { return };

@@ -47,6 +47,10 @@ pub(super) enum Tag {
     Lookahead(Position),
     /// For state that nobody reads. The answers are not used.
     Unread,
+    /// For output from this position on, which only a trailing reader wants. The answers are not used.
+    Trailing(Position),
+    /// For a part of a value that another node has kept.
+    Recall(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
