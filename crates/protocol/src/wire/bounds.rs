@@ -214,7 +214,7 @@ fn check_value_request(want: &ValueRequest) -> Checked {
     match want.via {
         Via::Block(key) => check_key(key),
         // A task is looked up in its plan, which knows how far its units go.
-        Via::Job(_) => Ok(()),
+        Via::Job(_) | Via::Cache => Ok(()),
     }
 }
 

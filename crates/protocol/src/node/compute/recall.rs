@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::{Compiled, NodeId, TaskId};
 use retune_graph::{Name, Part, Position, assemble, overlap};

@@ -22,10 +22,9 @@ use crate::model::block::{Item, Key, Label, checksum};
 use crate::model::frames::block_name;
 use crate::model::resolved_view::ResolvedView;
 use crate::node::Context;
-use crate::node::clients::Clients;
 use crate::node::storage::Storage;
 use crate::settings::{FETCHES_IN_FLIGHT, MAX_UNSEEN_FRAMES};
-use crate::{Epoch, Job, Link, Message, Time, Urgency, ValueRequest, Via};
+use crate::{Epoch, Job, Link, Message, Urgency, ValueRequest, Via};
 
 /// A request's link and id.
 pub(super) type Asker = (Link, u64);
