@@ -4,9 +4,9 @@ import shutil
 import time
 
 import numpy as np
+from testbed import HERE, Call, Reader, eventually, require
 
 import retune
-from testbed import HERE, Call, Reader, eventually, require
 
 FRAME, LANES, EVERY, LOAD, AWAY_SECONDS = 1024, 256, 4, 0.9, 60
 PROGRAM = f"""frame = {FRAME}

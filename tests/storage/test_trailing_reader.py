@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
-
-import retune
 from durability_kit import kill, start
 from testbed import HANG_SECONDS, Reader, eventually, require
+
+import retune
 
 FRAME, LANES, FRAMES, PAGE = 1 << 14, 12, 192, 4096
 """The output is as large as the input, and over twice what the nodes' caches of results hold."""
@@ -85,7 +85,9 @@ def test_missed_output_is_kept_and_what_has_rotted_of_it_is_made_again(bed, prog
 @pytest.mark.parametrize("program", STAGES)
 def test_a_slice_is_exact_after_the_plans_that_made_it_have_gone(bed, program):
     expected = run_without_the_second_reader(bed, program, ["corner-turn", "dealt"])
-    require(eventually(lambda: bed.cluster.status()["run"]["plans"][0]["epoch"] > 1, 20), "the first plan to go")
+    require(
+        eventually(lambda: bed.cluster.status()["run"]["plans"][0]["epoch"] > 1, 20), "the first plan to go"
+    )
     come_back(bed, expected[:, 3:10], lane=range(3, 10))
 
 
