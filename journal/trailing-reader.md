@@ -20,6 +20,9 @@ in place of a quarter, since an output as large as its input needs a third. When
 
 ## Measured
 
+On real processes, with `tests/large/test_reader_away.py`: three nodes of one core and 128 MiB, at 90% of their measured rate, in a debug build on a shared machine.
+In one run, a reader that had missed 60 s was under 2 s behind after 0.6 s. The other reader's p99 delay was 0.81 s, and its worst 0.93 s.
+
 In the simulator: four nodes, 25 frames a second, and six random programs a row. Work is the tasks' processor time over that of the same scenario with no absence.
 These runs were made before the fourth part, and before recalls waited for grants.
 
@@ -46,6 +49,7 @@ The other parts were not switched off one by one.
 
 - Recalls first had their own ids, timeouts and checks of answers. They are now ordinary requests of the node's `Puller`, so large ones wait for grants.
 - The first test of unreadable copies read none. A node drops all its copies at the first block of input that it cannot read, which happened before the reader was back.
+- It seemed to cure the case of [E11](bugs/E11-overload-with-state.md) with unread state: under 600 tasks ran again, where 3,220 had. Beside other changes, among them a shorter window for readers, 1,417 do. So that case stays open.
 
 ## What is left
 

@@ -44,7 +44,7 @@ Under earlier timings, one seed of the loop stalled for 503 ms by the fourth cau
 
 The case on real processes has [a section of its own](#two-readers-that-are-apart).
 
-In the simulator's `spill.rs`, one test shows that unread state follows the reader. It fails without the fix. In another, 8 seeds in little memory ran 3,220 tasks again. Since [output is kept for a reader that trails](../trailing-reader.md) they run under 600, and its mark is off.
+In the simulator's `spill.rs`, one test shows that unread state follows the reader. It fails without the fix. Another is marked as open: 8 seeds in little memory run 3,220 tasks again.
 The first of them runs none again, and 484 if unread state rests.
 
 `a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` is marked as open since snapshots are announced ahead: 2 of its 100 seeds stall, for 550 and 805 ms, and neither does with that switched off.
