@@ -69,6 +69,18 @@ fn sources_that_wait_for_a_processor_do_not_hold_each_other_up() {
     assert!(starved.frames as f64 >= 0.9 * 5.0 * FRAMES_PER_SECOND, "{starved:?}");
 }
 
+/// With an offer, a grant and an acknowledgement for each copy, and a ballot for each juror, it would take twenty.
+#[test]
+fn a_narrow_block_with_a_jury_takes_few_messages() {
+    let (sources, frames_per_second) = (16, 600.0);
+    let setup = setup(16, [("antennas", "48"), ("channels", "128"), ("beams", "4")]);
+    let mut cluster =
+        Cluster::start(Setup { sources, frames_per_second, cores_per_node: 4, shared_cores: None, ..setup });
+    cluster.run(SECOND);
+    let messages = cluster.run(SECOND).source.of(&[Purpose::Ingress]).messages / frames_per_second;
+    assert!((10.0..13.5).contains(&messages), "a block took {messages} messages");
+}
+
 #[test]
 fn a_starved_leader_recovers() {
     let overloaded = survive(&[Overload::Leader(0.01)]);

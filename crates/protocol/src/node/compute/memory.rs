@@ -42,12 +42,12 @@ impl Compute {
     /// Blocks stay in memory with whatever tasks, results and unsent answers and copies leave of the budget.
     pub fn keep_to_budget(&mut self, cx: &Context, storage: &mut Storage) {
         self.spill_results(cx, storage);
-        self.shrink_results(cx, storage);
+        let held_bytes = self.shrink_results(cx, storage);
         for frame in self.work.take_spent_frames() {
             storage.uncache_frames(frame..frame + 1);
         }
         // Tasks hold more than was reserved for them if several of one chain have found their carry in the cache.
-        let tasks = self.work.bytes().max(self.work.held_bytes());
+        let tasks = self.work.bytes().max(held_bytes);
         let unsent = cx.answer_budget.unsent_bytes() + storage.unsent_bytes();
         let results = self.results.bytes() + self.spill.bytes() + self.recall.bytes();
         let spoken_for = tasks + results + storage.blocks().writing_bytes + unsent + cx.shortfall_bytes;
@@ -139,13 +139,17 @@ impl Compute {
 
     /// Results get three tenths of the room, and tips and pinned results come on top. They give way only to bytes that
     /// tasks really hold: a chain that loses its results to a mere reservation starts again, over and over.
-    fn shrink_results(&mut self, cx: &Context, storage: &Storage) {
+    /// Returns those bytes, since counting them visits every block that a task has.
+    fn shrink_results(&mut self, cx: &Context, storage: &Storage) -> usize {
         let (room, writing) =
             (self.room(cx), storage.blocks().writing_bytes + self.spill.bytes() + self.recall.bytes());
         let (min_share, share) = (room / 10, room * 3 / 10);
         let (allowance, kept) = (cx.profile.memory_bytes as usize, share.max(self.results.pinned_bytes()));
-        self.work.shed_early_carry((self.work.held_bytes() + writing + kept).saturating_sub(room));
-        let held = self.work.held_bytes() + writing;
+        let mut held = self.work.held_bytes() + writing;
+        if held + kept > room {
+            self.work.shed_early_carry(held + kept - room);
+            held = self.work.held_bytes() + writing;
+        }
         // A carry that is both a result and in a task's hands takes memory only once.
         let is_tight = held + self.results.bytes() > room;
         let mut shared = if is_tight { self.shared_carry_bytes() } else { 0 };
@@ -165,7 +169,7 @@ impl Compute {
             // To evict a carry that a task holds frees nothing, so more may have to go.
             match if shared == 0 { 0 } else { self.shared_carry_bytes() } {
                 left if left < shared => shared = left,
-                _ => break,
+                _ => return held - writing,
             }
         }
     }

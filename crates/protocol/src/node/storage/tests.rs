@@ -1,8 +1,9 @@
-//! What floods of small messages may cost a node.
+//! What floods of small messages may cost a node, and which receipts it believes.
 
 use super::*;
 use crate::fixture::{RUN, SECRET, build, view_with_sources as view};
 use crate::limits::max_standing_requests;
+use crate::model::block::{Holder, Receipt};
 use crate::model::view::{Head, Jury, Member, View};
 use crate::node::{Event, Node};
 use crate::{Net, ResolvedView, Right, StateMachine, Time, ViewVersion};
@@ -179,5 +180,31 @@ fn a_scan_lists_all_the_blocks_of_its_source_and_no_others() {
         let Some(Message::Scanned { page, .. }) = sent(&effects).next() else { panic!("it did not answer") };
         let is_due = |it: &Label| matches!(it.key, Key::Input { frame: 3.., source: its } if its == source);
         assert!(page.items.iter().map(|(item, _)| item.label).eq(labels.clone().filter(is_due)));
+    }
+}
+
+#[test]
+fn a_receipt_that_comes_with_a_block_counts_only_if_it_is_genuine_and_once_the_block_is_synced() {
+    let (label, since) =
+        (Label::new(RUN, Key::Input { frame: 0, source: 0 }, Incarnation(1), b"samples!"), ViewVersion(1));
+    for (key, signer, replicated) in [([0; 32], 1, label.len), ([1; 32], 1, 0), ([0; 32], 0, 0)] {
+        let mut node = node(view(1, 8));
+        let mut view = node.cx.agent.view().clone();
+        view.roster.edit(since).0.push(Member::new(
+            Profile { host: "other".into(), ..node.cx.profile.clone() },
+            1,
+            since,
+        ));
+        node.cx.agent.resolved = ResolvedView::new(view, build);
+        let run = node.cx.agent.resolved.run.as_ref().unwrap();
+        node.storage.disk_reserve = DiskReserve::new(&node.cx.profile, node.cx.agent.view(), run);
+
+        let receipt = Receipt { holder: Holder { node: NodeId(signer), since }, roster: since };
+        let partner = Some(ReceiptKey(key).sign(label, receipt));
+        let write = Message::Write { label, secret: SECRET, votes: Vec::new(), partner };
+        node.receive(Time::ZERO, MEMBER, write, "samples!".into());
+        assert_eq!(node.storage.blocks().latest(label.key), Some(Item { label, replicated: 0 }));
+        node.handle(Time::ZERO, Event::Written(label, Ok(())));
+        assert_eq!(node.storage.blocks().latest(label.key), Some(Item { label, replicated }));
     }
 }
