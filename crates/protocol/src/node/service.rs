@@ -67,11 +67,19 @@ impl Throughput {
 
     /// The estimate goes by about the last `memory` bytes.
     pub fn moved(&mut self, now: Time, bytes: usize, memory: usize) {
+        self.moved_among(now, bytes, memory, memory);
+    }
+
+    /// The same, for a transfer beside which only `other_bytes` are still moving.
+    pub fn moved_among(&mut self, now: Time, bytes: usize, other_bytes: usize, memory: usize) {
         self.last_finished = now;
         let Some(since) = self.busy_since.replace(now) else { return };
         // A sender's pause must not count in full. But a small block may have shared its wait with large ones.
-        let longest =
-            self.time_for((8 * bytes).max(memory / 2)).map_or(Duration::MAX, |time| time.max(MAX_SAMPLE));
+        // The last few of many narrow blocks have not: they wait for their senders, and leave the link nearly empty.
+        let moving = bytes.saturating_add(other_bytes).min(memory);
+        let least = MAX_SAMPLE.mul_f64((8.0 * moving as f64 / memory.max(1) as f64).min(1.0));
+        let shared = (8 * bytes).max((2 * moving).min(memory / 2));
+        let longest = self.time_for(shared).map_or(Duration::MAX, |time| time.max(least));
         let (seconds, bytes) = ((now - since).min(longest).as_secs_f64(), bytes.max(1) as f64);
         self.seconds_per_byte.record(seconds / bytes, bytes, memory as f64);
         self.bandwidth.moved(seconds, bytes, memory as f64);
@@ -257,6 +265,25 @@ mod tests {
             link.set_busy(start + ms(40), false);
         }
         assert_eq!(link.rate(), Some(100_000.0));
+    }
+
+    #[test]
+    fn late_senders_of_narrow_blocks_do_not_make_a_link_seem_slow() {
+        const BLOCKS: usize = 170;
+        // Each block takes `each` milliseconds, except that the last ten of a frame come `late` apart.
+        let frame_time = |each, late| {
+            let (mut link, mut now) = (Throughput::default(), Time::ZERO);
+            link.set_busy(now, true);
+            for (each, late) in [(1, 1), (each, late), (each, late), (each, late)] {
+                for left in (0..BLOCKS).rev() {
+                    now += ms(if left < 10 { late } else { each });
+                    link.moved_among(now, 1000, 1000 * left.saturating_sub(10).min(42), 1000 * BLOCKS);
+                }
+            }
+            link.time_for(1000 * BLOCKS).unwrap()
+        };
+        assert!(frame_time(1, 100) < ms(350), "{:?}", frame_time(1, 100));
+        assert!(frame_time(5, 5) > ms(750), "a slow link must still show");
     }
 
     #[test]

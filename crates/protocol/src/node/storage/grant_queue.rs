@@ -186,6 +186,11 @@ impl GrantQueue {
         self.total.remote_bytes > 0
     }
 
+    /// What the senders that use the link take of the window.
+    pub fn moving_bytes(&self) -> usize {
+        self.total.window_bytes
+    }
+
     /// Whether a sender runs beside the node. Until that is known, `is_home_copy` is asked about its latest block.
     pub fn locate(&mut self, link: Link, is_home_copy: impl FnOnce() -> bool) -> bool {
         let is_known = self.senders.get(&link).is_some_and(|sender| sender.is_local);

@@ -171,12 +171,12 @@ impl Storage {
         let granted = self.grant_queue.close(from, label);
         self.grant_queue.note_arrival(cx.agent.now, from);
         if let Some(granted) = granted {
-            cx.meter_arrival(label, granted);
+            cx.meter_arrival(label, granted, self.grant_queue.moving_bytes());
         } else if cx.is_current(label.run) {
             cx.meter_start(label);
             // Nothing says when it was sent, but it has shared the link with the blocks that are being timed.
             if self.grant_queue.is_link_busy() {
-                cx.meter_arrival(label, cx.agent.now);
+                cx.meter_arrival(label, cx.agent.now, self.grant_queue.moving_bytes());
             }
         }
     }
