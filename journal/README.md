@@ -36,6 +36,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Headroom on a full disk](headroom.md): restored copies leave room for snapshots and the oldest input, or the floor could never rise.
 - [A failed read frees nothing](read-errors.md): an unreadable block is kept and read again, because the fault may pass.
 - [The limit of ingress counts pages](small-blocks.md): a small block costs many times its length.
+- [Narrow blocks](narrow-blocks.md): idle grants, standing credit, and votes in rounds.
 - [What a byte costs on the wire](network.md): no copies, few wake-ups, and the price of encryption.
 - [Granted answers](granted-answers.md): links get the same order as cores, so a bad plan cannot hold up input.
 - [Limits on callers](limits.md): each right has its own share of every process, and the view always fits the control store.
