@@ -23,6 +23,14 @@ much as 16, and an FFT needed 512 KiB. Full-range weights took four real product
 So **AVX2 gains 1.05 to 1.08 times, and the aim was 1.15.** On Zen 5 the standard frame took 2.04 against 2.84 in turn (and 2.40 to 2.60 in earlier runs of the old code),
 and 3.03 against 3.39 when both shared one core: 1.1 to 1.4 times.
 
+Whole nodes on Zen 3, at bccd3e95 and at eeefe843, which has other changes too. The options were
+`--in-memory --undisturbed --encrypted --nodes 4 --rate 250MB/s --warm-up 3 --hold 8`.
+
+| | before | after |
+|---|--:|--:|
+| `main-sky.toml` | 7.67, 7.88, 7.85 | 7.27, 7.47, 7.53 |
+| `main-narrow.toml` | 8.90, 9.90, 9.82 | 8.72, 9.06, 9.21 |
+
 With plain input from one source, and default weights:
 
 | | Zen 3 before | after | Zen 5, times as fast (one pair) |
@@ -87,3 +95,4 @@ each lane with a misfit, which made the load test's even noise 13% slower. We we
 
 The tests compare every variant with the plain definitions, and `shapes` printed the same digests as the old kernels for every case above.
 They caught one mistake on the way: with two polarisations and under 64 channels, `correct` wrote beyond a row.
+Raising the limit on a table's range by one also fails a test.
