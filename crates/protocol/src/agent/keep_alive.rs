@@ -9,6 +9,7 @@ use crate::Time;
 use crate::agent::Agent;
 use crate::machine::ms;
 use crate::model::view::{DISTRICT, Roster};
+use crate::settings::RETRY_INTERVAL;
 
 /// Tunnels and firewalls forget a link that has been idle for half a minute.
 pub(crate) const ROUND_EVERY: Duration = ms(10_000);
@@ -23,6 +24,7 @@ const REACH: usize = USUAL_TEAM + DISTRICT;
 pub(crate) struct KeepAlive {
     next: Time,
     left: Vec<NodeId>,
+    next_probe: Time,
 }
 
 impl KeepAlive {
@@ -37,6 +39,16 @@ impl KeepAlive {
             // Processes start together, and should not all call on the same node.
             let first = agent.rng.pick(0..self.left.len());
             self.left.rotate_left(first.unwrap_or(0));
+        }
+        if agent.peers.are_out_of_reach(agent.now) {
+            // Each link that is tried now will have to be dialled again. But some of the untried may work.
+            if agent.now >= self.next_probe
+                && let Some(node) = self.left.pop()
+            {
+                self.next_probe = agent.now + RETRY_INTERVAL;
+                agent.watch(node);
+            }
+            return;
         }
         // Some pings must go on, or nothing might ever show that the overload has ended.
         let count = if agent.peers.are_overloaded() { 1 } else { NODES_PER_TICK };

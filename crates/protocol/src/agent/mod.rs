@@ -4,6 +4,7 @@ mod checking;
 mod controller;
 mod dealing;
 mod downlink;
+mod isolation;
 pub(crate) mod keep_alive;
 mod link_budget;
 mod outbox;

@@ -16,6 +16,7 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use super::downlink::Downlink;
+use super::isolation::Isolation;
 use crate::machine::{Time, ms};
 use crate::settings::{MIN_SILENCE_TIMEOUT, TRANSFER_TIMEOUT};
 
@@ -46,6 +47,7 @@ pub(crate) struct Peers {
     usual: Duration,
     /// When a long message last got further on any link.
     progressed: Option<Time>,
+    isolation: Isolation,
     pub downlink: Downlink,
 }
 
@@ -139,6 +141,7 @@ impl Peers {
 
     /// Returns whether its link had been lost.
     pub fn heard(&mut self, now: Time, node: NodeId) -> bool {
+        self.isolation.note_heard(now);
         self.uneasy.remove(&node);
         let peer = self.peers.entry(node).or_default();
         let old =
@@ -148,6 +151,11 @@ impl Peers {
             self.usual = (self.usual * 15 + (now - pinged).min(self.patience())) / 16;
         }
         old.lost.is_some()
+    }
+
+    /// Whether this process seems to be cut off, or has just been. A peer's silence is then no reason to try further ones.
+    pub fn are_out_of_reach(&self, now: Time) -> bool {
+        self.isolation.is_cut_off(now) || self.isolation.is_returning(now)
     }
 
     /// Whether even the usual ping is slow. Whatever can wait should then wait.
@@ -252,6 +260,9 @@ impl Peers {
                     }
                 } else if now >= pinged + patience && peer.silent_since.is_none() {
                     peer.silent_since = Some(now);
+                    if peer.progressed.is_none_or(|at| at < pinged) {
+                        self.isolation.note_unanswered();
+                    }
                     chores.push(Chore::FellSilent(node));
                 } else if now >= pinged + ABSENT.max(patience)
                     && !std::mem::replace(&mut peer.is_absent, true)
@@ -272,6 +283,21 @@ mod tests {
 
     fn hangs_up(peers: &mut Peers, now: Time) -> bool {
         peers.tick(now, Duration::ZERO).iter().any(|chore| matches!(chore, Chore::HangUp(_)))
+    }
+
+    #[test]
+    fn peers_are_out_of_reach_only_if_many_are_silent_and_none_answers() {
+        for (silent, one_answers, expected) in [(8, false, true), (7, false, false), (20, true, false)] {
+            let mut peers = Peers::default();
+            (1..=silent).for_each(|node| assert!(peers.watch(ms(100), NodeId(node), Time::ZERO)));
+            peers.tick(ms(300), Duration::ZERO);
+            if one_answers {
+                peers.heard(ms(310), NODE);
+            }
+            assert_eq!(peers.are_out_of_reach(ms(2000)), expected);
+            peers.heard(ms(3000), NodeId(1));
+            assert_eq!([7000, 8000].map(|now| peers.are_out_of_reach(ms(now))), [expected, false]);
+        }
     }
 
     #[test]

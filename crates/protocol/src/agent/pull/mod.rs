@@ -413,6 +413,7 @@ impl<T: Copy + Ord> Puller<T> {
                 {
                     // One request searches for all of its stream, or an overload would have each ask ever more nodes.
                     if id == oldest
+                        && !agent.peers.are_out_of_reach(now)
                         && (is_known || request.overtaken.is_some())
                         && request.is_search_due(now, agent.peers.patience())
                     {

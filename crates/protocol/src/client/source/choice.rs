@@ -102,7 +102,9 @@ impl Chooser {
                 // The ring names each node dozens of times, so it is walked only if there is somebody to find.
                 let overflow = || {
                     let list = || view.roster.serving().filter(|&node| !is_gone(agent, node)).collect();
-                    let exists = may_overflow && reachable.get_or_insert_with(list).iter().any(is_fit);
+                    let exists = may_overflow
+                        && !agent.peers.are_out_of_reach(agent.now)
+                        && reachable.get_or_insert_with(list).iter().any(is_fit);
                     exists.then(|| view.placements.order(&view.roster, frame).find(is_fit))?
                 };
                 let Some(node) = holders.iter().copied().find(is_fit).or_else(overflow) else { break };
