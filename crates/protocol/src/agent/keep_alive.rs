@@ -24,6 +24,10 @@ const REACH: usize = USUAL_TEAM + DISTRICT;
 pub(crate) struct KeepAlive {
     next: Time,
     left: Vec<NodeId>,
+    /// Where in the list every round begins. Processes start together, and should not all call on the same node.
+    offset: Option<u64>,
+    /// The time between the pings of this round. In a large cluster, rounds that came in bursts would all coincide.
+    spacing: Option<Duration>,
     next_probe: Time,
 }
 
@@ -35,10 +39,10 @@ impl KeepAlive {
     pub fn tick(&mut self, agent: &mut Agent, whom: fn(&Agent) -> Vec<NodeId>) {
         if self.left.is_empty() && agent.now >= self.next {
             self.left = whom(agent);
-            self.next = agent.now + Circuit::of(self.left.len()).map_or(ROUND_EVERY, |_| LONG_ROUND_EVERY);
-            // Processes start together, and should not all call on the same node.
-            let first = agent.rng.pick(0..self.left.len());
-            self.left.rotate_left(first.unwrap_or(0));
+            let (count, is_long) = (self.left.len().max(1), Circuit::of(self.left.len()).is_some());
+            self.spacing = (is_long && !self.is_first()).then(|| LONG_ROUND_EVERY / count as u32);
+            self.next = agent.now + if is_long { LONG_ROUND_EVERY } else { ROUND_EVERY };
+            self.left.rotate_left((*self.offset.get_or_insert(agent.rng.roll()) % count as u64) as usize);
         }
         if agent.peers.are_out_of_reach(agent.now) {
             // Each link that is tried now will have to be dialled again. But some of the untried may work.
@@ -52,7 +56,9 @@ impl KeepAlive {
         }
         // Some pings must go on, or nothing might ever show that the overload has ended.
         let count = if agent.peers.are_overloaded() { 1 } else { NODES_PER_TICK };
-        for _ in 0..count {
+        let early =
+            self.spacing.map_or(0, |it| self.next.saturating_sub(agent.now).div_duration_f64(it) as usize);
+        for _ in 0..count.min(self.left.len().saturating_sub(early)) {
             let is_affordable =
                 |node: &mut NodeId| agent.links.has_dialled(*node) || agent.links.may_dial(agent.now);
             let Some(node) = self.left.pop_if(is_affordable) else { break };

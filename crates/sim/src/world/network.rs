@@ -229,6 +229,7 @@ impl World {
         if matches!(message, Scanned { .. } | Compare { .. } | Compared { .. } | Reply { .. }) {
             self.check_size(postcard::to_stdvec(message).expect("it encodes").len());
         }
+        self.tally.pointers += u64::from(matches!(message, Message::Elsewhere { .. }));
         self.tally.later_pages += u64::from(matches!(message, Scanned { page, .. } if page.from_frame > 0));
     }
 
