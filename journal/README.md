@@ -83,6 +83,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Requests](requests.md): each names its run, and its answer is committed with its effect, so it acts at most once.
 - [The failure detector](failure-detector.md): only nodes judge nodes, and a client's position counts only where input can exist.
 - [Control traffic](control-traffic.md): deals go to the nodes that they concern, and views travel as deltas.
+- [Making waiting free](waiting.md): what standing requests, syncs, searches and links cost a large cluster.
 - [Overload](overload.md): six ways in which slowness bred more work, of which marking nodes down was the least.
 - [The node and the local cluster](node-and-local-cluster.md): which threads a node has, and how a cluster runs on one machine.
 - [All cores share the most urgent task](tiles.md): cores are permits, and a task that is passed keeps its place on its own stack.

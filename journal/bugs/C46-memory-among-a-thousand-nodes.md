@@ -4,6 +4,8 @@
 
 Open. No process ran out of memory, and every output was exact.
 
+[A later mend](../waiting.md#memory) takes what the process needs beyond its share out of the cache. Among 1,000 nodes, one still reached 52.5 MB, and the overload has not been run again.
+
 ## How it showed
 
 Found by the runs of 1,000 nodes that were made for [E13](E13-switches-on-a-thousand-nodes.md) and [G1](G1-overload-of-a-thousand-nodes.md). Who made them is not recorded.
@@ -13,11 +15,11 @@ In the same scenario a789985 took 63 MB with no fault, and 67 MB under overload.
 
 ## Cause
 
-Not traced. A node sets 20 MiB aside for its code, stacks and heap, whatever the size of the cluster. The view, the plans and the links grow with it, and are not counted.
+A node sets 20 MiB aside for its code, stacks and heap, whatever the size of the cluster. The view, the plans and the links grow with it, and are not counted.
 
 ## Fix
 
-None.
+In part: see the status.
 
 ## Tests
 
@@ -29,4 +31,4 @@ None.
 
 ## What was tried and failed
 
-No fix was tried.
+Nothing.
