@@ -163,7 +163,7 @@ def mutations(a):
         if a.right == "feed":
             choices += [
                 [encode(OFFER), *label, b"\2", 0, 1, 1],
-                [encode(SURVEY), run, 0, 1, number],
+                [encode(SURVEY), run, 0, 1, number, 0],
                 [encode(WRITE), *label, SECRET, b"\1", 0, bytes(16), b"\1", 0, 1, 1, bytes(16)],
                 [encode(rogue.BALLOT), *label, SECRET, b"\0"],
                 [encode(rogue.ACKNOWLEDGED), *label, *[0, 1, 1, bytes(16), 1, 1, 1, bytes(16)]],
@@ -218,7 +218,7 @@ def take_spare_slices(a, count=None):
     lanes = range(1, count or a.target["spare_lanes"])
     replies = a.ask([a.request(OPEN, a.run, 1, lane, lane + 1, False, SECRET) for lane in lanes])
     opened = [fields[-2:] for fields in map(numbers, replies) if fields[2:4] == [0, 3]]
-    a.ask([a.request(ADOPT, a.run, *it, 0, 0, 0, 1 << 40, 0, True, SECRET) for it in opened])
+    a.ask([a.request(ADOPT, a.run, *it, 0, 0, 0, 1 << 40, 0, True, 0, SECRET) for it in opened])
     time.sleep(1)
     return opened
 
@@ -226,7 +226,7 @@ def take_spare_slices(a, count=None):
 @shape("feed")
 def surveys(a):
     """The second source has no blocks, so all the others are passed over."""
-    many = b"".join(frame(encode(SURVEY, a.run, source, 1, 0)) for source in [0, 1]) * 100
+    many = b"".join(frame(encode(SURVEY, a.run, source, 1, 0, 0)) for source in [0, 1]) * 100
     a.crowd(a.nodes, 20, lambda _: many)
 
 
@@ -299,7 +299,7 @@ def huge_adoptions(a):
 
     def some(_):
         count = random.randrange(20_000, 30_000)
-        return a.request(ADOPT, a.run, source, incarnation, 0, 0, count, bytes(2 * count), 1 << 40, 0, True, SECRET)
+        return a.request(ADOPT, a.run, source, incarnation, 0, 0, count, bytes(2 * count), 1 << 40, 0, True, 0, SECRET)
 
     batch = b"".join(map(some, range(100)))
     a.crowd([a.controller], 60, lambda _: b"", first=batch, pause=0.01)

@@ -25,7 +25,7 @@ def take_over(bed, *, lanes=LANES, extent, strays=()):
     require(opened, "the source to open")
     if extent is not None:
         found = rogue.encode(0, extent, len(strays), *(end for it in strays for end in (it.start, it.stop)))
-        adopted = link.request(run, rogue.ADOPT, *opened, found, 1 << 40, 0, True, rogue.SECRET)
+        adopted = link.request(run, rogue.ADOPT, *opened, found, 1 << 40, 0, True, 0, rogue.SECRET)
         require(adopted is not None, "the adoption to be accepted")
         time.sleep(1)
     return link, opened

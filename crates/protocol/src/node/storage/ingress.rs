@@ -175,7 +175,8 @@ impl Storage {
         } else if cx.is_current(label.run) {
             cx.meter_start(label);
             // Nothing says when it was sent, but it has shared the link with the blocks that are being timed.
-            if self.grant_queue.is_link_busy() {
+            // No offer has had its length checked.
+            if self.grant_queue.is_link_busy() && label.len <= self.largest_block_bytes {
                 cx.meter_arrival(label, cx.agent.now, self.grant_queue.moving_bytes());
             }
         }
