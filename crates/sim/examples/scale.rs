@@ -23,6 +23,11 @@ struct Options {
     shared_cores: Option<usize>,
     #[arg(long, default_value_t = 64)]
     sources: usize,
+    /// Put each source on the machine of a node.
+    #[arg(long, conflicts_with = "shared_cores")]
+    homes: bool,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
     #[arg(long, default_value_t = 2)]
     consumers: usize,
     /// Frames a second.
@@ -69,9 +74,10 @@ fn main() {
             cores_per_node: options.cores,
             shared_cores: options.shared_cores,
             sources: options.sources,
+            has_homes: options.homes,
             consumers: options.consumers,
             link_rate: options.link * 1e9,
-            seed: 1,
+            seed: options.seed,
         });
         if options.json {
             cluster.run(duration);
@@ -122,6 +128,11 @@ fn print(title: &str, figures: &Figures) {
     println!(
         "  views took {} kB; nodes sent {pings} pings, opened {opened} links and closed {closed}",
         view_bytes / 1000
+    );
+    let Figures { p99_delay, worst_acknowledgement, fetched_per_byte, .. } = figures;
+    println!(
+        "  p99 delay {p99_delay:.2?}; acknowledgement {worst_acknowledgement:.2?} at worst; nodes fetched \
+         {fetched_per_byte:.3} bytes for each of input"
     );
     let purposes = Purpose::ALL.map(|purpose| format!("{:>18}", format!("{purpose:?}")));
     println!("  messages, kB a second{}", purposes.concat());

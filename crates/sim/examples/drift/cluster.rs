@@ -84,7 +84,7 @@ impl<'a> Cluster<'a> {
             let (process, name) = (FIRST_NODE + who.number, who.to_string());
             let profile = Profile {
                 address: process.to_string(),
-                host: "one".into(),
+                host: if allowed.sources_beside_nodes { format!("host{}", who.number) } else { "one".into() },
                 name,
                 pid: 0,
                 dir: String::new(),
@@ -263,7 +263,7 @@ impl<'a> Cluster<'a> {
     fn open_clients(&mut self) {
         let (input, mut first) = (&self.graph.inputs[0], 0);
         let shape = &self.graph[input.stream].shape;
-        for &share in &self.scenario.sources[0].shares {
+        for (number, &share) in self.scenario.sources[0].shares.iter().enumerate() {
             let bytes = shape.bytes() / shape.axes[0].len * share * self.graph.frame as usize;
             let room = (bytes * 2 * self.frames_a_second as usize).max(256 << 20);
             self.sources.push((
@@ -276,6 +276,7 @@ impl<'a> Cluster<'a> {
                     first as u64,
                     retune_protocol::Secret([0; 16]),
                 )
+                .with_host(&format!("host{}", number % self.nodes.len()))
                 .with_packing(retune_protocol::Packing::Never),
                 bytes,
                 0,

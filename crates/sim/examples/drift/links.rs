@@ -35,7 +35,12 @@ impl Links {
         // What a connection could not use, because its other end was full, goes to the rest in a second round.
         for _ in 0..2 {
             let ends = |&(from, to, _): &(usize, usize, Link)| {
-                [from, to].into_iter().enumerate().filter_map(|(way, end)| Some((self.machines[end]?, way)))
+                let crosses = self.machines[from] != self.machines[to];
+                [from, to]
+                    .into_iter()
+                    .enumerate()
+                    .filter(move |_| crosses)
+                    .filter_map(|(way, end)| Some((self.machines[end]?, way)))
             };
             let mut users = vec![[0.0; 2]; left.len()];
             self.queues.keys().flat_map(ends).for_each(|(machine, way)| users[machine][way] += 1.0);

@@ -36,6 +36,8 @@ struct Socket {
 
 struct Interface {
     ends: HashMap<Link, End>,
+    /// The process whose link it uses: itself, or another on its machine.
+    machine: Pid,
     sending: Server,
     receiving: Server,
 }
@@ -49,13 +51,22 @@ pub struct Network {
 
 impl Network {
     pub fn new(processes: usize, link_rate: f64) -> Network {
-        let interface =
-            |_| Interface { ends: HashMap::new(), sending: Server::new(1), receiving: Server::new(1) };
+        let interface = |machine| Interface {
+            ends: HashMap::new(),
+            machine,
+            sending: Server::new(1),
+            receiving: Server::new(1),
+        };
         Network { interfaces: (0..processes).map(interface).collect(), sockets: Vec::new(), link_rate }
     }
 
     pub fn set_link_rate(&mut self, link_rate: f64) {
         self.link_rate = link_rate;
+    }
+
+    /// Puts a process on the machine of another. They share one link, and need none to reach each other.
+    pub fn put_beside(&mut self, pid: Pid, other: Pid) {
+        self.interfaces[pid].machine = other;
     }
 
     pub fn end(&self, pid: Pid, link: Link) -> Option<End> {
@@ -102,10 +113,11 @@ impl Network {
     /// Returns when so many bytes, sent from `end` now, reach its peer.
     pub fn transmit(&mut self, now: Time, end: End, bytes: usize) -> Time {
         let mut arrival = now;
-        if bytes > PACKET_BYTES {
+        let [from, to] = [end, end.peer()].map(|end| self.interfaces[self.sockets[end.0].owner].machine);
+        if bytes > PACKET_BYTES && from != to {
             let time = Duration::from_secs_f64(bytes as f64 / self.link_rate);
-            let sent = self.interfaces[self.sockets[end.0].owner].sending.serve(now, time);
-            let received = self.interfaces[self.sockets[end.peer().0].owner].receiving.serve(now, time);
+            let sent = self.interfaces[from].sending.serve(now, time);
+            let received = self.interfaces[to].receiving.serve(now, time);
             arrival = sent.max(received);
         }
         self.sockets[end.peer().0].bytes += bytes as u64;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use super::process::Input;
 use super::store::Store;
-use super::{Cluster, FIRST_NODE, Figures, LEADER};
+use super::{CLIENT_STEP, Cluster, FIRST_NODE, Figures, LEADER};
+use crate::chance::Chance;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Overload {
@@ -15,6 +16,12 @@ pub enum Overload {
     Nodes(f64),
     /// Each source gets a processor for a moment, only this often. With zero it always has one.
     Sources(Duration),
+    /// Those of every fifth node do.
+    Stragglers(f64),
+    /// Each node stops about this often, for 20 ms to 3 s, as in the main job.
+    Pauses(Duration),
+    /// One node stops for this long, even if overloads are lifted meanwhile.
+    Outage(Duration),
     /// Every commit takes this long.
     Store(Duration),
     /// The input comes at so many times its rate.
@@ -37,13 +44,18 @@ impl FromStr for Overload {
             "leader" => Overload::Leader(number),
             "nodes" => Overload::Nodes(number),
             "sources" => Overload::Sources(time),
+            "stragglers" => Overload::Stragglers(number),
+            "pauses" => Overload::Pauses(time),
+            "outage" => Overload::Outage(time),
             "store" => Overload::Store(time),
             "input" => Overload::Input(number),
             "reconnections" => Overload::Reconnections(time),
             "elections" => Overload::Elections(time),
             _ => {
                 return Err(
-                    "the kinds are leader, nodes, sources, store, input, reconnections and elections".into(),
+                    "the kinds are leader, nodes, stragglers, pauses, outage, sources, store, input, \
+                     reconnections and elections"
+                        .into(),
                 );
             }
         })
@@ -61,6 +73,12 @@ impl Cluster {
                     self.processes[pid].scheduling_period = Some(period).filter(|it| !it.is_zero());
                 }
             }
+            Overload::Stragglers(speed) => {
+                let nodes = FIRST_NODE..FIRST_NODE + self.setup.nodes;
+                nodes.step_by(5).for_each(|pid| self.set_speed(pid..pid + 1, speed));
+            }
+            Overload::Pauses(every) => self.pauses = Some((every, Chance::new(self.setup.seed, 0))),
+            Overload::Outage(duration) => self.pause(FIRST_NODE + 1, duration),
             Overload::Store(delay) => self.store.set_delay(delay),
             Overload::Input(times) => self.frames_per_second = self.setup.frames_per_second * times,
             Overload::Reconnections(_) | Overload::Elections(_) => {
@@ -80,7 +98,7 @@ impl Cluster {
         ]
         .into_iter()
         .for_each(|usual| self.impose(usual));
-        self.storm = None;
+        (self.storm, self.pauses) = (None, None);
     }
 
     /// Runs until output is less than `delay` behind and no node is down, or else for `timeout`.
@@ -98,6 +116,16 @@ impl Cluster {
     fn set_speed(&mut self, pids: std::ops::Range<usize>, speed: f64) {
         let processors = self.processes[pids].iter().flat_map(|process| process.processors);
         processors.for_each(|processor| self.processors[processor].set_speed(speed));
+    }
+
+    /// Call with each step of the clients.
+    pub(super) fn draw_pauses(&mut self) {
+        let Some((every, chance)) = &mut self.pauses else { return };
+        if chance.odds((self.setup.nodes as f64 * CLIENT_STEP.div_duration_f64(*every)).min(1.0)) {
+            let seconds = (0.02 * chance.within(1e-9..1f64).powf(-1.0 / 1.2)).min(3.0);
+            let node = chance.within(0..self.setup.nodes);
+            self.pause(FIRST_NODE + node, Duration::from_secs_f64(seconds));
+        }
     }
 
     /// Breaks every connection to the leader, if the next gust of a storm is due.

@@ -20,6 +20,7 @@ fn setup(nodes: usize, defines: [(&str, &str); 3]) -> Setup {
         cores_per_node: 1,
         shared_cores: Some(nodes / 60),
         sources: 4,
+        has_homes: false,
         consumers: 1,
         link_rate: 1e9,
         seed: 1,
