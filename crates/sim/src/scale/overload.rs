@@ -20,7 +20,7 @@ pub enum Overload {
     Stragglers(f64),
     /// Each node stops about this often, for 20 ms to 3 s, as in the main job.
     Pauses(Duration),
-    /// One node stops for this long, even if overloads are lifted meanwhile.
+    /// The last node stops for this long, even if overloads are lifted meanwhile.
     Outage(Duration),
     /// Every commit takes this long.
     Store(Duration),
@@ -78,7 +78,7 @@ impl Cluster {
                 nodes.step_by(5).for_each(|pid| self.set_speed(pid..pid + 1, speed));
             }
             Overload::Pauses(every) => self.pauses = Some((every, Chance::new(self.setup.seed, 0))),
-            Overload::Outage(duration) => self.pause(FIRST_NODE + 1, duration),
+            Overload::Outage(duration) => self.pause(FIRST_NODE + self.setup.nodes - 1, duration),
             Overload::Store(delay) => self.store.set_delay(delay),
             Overload::Input(times) => self.frames_per_second = self.setup.frames_per_second * times,
             Overload::Reconnections(_) | Overload::Elections(_) => {

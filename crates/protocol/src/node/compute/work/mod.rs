@@ -4,6 +4,7 @@
 //! *ready*, and *running*. It may be sent back at any point, which loses nothing but time.
 
 mod admission;
+mod gather_budget;
 mod guests;
 mod priority;
 mod replay;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use retune_compiler::{Bounds, Compiled, Task, TaskId};
 use retune_graph::{Name, Position};
 
+use self::gather_budget::GatherBudget;
 pub use self::priority::Priority;
 use self::priority::{Class, Deficit};
 pub(super) use self::replay::Chain;
@@ -207,6 +209,7 @@ pub(super) struct Work {
     speculative: BTreeSet<(Priority, Job)>,
     /// The frames of such tasks that have just gone, whoever ran them.
     finished: Vec<u64>,
+    gather_budget: GatherBudget,
     deficit: Deficit,
     watching: Watching,
     /// The carry that tasks have been given before they were admitted. A chain that starts again finds some in the cache.
@@ -231,6 +234,7 @@ impl Work {
             by_frame: BTreeSet::new(),
             speculative: BTreeSet::new(),
             finished: Vec::new(),
+            gather_budget: GatherBudget::new(),
             deficit: Deficit::default(),
             watching: Watching::default(),
             early_carry_bytes: 0,

@@ -1,9 +1,11 @@
-//! How the candidates of a frame agree on which of them computes it, without ever waiting for each other.
+//! How the runners of a frame agree on which of them computes it, without ever waiting for each other.
 //!
-//! A request stands at all three. The first holder runs the task, and meanwhile *bids*: it tells the others when it
-//! expects to be done. Another takes the task over if it would be done sooner, and if the task would otherwise be later
-//! than its own. For the spare that includes the time to fetch the frame. The new owner bids in turn, and whoever hears
-//! a better bid than its own stands by.
+//! A request stands at all three. The first runs the task, and meanwhile *bids*: it tells the others when it expects
+//! to be done. Another takes the task over if it would be done sooner, and if the task would otherwise be later than
+//! its own. The new owner bids in turn, and whoever hears a better bid than its own stands by.
+//!
+//! A runner that lacks the frame must first *gather* it from its holders. If sources have homes, that is every runner
+//! but the first. It costs a crossing of the network, so it takes a wider margin, and has a [budget](super::gather_budget).
 
 use std::time::Duration;
 
@@ -23,6 +25,9 @@ use crate::{Bid, Job, Link, Message, Time, timeline};
 const BID_INTERVALS: (Duration, Duration) = (ms(40), ms(500));
 /// A task is taken over only if that saves so much time.
 const MIN_GAIN: Duration = ms(75);
+/// A frame is gathered only if that saves so much, and if it would otherwise be so much later than its neighbours.
+const MIN_GATHER_GAIN: Duration = SLACK;
+const MIN_GATHER_LATENESS: Duration = ms(300);
 /// A holder that has the result gets this long to answer, and whoever relies on us first to cancel their requests here.
 const ANSWER_TIMEOUT: Duration = ms(800);
 /// However deep the backlog, only so many of the most urgent tasks are bid for or taken over.
@@ -76,6 +81,8 @@ struct Prospect {
     /// Until we would have its input, and until we would be done with it.
     fetch: Duration,
     ours: Duration,
+    /// The time of the task alone, which is about how old its neighbours get if nothing holds them up.
+    cost: Duration,
     /// The greatest age that any of our own tasks which it went ahead of would then reach.
     displaced: Duration,
 }
@@ -97,6 +104,10 @@ impl Speculation {
 
     pub fn is_runnable(&self) -> bool {
         self.runnable.is_some()
+    }
+
+    fn age(&self, now: Time) -> Duration {
+        self.runnable.map_or(Duration::ZERO, |since| now - since)
     }
 
     fn bid(&mut self, agent: &mut Agent, job: Job, left: Duration) {
@@ -122,8 +133,11 @@ impl Speculation {
     /// Whether `theirs` is so much longer that we should run the task. It is late against its neighbours only if it
     /// would get older than the tasks that would make way for it. Under overload all are old, and none is moved.
     fn is_worth_taking(&self, now: Time, theirs: Duration, prospect: &Prospect) -> bool {
-        let age = self.runnable.map_or(Duration::ZERO, |since| now - since);
-        theirs > prospect.ours + MIN_GAIN && age.saturating_add(theirs) > prospect.displaced + MIN_GAIN
+        let (gain, oldest) = match prospect.fetch.is_zero() {
+            true => (MIN_GAIN, prospect.displaced + MIN_GAIN),
+            false => (MIN_GATHER_GAIN, prospect.displaced.max(prospect.cost) + MIN_GATHER_LATENESS),
+        };
+        theirs > prospect.ours + gain && self.age(now).saturating_add(theirs) > oldest
     }
 
     /// Whether to take the task over now. One that would have to fetch the frame waits for about the time between two
@@ -210,7 +224,12 @@ impl Work {
             let entry = self.entries.get_mut(&job).expect("contested tasks exist");
             let speculation = entry.speculation.as_mut().expect("they have a contest");
             let is_ready = matches!(entry.phase, Phase::Ready | Phase::Running { .. });
+            // A runner that is not sent the frame has only the view to go by, if the first never bids.
+            let is_stored_elsewhere = entry.phase == Phase::StandingBy
+                && agent.has_controller()
+                && !agent.is_arriving(speculation.frame);
             if is_ready
+                || is_stored_elsewhere
                 || (speculation.runnable.is_none() && input.missing_bytes(agent, speculation.frame) == 0)
             {
                 speculation.runnable.get_or_insert(now);
@@ -228,7 +247,7 @@ impl Work {
             }
         }
 
-        let has_backlog = self.queue() > 0;
+        let may_gather = self.gather_budget.has_room(now);
         for (index, &(priority, job)) in queue.iter().enumerate() {
             let entry = &self.entries[&job];
             let speculation = entry.speculation.as_ref().expect("they have a contest");
@@ -242,7 +261,11 @@ impl Work {
                     && speculation.is_runnable()
                     && input.was_passed_over(agent, speculation.frame) =>
                 {
-                    Duration::MAX
+                    match input.missing_bytes(agent, speculation.frame) {
+                        0 => Duration::MAX,
+                        // The first runner may lack far less of the frame than we do, so it gets time to bid.
+                        _ => speculation.age(now) * SILENCE_FACTOR,
+                    }
                 }
                 None => continue,
             };
@@ -253,19 +276,16 @@ impl Work {
                 queue.iter().zip(&finishes).skip(index + 1).filter(|((it, _), _)| it.class == priority.class);
             let displaced = younger.filter_map(|((_, other), &left)| {
                 let theirs = self.entries[other].speculation.as_ref()?;
-                theirs
-                    .finish
-                    .map(|_| theirs.runnable.map_or(Duration::ZERO, |since| now - since) + left + cost)
+                theirs.finish.map(|_| theirs.age(now) + left + cost)
             });
             let (fetch, displaced) =
                 (input.fetch_time(agent, speculation.frame), displaced.max().unwrap_or_default());
-            let prospect = Prospect { fetch, ours: finishes[index].max(fetch) + cost, displaced };
+            let prospect = Prospect { fetch, ours: finishes[index].max(fetch) + cost, cost, displaced };
             // A first holder that stood by must in the end run the task whatever it has, as nobody else may be asked.
             let is_abandoned = theirs > prospect.ours + ANSWER_TIMEOUT
                 && self.is_first(demand, job)
                 && speculation.rival.is_some_and(|rival| now > rival.heard + ANSWER_TIMEOUT);
-            // With queues everywhere, fetching frames would only move them about, and load the links.
-            let theirs = if has_backlog && !fetch.is_zero() { Duration::ZERO } else { theirs };
+            let theirs = if may_gather || fetch.is_zero() { theirs } else { Duration::ZERO };
             let speculation = self.entries.get_mut(&job).and_then(|entry| entry.speculation.as_mut());
             if is_abandoned
                 || speculation.is_some_and(|speculation| speculation.should_take(now, theirs, &prospect))
@@ -296,6 +316,7 @@ impl Work {
         (speculation.rival, speculation.late_since, speculation.fetched) =
             (None, None, agent.now + prospect.fetch);
         speculation.bid(agent, job, left);
+        self.gather_budget.spend(agent.now, prospect.fetch);
         self.enter(agent, job, Phase::Waiting);
     }
 
@@ -371,7 +392,7 @@ mod tests {
         speculation.should_take(
             ms(now),
             theirs,
-            &Prospect { fetch: ms(0), ours: ms(200), displaced: ms(displaced) },
+            &Prospect { fetch: ms(0), ours: ms(200), cost: ms(200), displaced: ms(displaced) },
         )
     }
 
@@ -389,7 +410,7 @@ mod tests {
 
     #[test]
     fn a_spare_fetches_the_frame_only_if_the_second_holder_has_made_no_better_bid() {
-        let prospect = Prospect { fetch: ms(50), ours: ms(250), displaced: ms(0) };
+        let prospect = Prospect { fetch: ms(50), ours: ms(250), cost: ms(200), displaced: ms(0) };
         let takes = |seconds_bid: u64| {
             let mut speculation = Speculation::new(0);
             speculation.hear(ms(0), FIRST, Some(ms(900)));
@@ -398,6 +419,14 @@ mod tests {
             speculation.should_take(ms(50), speculation.rival.unwrap().left(ms(50)), &prospect)
         };
         assert!(takes(600) && !takes(300));
+    }
+
+    #[test]
+    fn a_frame_is_gathered_only_if_it_is_far_later_than_its_neighbours_and_much_is_gained() {
+        let prospect = Prospect { fetch: ms(50), ours: ms(250), cost: ms(200), displaced: ms(0) };
+        let speculation = Speculation { runnable: Some(ms(0)), ..Speculation::new(0) };
+        let takes = |now, theirs| speculation.is_worth_taking(ms(now), ms(theirs), &prospect);
+        assert_eq!([takes(0, 450), takes(100, 450), takes(900, 390)], [false, true, false]);
     }
 
     #[test]

@@ -1,0 +1,64 @@
+//! A late frame is gathered from its homes, and answers never take the links from input.
+
+use std::time::Duration;
+
+use retune_compiler::Layout;
+use retune_protocol::view::Dealing;
+use retune_sim::scale::{Cluster, Setup};
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Scenario};
+
+use crate::holds;
+use crate::switches::steady;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn busy_nodes_gather_the_frames_of_one_that_has_slowed_down() {
+    let tally = holds(0..4, |index| {
+        let mut scenario = steady(index, 8, |graph| !graph.is_sequential(), 14, SECOND / 50);
+        let workload = &mut scenario.programs[0];
+        // The ring goes on giving the slow node an eighth of the frames, and the others always have a queue.
+        (workload.cost, workload.dealing) = (SECOND * 18 / 100, Dealing::Ring);
+        (workload.switches, workload.layouts) = (vec![Duration::ZERO], vec![Layout::Dealt]);
+        let faults = vec![(When::After(3 * SECOND), Fault::SlowNode(0, 30, 10 * SECOND))];
+        Scenario {
+            faults,
+            neighbours: 1,
+            has_homes: true,
+            is_calm: false,
+            has_short_delays: true,
+            ..scenario
+        }
+    });
+    // The slow node gets 250 frames in all, and each has two other runners.
+    assert!(tally.blocks.at_home > 0 && tally.taken_by_spares > 100, "spares took {}", tally.taken_by_spares);
+    // Shared evenly, the backlog would be 3 s.
+    assert!(tally.worst_delay < 4 * SECOND, "output waited for {:?}", tally.worst_delay);
+}
+
+#[test]
+fn a_plan_that_the_links_cannot_carry_does_not_hold_up_input() {
+    let defines = [("antennas", "128"), ("beams", "4")].map(|(name, value)| (name.into(), value.into()));
+    let loaded =
+        retune_stages::load(concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml"), defines);
+    let mut cluster = Cluster::start(Setup {
+        program: loaded.unwrap_or_else(|error| panic!("{}", error.render())).program,
+        layout: "corner-turn".into(),
+        frames_per_second: 6.0,
+        nodes: 6,
+        cores_per_node: 1,
+        shared_cores: None,
+        sources: 8,
+        has_homes: false,
+        consumers: 1,
+        link_rate: 50e6,
+        seed: 1,
+    });
+    let figures = cluster.run(15 * SECOND);
+    assert!(
+        figures.last_delay > 3 * SECOND && figures.frames > 20,
+        "it kept up, or stood still: {figures:?}"
+    );
+    assert!(figures.worst_acknowledgement < 2 * SECOND, "{figures:?}");
+}
