@@ -7,7 +7,7 @@ Input was granted, oldest frame first, but answers were sent as soon as they wer
 - **A plan that the links cannot carry held up ingress.** On six nodes with links of 45 MB/s, a corner turn took acknowledgements from 0.6 s to 4 s, and nearly all input counted as refused.
 - **Work that was done twice crossed a reader's link twice** ([C38](bugs/C38-one-slow-link-to-many-nodes.md)).
 
-Gathering a frame from its homes would have added a third: 171 nodes that all send to one at the same moment.
+[Gathering a frame from its homes](gathering.md) would have added a third: 171 nodes that all send to one at the same moment.
 
 ## The choice
 
@@ -31,6 +31,7 @@ Real processes: six nodes, four sources, 128 antennas at 100 MB/s, and links of 
 | | granted | 1,434 ms | 0 | 72 MB/s | 5.4 s | 501 ms |
 
 Acknowledgements still take twice as long under the bad plan, since answers yield only once a whole frame waits.
+In the model (`a_plan_that_the_links_cannot_carry_does_not_hold_up_input`), the worst acknowledgement takes 2.9 s with grants alone, and 1.9 s once they also yield to input.
 
 Offering repeated answers is what closed C38, whose answers are all small. Its simulator test took 197 s for a stream of 80 s, and takes 83 s.
 

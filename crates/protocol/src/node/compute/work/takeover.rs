@@ -4,8 +4,8 @@
 //! to be done. Another takes the task over if it would be done sooner, and if the task would otherwise be later than
 //! its own. The new owner bids in turn, and whoever hears a better bid than its own stands by.
 //!
-//! A runner that lacks the frame must first *gather* it from its holders. If sources have homes, that is every runner
-//! but the first. It costs a crossing of the network, so it takes a wider margin, and has a [budget](super::gather_budget).
+//! If sources have homes, only the first runner is sent the frame, and another must *gather* it from the homes. That
+//! costs a crossing of the network, so it takes a wider margin, and has a [budget](super::gather_budget).
 
 use std::time::Duration;
 
@@ -81,6 +81,8 @@ struct Prospect {
     /// Until we would have its input, and until we would be done with it.
     fetch: Duration,
     ours: Duration,
+    /// Whether that input would come from homes.
+    is_gathered: bool,
     /// The time of the task alone, which is about how old its neighbours get if nothing holds them up.
     cost: Duration,
     /// The greatest age that any of our own tasks which it went ahead of would then reach.
@@ -133,9 +135,9 @@ impl Speculation {
     /// Whether `theirs` is so much longer that we should run the task. It is late against its neighbours only if it
     /// would get older than the tasks that would make way for it. Under overload all are old, and none is moved.
     fn is_worth_taking(&self, now: Time, theirs: Duration, prospect: &Prospect) -> bool {
-        let (gain, oldest) = match prospect.fetch.is_zero() {
-            true => (MIN_GAIN, prospect.displaced + MIN_GAIN),
-            false => (MIN_GATHER_GAIN, prospect.displaced.max(prospect.cost) + MIN_GATHER_LATENESS),
+        let (gain, oldest) = match prospect.is_gathered {
+            false => (MIN_GAIN, prospect.displaced + MIN_GAIN),
+            true => (MIN_GATHER_GAIN, prospect.displaced.max(prospect.cost) + MIN_GATHER_LATENESS),
         };
         theirs > prospect.ours + gain && self.age(now).saturating_add(theirs) > oldest
     }
@@ -225,9 +227,11 @@ impl Work {
             let speculation = entry.speculation.as_mut().expect("they have a contest");
             let is_ready = matches!(entry.phase, Phase::Ready | Phase::Running { .. });
             // A runner that is not sent the frame has only the view to go by, if the first never bids.
-            let is_stored_elsewhere = entry.phase == Phase::StandingBy
+            let is_stored_elsewhere = !speculation.is_runnable()
+                && entry.phase == Phase::StandingBy
                 && agent.has_controller()
-                && !agent.is_arriving(speculation.frame);
+                && !agent.is_arriving(speculation.frame)
+                && has_homes(agent, speculation.frame);
             if is_ready
                 || is_stored_elsewhere
                 || (speculation.runnable.is_none() && input.missing_bytes(agent, speculation.frame) == 0)
@@ -247,12 +251,16 @@ impl Work {
             }
         }
 
-        let may_gather = self.gather_budget.has_room(now);
+        let has_backlog = self.queue() > 0;
         for (index, &(priority, job)) in queue.iter().enumerate() {
             let entry = &self.entries[&job];
             let speculation = entry.speculation.as_ref().expect("they have a contest");
+            if entry.phase != Phase::StandingBy {
+                continue;
+            }
+            let is_gathered =
+                has_homes(agent, speculation.frame) && input.missing_bytes(agent, speculation.frame) > 0;
             let theirs = match speculation.rival {
-                _ if entry.phase != Phase::StandingBy => continue,
                 // Its answer may be on a slow link, where ours would only queue behind it. If it has failed instead,
                 // whoever asked will turn to us.
                 Some(Rival { left: None, .. }) if !self.is_first(demand, job) => continue,
@@ -261,11 +269,8 @@ impl Work {
                     && speculation.is_runnable()
                     && input.was_passed_over(agent, speculation.frame) =>
                 {
-                    match input.missing_bytes(agent, speculation.frame) {
-                        0 => Duration::MAX,
-                        // The first runner may lack far less of the frame than we do, so it gets time to bid.
-                        _ => speculation.age(now) * SILENCE_FACTOR,
-                    }
+                    // The first runner may lack far less of the frame than we do, so it gets time to bid.
+                    if is_gathered { speculation.age(now) * SILENCE_FACTOR } else { Duration::MAX }
                 }
                 None => continue,
             };
@@ -280,12 +285,15 @@ impl Work {
             });
             let (fetch, displaced) =
                 (input.fetch_time(agent, speculation.frame), displaced.max().unwrap_or_default());
-            let prospect = Prospect { fetch, ours: finishes[index].max(fetch) + cost, cost, displaced };
+            let prospect =
+                Prospect { fetch, ours: finishes[index].max(fetch) + cost, is_gathered, cost, displaced };
             // A first holder that stood by must in the end run the task whatever it has, as nobody else may be asked.
             let is_abandoned = theirs > prospect.ours + ANSWER_TIMEOUT
                 && self.is_first(demand, job)
                 && speculation.rival.is_some_and(|rival| now > rival.heard + ANSWER_TIMEOUT);
-            let theirs = if may_gather || fetch.is_zero() { theirs } else { Duration::ZERO };
+            // Without homes the second runner has the frame, and busy spares would only move frames about.
+            let may_fetch = if is_gathered { self.gather_budget.has_room(now) } else { !has_backlog };
+            let theirs = if may_fetch || fetch.is_zero() { theirs } else { Duration::ZERO };
             let speculation = self.entries.get_mut(&job).and_then(|entry| entry.speculation.as_mut());
             if is_abandoned
                 || speculation.is_some_and(|speculation| speculation.should_take(now, theirs, &prospect))
@@ -316,7 +324,9 @@ impl Work {
         (speculation.rival, speculation.late_since, speculation.fetched) =
             (None, None, agent.now + prospect.fetch);
         speculation.bid(agent, job, left);
-        self.gather_budget.spend(agent.now, prospect.fetch);
+        if prospect.is_gathered {
+            self.gather_budget.spend(agent.now, prospect.fetch);
+        }
         self.enter(agent, job, Phase::Waiting);
     }
 
@@ -329,6 +339,12 @@ impl Work {
             tell_others(agent, speculation.frame, job, None);
         }
     }
+}
+
+/// Whether any block of the frame goes to a home, in place of its second runner.
+fn has_homes(agent: &Agent, frame: u64) -> bool {
+    let runners = agent.resolved.runners(frame);
+    (0..agent.view().sources.len()).any(|source| agent.resolved.home_among(&runners, frame, source).is_some())
 }
 
 fn tell_others(agent: &mut Agent, frame: u64, job: Job, left: Option<Duration>) {
@@ -392,7 +408,13 @@ mod tests {
         speculation.should_take(
             ms(now),
             theirs,
-            &Prospect { fetch: ms(0), ours: ms(200), cost: ms(200), displaced: ms(displaced) },
+            &Prospect {
+                fetch: ms(0),
+                ours: ms(200),
+                is_gathered: false,
+                cost: ms(200),
+                displaced: ms(displaced),
+            },
         )
     }
 
@@ -410,7 +432,8 @@ mod tests {
 
     #[test]
     fn a_spare_fetches_the_frame_only_if_the_second_holder_has_made_no_better_bid() {
-        let prospect = Prospect { fetch: ms(50), ours: ms(250), cost: ms(200), displaced: ms(0) };
+        let prospect =
+            Prospect { fetch: ms(50), ours: ms(250), is_gathered: false, cost: ms(200), displaced: ms(0) };
         let takes = |seconds_bid: u64| {
             let mut speculation = Speculation::new(0);
             speculation.hear(ms(0), FIRST, Some(ms(900)));
@@ -423,7 +446,8 @@ mod tests {
 
     #[test]
     fn a_frame_is_gathered_only_if_it_is_far_later_than_its_neighbours_and_much_is_gained() {
-        let prospect = Prospect { fetch: ms(50), ours: ms(250), cost: ms(200), displaced: ms(0) };
+        let prospect =
+            Prospect { fetch: ms(50), ours: ms(250), is_gathered: true, cost: ms(200), displaced: ms(0) };
         let speculation = Speculation { runnable: Some(ms(0)), ..Speculation::new(0) };
         let takes = |now, theirs| speculation.is_worth_taking(ms(now), ms(theirs), &prospect);
         assert_eq!([takes(0, 450), takes(100, 450), takes(900, 390)], [false, true, false]);
