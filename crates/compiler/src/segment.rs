@@ -74,7 +74,8 @@ fn follower(graph: &Graph, id: StageId) -> Option<StageId> {
     let [next] = graph[write.stream].readers[..] else { return None };
     let [read] = &graph[next].reads[..] else { return None };
     let sequential = graph[id].is_sequential() || graph[next].is_sequential();
-    (read.delay == 0 && !sequential && !is_output(graph, write.stream)).then_some(next)
+    let is_direct = read.delay == 0 || graph.is_tied(write.stream, &graph[next]);
+    (is_direct && !sequential && !is_output(graph, write.stream)).then_some(next)
 }
 
 impl Segment {

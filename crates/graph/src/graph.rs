@@ -188,6 +188,11 @@ impl Graph {
             && reads.any(|read| read.stride == Stride::Last && self.writer(read.stream) == Some(stage))
     }
 
+    /// Whether the stage that writes `stream` [belongs with](Op::belongs_with) `reader`.
+    pub fn is_tied(&self, stream: StreamId, reader: &Stage) -> bool {
+        self.writer(stream).is_some_and(|writer| self[writer].op.belongs_with(&*reader.op))
+    }
+
     /// Whether a stream is so much smaller than the input that sending or storing it is cheap.
     pub fn is_thin(&self, stream: StreamId) -> bool {
         self.stream_bytes(stream) * THINNESS <= self.position_bytes()

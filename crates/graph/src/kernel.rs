@@ -9,7 +9,8 @@ use bytes::Bytes;
 use crate::{Fault, Graph, Name, Packed, Part, Slice, StageId, Worker};
 
 /// Stages in a row within one piece. Each but the last has one write, which only the next stage reads,
-/// with no delay, as its only read. So nothing outside sees the streams between them.
+/// as its only read. So nothing outside sees the streams between them. That read has no delay, unless its writer
+/// [belongs with](crate::Op::belongs_with) the reader.
 pub struct Chain<'a> {
     pub graph: &'a Graph,
     pub stages: &'a [StageId],

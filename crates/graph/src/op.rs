@@ -20,6 +20,12 @@ pub trait Op: Any + Debug + Send + Sync {
         false
     }
 
+    /// Whether `reader` should run in the same piece, straight from this stage's tokens. Nothing is then put between
+    /// them to hold those, and a [`Chain`] goes on to `reader` even through a delay.
+    fn belongs_with(&self, _reader: &dyn Op) -> bool {
+        false
+    }
+
     /// A faster way to the same bits for `chain`, whose first stage is this one. It may cover any prefix.
     fn recipe(&self, _chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
         None

@@ -2,11 +2,12 @@
 //!
 //! `cargo run --release -p retune-stages --example correlate -- ANTENNAS CHANNELS INTEGRATE [EVERY]`
 
+mod timing;
+
 use retune_buffer::Buffer;
 use retune_formats::Noise;
 use retune_graph::{Batch, Chain, Name, Part, Program, Slice, StageId, Window};
 use retune_stages::chain::Variant;
-use rustix::time::{ClockId, clock_gettime};
 
 fn main() {
     let size = |index, usual: u64| std::env::args().nth(index).map_or(usual, |it| it.parse().unwrap());
@@ -28,27 +29,20 @@ fn main() {
         let recipe =
             variant.recipe(&Chain { graph, stages: &[StageId(0)], slice: &Slice::default() }).unwrap();
         let (kernel, mut scratch) = (recipe.build(&[]), Buffer::new(recipe.scratch_bytes(1)));
-        let mut rounds = [(); 5].map(|()| {
+        let seconds = timing::median_seconds(|| {
             let (reads, writes) = (&[Window::new(name.clone(), &parts)], &mut [&mut output[..]]);
-            let (start, scratch) = (processor_seconds(), &mut scratch[..]);
+            let scratch = &mut scratch[..];
             kernel
                 .run(Batch { firings: 0..1, reads, writes, state: &mut [], scratch, worker: &|| false })
                 .unwrap();
-            processor_seconds() - start
         });
-        rounds.sort_by(f64::total_cmp);
-        let rate = |each: usize| each as f64 * integrate as f64 / rounds[2] / 1e9;
+        let rate = |each: usize| each as f64 * integrate as f64 / seconds / 1e9;
         println!(
             "{:9} {:5.1} G complex multiply-adds/s, {:5.2} GB/s of input, {:.2} times the estimated time",
             variant.name(),
             rate(sums.elements()),
             rate(graph[stream].shape.bytes()),
-            rounds[2] / recipe.seconds()
+            seconds / recipe.seconds()
         );
     }
-}
-
-fn processor_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
 }

@@ -146,6 +146,12 @@ impl Style {
         let saves_memory = |merge: &Merge| {
             bulky.iter().any(|(a, b)| merge.first.stages.contains(a) && merge.second.stages.contains(b))
         };
+        // Last first, or a stage with state would be refused a reader whose own reader is still outside.
+        for reader in (0..graph.stages.len()).rev().map(StageId) {
+            if let Some(writer) = tied_writer(graph, reader) {
+                groups.join(writer, reader, |_| true);
+            }
+        }
         groups.merge(|merge| match self.layout {
             _ if merge.is_sequential() || repeats_frames(merge) => false,
             Layout::Dealt | Layout::Fetched => true,
@@ -190,6 +196,12 @@ impl Style {
     }
 }
 
+/// The stage before `reader`, if the two belong in one piece whatever the style.
+fn tied_writer(graph: &Graph, reader: StageId) -> Option<StageId> {
+    let read = graph[reader].reads.iter().find(|read| graph.is_tied(read.stream, &graph[reader]))?;
+    writer(graph, read.stream)
+}
+
 /// The writers and readers that, if fused, would compute several frames again for thin tokens that are cheap to fetch.
 fn repeating_edges(graph: &Graph) -> Vec<(StageId, StageId)> {
     let reads =
@@ -198,7 +210,11 @@ fn repeating_edges(graph: &Graph) -> Vec<(StageId, StageId)> {
         graph.positions_seen(read) > graph.frame + graph.frame / 2 && graph.is_thin(read.stream)
     });
     let edges = long.filter_map(|(reader, read)| Some((writer(graph, read.stream)?, StageId(reader))));
-    edges.filter(|&(writer, _)| !graph[writer].is_sequential()).collect()
+    edges
+        .filter(|&(writer, reader)| {
+            !graph[writer].is_sequential() && tied_writer(graph, reader) != Some(writer)
+        })
+        .collect()
 }
 
 /// The writers and readers between which one firing takes so many tokens that memory would be short of room for them.
@@ -220,7 +236,10 @@ fn ties_to_held(graph: &Graph, merge: &Merge) -> bool {
         };
         let mut readers = graph[held].writes.iter().flat_map(|write| &graph[write.stream].readers);
         let mut stages = merge.first.stages.iter().chain(&merge.second.stages);
-        readers.any(|&it| gathers(&graph[it])) && stages.any(|&it| it != held && !gathers(&graph[it]))
+        let waits_anyway = |stage| {
+            std::iter::successors(Some(stage), |&it| tied_writer(graph, it)).any(|it| gathers(&graph[it]))
+        };
+        readers.any(|&it| gathers(&graph[it])) && stages.any(|&it| it != held && !waits_anyway(it))
     })
 }
 

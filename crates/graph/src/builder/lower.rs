@@ -73,7 +73,8 @@ fn split(graph: &Graph, stage: &Stage, whole: &Declared, fold: &dyn Fold, parts:
 fn hold(graph: &Graph, stage: &Stage, whole: &Declared) -> Vec<Declared> {
     let (mut stages, mut reader) = (Vec::new(), whole.clone());
     for (port, (read, edge)) in stage.reads.iter().zip(&mut reader.edges).enumerate() {
-        if is_long(graph, read) && graph.is_thin(read.stream) && graph.writer(read.stream).is_some() {
+        let can_hold = graph.writer(read.stream).is_some() && !graph.is_tied(read.stream, stage);
+        if is_long(graph, read) && graph.is_thin(read.stream) && can_hold {
             let role = if stage.reads.len() == 1 { "held".into() } else { format!("held{port}") };
             let definition = Definition { is_held: true, ..copy(&graph[read.stream].shape) };
             let mut undelayed = Edge { delay: 0, ..edge.clone() };

@@ -1,10 +1,11 @@
-//! The telescope chain: channelize, correct, beamform and detect, the search's baseline and peak, and correlate.
+//! The telescope chain: channelize, correct, beamform and detect, baseline and peak, correlate, and the burst search.
 //!
 //! Each stage's file holds its plain definition, which `docs/arithmetic.md` puts into words. The `kernels`
 //! module reaches the same bits faster.
 
 mod baseline;
 mod beamform;
+mod burst;
 mod channelize;
 mod correct;
 mod correlate;
@@ -18,6 +19,7 @@ mod tracking;
 
 pub use baseline::baseline;
 pub use beamform::beamform;
+pub use burst::{BurstSearch, boxcar, dedisperse, whiten};
 pub use channelize::channelize;
 pub use correct::correct;
 pub use correlate::correlate;

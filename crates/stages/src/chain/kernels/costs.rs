@@ -5,7 +5,7 @@ use std::sync::Arc;
 use retune_graph::{Chain, Fault, Firing, Graph, Op, Recipe};
 
 use super::product::width;
-use super::recipe::recipe;
+use super::recipe::{downcast, recipe};
 #[cfg(target_arch = "x86_64")]
 use super::simd::{Avx2, Avx512, AvxVnni};
 use super::simd::{Portable, Simd};
@@ -65,6 +65,10 @@ impl Op for Pinned {
 
     fn seconds(&self) -> f64 {
         self.op.seconds()
+    }
+
+    fn belongs_with(&self, reader: &dyn Op) -> bool {
+        downcast::<Pinned>(reader).is_some_and(|reader| self.op.belongs_with(&*reader.op))
     }
 
     fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {

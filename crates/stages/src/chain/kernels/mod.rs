@@ -8,6 +8,7 @@
 
 mod beamformer;
 mod beams;
+mod burst;
 #[cfg(target_arch = "x86_64")]
 mod by_bytes;
 mod by_halves;
@@ -35,4 +36,5 @@ mod weights;
 
 pub use costs::KernelCosts;
 pub(super) use pipeline::SWEEP;
+pub(super) use recipe::downcast;
 pub use variant::Variant;

@@ -93,7 +93,7 @@ pub fn draw_near<T>(value: *const T) {
 
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn hint<const NEAREST: bool>(address: usize) {
+pub fn hint<const NEAREST: bool>(address: usize) {
     use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
     let address = std::ptr::without_provenance(address);
     // SAFETY: every x86-64 processor has the instructions, and they accept any address.
@@ -103,4 +103,4 @@ fn hint<const NEAREST: bool>(address: usize) {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn hint<const NEAREST: bool>(_address: usize) {}
+pub fn hint<const NEAREST: bool>(_address: usize) {}

@@ -37,7 +37,7 @@ pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Opti
         _ if is::<Channelize>(&first) || is::<Beamform>(&first) => {
             return Some(Box::new(pipeline(simd, costs, chain, &read)?));
         }
-        _ => return None,
+        _ => return super::burst::recipe(simd, costs, chain),
     };
     Some(Box::new(Tokenwise { simd, costs, stage: light, elements: read.elements() }))
 }

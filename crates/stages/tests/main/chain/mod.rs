@@ -1,5 +1,6 @@
 //! The telescope chain: its definitions, and the kernels that must match them.
 
+mod burst;
 mod case;
 mod correlate;
 mod definitions;

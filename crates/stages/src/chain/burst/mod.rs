@@ -1,0 +1,11 @@
+//! The search for dispersed bursts: `whiten`, `dedisperse` and `boxcar`. `docs/bursts.md` defines them in words.
+
+pub(super) mod boxcar;
+pub(super) mod dedisperse;
+mod search;
+pub(super) mod whiten;
+
+pub use boxcar::boxcar;
+pub use dedisperse::dedisperse;
+pub use search::BurstSearch;
+pub use whiten::whiten;

@@ -1,0 +1,66 @@
+//! What a reader of scores must know of the stages that made them.
+
+use std::iter::successors;
+
+use retune_graph::{Graph, Stage, StreamId};
+
+use super::boxcar::{Boxcar, HISTORY, SCALES, WIDTH_CODES};
+use super::dedisperse::Dedisperse;
+use super::whiten::MEAN_LEVEL;
+use crate::chain::feeds::pols;
+use crate::chain::kernels::downcast;
+
+/// A `dedisperse` and the `boxcar` that follows it.
+#[derive(Clone, Copy, Debug)]
+pub struct BurstSearch {
+    /// What `dedisperse` reads. Times, sweeps and widths count its tokens.
+    pub spectra: StreamId,
+    pub beams: usize,
+    pub trials: usize,
+    pub block: usize,
+    /// The middles of the highest and lowest channels in hertz, if the program gives them.
+    pub band: Option<[f64; 2]>,
+    /// The rms of noise in one whitened channel, by the radiometer equation. It is known only behind a channelizer.
+    pub noise: Option<f64>,
+    channels: usize,
+    /// The spectrum that time 0 of output 0 stands for.
+    origin: i64,
+}
+
+impl BurstSearch {
+    pub const MAX_WIDTH: usize = HISTORY + 1;
+
+    /// The search that writes `scores`, if one does.
+    pub fn of(graph: &Graph, scores: StreamId) -> Option<BurstSearch> {
+        let writer = |stream| graph.writer(stream).map(|stage| &graph[stage]);
+        let mut upstream = successors(writer(scores), |stage: &&Stage| writer(stage.reads.first()?.stream));
+        let last = upstream.next()?;
+        let &Boxcar { beams, trials, block } = downcast(&*last.op)?;
+        let first = upstream.next()?;
+        let &Dedisperse { channels, band, .. } = downcast(&*first.op)?;
+        let read = first.reads.first()?;
+        let step = |stream: StreamId| graph[stream].rate.per as f64 / graph[stream].rate.count as f64;
+        let noise = upstream.find(|stage| stage.op.is_channelizer()).map(|channelizer| {
+            let voltages = channelizer.writes[0].stream;
+            let powers = step(read.stream) / step(voltages) * pols(&graph[voltages].shape) as f64;
+            f64::from(MEAN_LEVEL) / powers.sqrt()
+        });
+        let origin = (trials - 1 + HISTORY) as i64 - (read.delay + last.reads[0].delay) as i64;
+        Some(BurstSearch { spectra: read.stream, beams, trials, block, band, noise, channels, origin })
+    }
+
+    /// The spectrum in which a burst ends in the lowest channel, if an output gives it this time.
+    pub fn spectrum(&self, output: u64, time: i32) -> i64 {
+        self.origin + output as i64 * self.block as i64 + i64::from(time)
+    }
+
+    /// The score of one standard deviation, if each channel has this rms.
+    pub fn sigma(&self, noise: f64) -> f64 {
+        f64::from(SCALES[0] * WIDTH_CODES) * noise * (self.channels as f64).sqrt()
+    }
+
+    /// How many spectra were summed for a score.
+    pub fn width(score: i32) -> usize {
+        1 << score.rem_euclid(WIDTH_CODES)
+    }
+}

@@ -1,0 +1,101 @@
+//! Divides each power by its channel's recent mean, and rounds the excess to a small integer.
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Shape, Site};
+
+use super::dedisperse::Dedisperse;
+use crate::chain::Variant;
+use crate::chain::kernels::downcast;
+
+/// The mean power, in the output's units. A sum of 64 powers then has an rms of 6.
+pub const MEAN_LEVEL: f32 = 48.0;
+/// With this limit, a sum over 1,024 channels fits 16 bits.
+pub const MAX_EXCESS: f32 = 31.0;
+
+pub fn whiten(site: &Site) -> Result<Definition, Diagnostic> {
+    site.expect_reads::<1>()?;
+    let [beams, channels] = site.expect_token(0, Elem::F32, &["beam", "channel"])?;
+    let block: usize = site.get("block")?;
+    let fft_order = site.optional("fft_order")?.unwrap_or(false);
+    let spectra = |elem| Shape::new(elem, &[("beam", beams), ("channel", channels)]);
+    Ok(Definition::new(Whiten { beams, channels, block, fft_order })
+        .read(block as u64, block as u64)
+        .write(block as u64, spectra(Elem::I8))
+        .bounded(Interval::new(-MAX_EXCESS as i128, MAX_EXCESS as i128))
+        .state(spectra(Elem::F32))
+        .table("mask", Shape::new(Elem::U8, &[("channel", channels)]))
+        .default_contents(move || vec![0; channels])
+        .independent(["beam"]))
+}
+
+/// Its state is the mean of the block before, or zero if there is none to go by.
+#[derive(Clone, Copy, Debug)]
+pub struct Whiten {
+    pub beams: usize,
+    pub channels: usize,
+    pub block: usize,
+    fft_order: bool,
+}
+
+impl Whiten {
+    /// Moves one beam's channels from the input's order into the output's.
+    #[inline(always)]
+    pub fn sort<T>(&self, spectrum: &mut [T]) {
+        if self.fft_order {
+            let (upper, lower) = spectrum.split_at_mut(self.channels.div_ceil(2));
+            upper.reverse();
+            lower.reverse();
+        }
+    }
+
+    /// The state that follows a block whose limited powers have this sum.
+    #[inline(always)]
+    pub fn next_mean(&self, sum: f32) -> f32 {
+        if sum.is_finite() { sum / self.block as f32 } else { 0.0 }
+    }
+}
+
+impl Op for Whiten {
+    fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
+        let means: &mut [f32] = cast_slice_mut(firing.state.expect("whiten has state").bytes);
+        let powers: &[f32] = cast_slice(firing.reads[0].bytes);
+        let output: &mut [i8] = cast_slice_mut(firing.writes[0].bytes);
+        let elements = means.len();
+        for (element, state) in means.iter_mut().enumerate().take_while(|_| !(firing.abandoned)()) {
+            let series = (element..powers.len()).step_by(elements);
+            let mut mean = *state;
+            if mean == 0.0 {
+                mean = series.clone().fold(0.0, |sum, at| sum + powers[at]) / self.block as f32;
+            }
+            let is_masked = firing.tables[0].bytes[element % self.channels] != 0;
+            let mut sum = 0.0;
+            for at in series {
+                let excess = (powers[at] * (MEAN_LEVEL / mean) - MEAN_LEVEL).clamp(-MAX_EXCESS, MAX_EXCESS);
+                // A cast turns NaN into 0.
+                output[at] = if is_masked { 0 } else { excess.round_ties_even() as i8 };
+                sum += limited(powers[at], mean);
+            }
+            *state = self.next_mean(sum);
+        }
+        output.chunks_mut(self.channels).for_each(|spectrum| self.sort(spectrum));
+        Ok(())
+    }
+
+    fn seconds(&self) -> f64 {
+        self.beams as f64 * self.channels as f64 * self.block as f64 * 0.7e-9
+    }
+
+    fn belongs_with(&self, reader: &dyn Op) -> bool {
+        downcast::<Dedisperse>(reader).is_some()
+    }
+
+    fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
+        Variant::in_use().recipe(chain)
+    }
+}
+
+/// What a power adds to the next mean. The limit keeps a burst from raising that.
+#[inline(always)]
+pub fn limited(power: f32, mean: f32) -> f32 {
+    if power < 2.0 * mean { power } else { 2.0 * mean }
+}
