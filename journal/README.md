@@ -13,6 +13,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Subgraphs and wide vectors](subgraphs.md): small stages become one loop over their static schedule, with a back end of our own for AVX2 and AVX-512, and loops over time go by rows.
 - [What programs could not say](saying-more.md): a count is an ordinary input, and a table is computed by the interpreter.
 - [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
+- [The burst search](burst-search.md): dedispersion without state, keeping three stages together, and clustering.
 - [The correlator](correlate.md): its kernel, windows that skip spectra, and calibration.
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.

@@ -10,13 +10,14 @@ from retune.errors import Blocked, ClusterError, Error, OutcomeUnknown, ProgramE
 from retune.labels import Labels
 from retune.language import stage
 from retune.program import Program, Stream
-from retune.sky import Sky
+from retune.sky import Burst, Sky
 from retune.streams import Consumer, Source
 from retune.tokens import Token
 from retune.written import Stage
 
 __all__ = [
     "Blocked",
+    "Burst",
     "Cluster",
     "ClusterError",
     "Consumer",

@@ -12,7 +12,14 @@ _Labels = tuple[int | None, float, list[float] | None]
 
 def main(launcher: list[str], words: list[str]) -> int: ...
 def utc_text(text: str) -> str: ...
-def sky(seed: int, antennas: int, first: int, samples: int) -> tuple[bytearray, float]: ...
+def sky(
+    seed: int,
+    antennas: int,
+    first: int,
+    samples: int,
+    bursts: list[tuple[int, float, float, float]] | None,
+    band: tuple[float, float],
+) -> tuple[bytearray, float]: ...
 
 @final
 class Loaded:
@@ -40,6 +47,7 @@ class Client:
         layout: str | None,
         subscriptions: list[str],
         fill_after: timedelta | None,
+        keep: timedelta,
     ) -> None: ...
     def add(
         self,

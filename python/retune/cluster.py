@@ -12,6 +12,7 @@ import weakref
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
+from numbers import Integral
 from pathlib import Path
 from typing import Any, Self
 
@@ -49,11 +50,11 @@ class Cluster:
     """
 
     def __init__(self, file: str | os.PathLike[str]) -> None:
-        self.file = Path(file)
+        self.file = Path(file).absolute()
         """For `retune -c`."""
         self._client = _native.Client(file)
 
-    # When to use `fixed_tables` and `fill_after`: see crates/cli/src/commands/submit.rs.
+    # When to use `fixed_tables`, `fill_after` and `keep`: see crates/cli/src/commands/submit.rs.
     def submit(
         self,
         program: Program,
@@ -64,6 +65,7 @@ class Cluster:
         layout: str | None = None,
         subscriptions: str | Sequence[str] = "default",
         fill_after: float | None = None,
+        keep: float = 0,
     ) -> None:
         """Starts a program, and returns when it is running.
 
@@ -75,13 +77,14 @@ class Cluster:
             subscriptions: Every output is held for each of these until it has been read.
                 One that is written "NAME=OUTPUT" holds only that output.
             fill_after: Zeros stand in for a source that stays away for so many seconds; see `fill`.
+            keep: The seconds for which input is kept after its output is done, for `dump`.
         """
         if fixed_tables and lead is not None:
             raise ValueError("fixed tables have no lead; give one or the other")
         wait = None if lead is None else timedelta(seconds=lead)
         absence = None if fill_after is None else timedelta(seconds=fill_after)
         names = _listed(subscriptions)
-        self._client.submit(program._check(), fixed_tables, wait, tune, layout, names, absence)
+        self._client.submit(program._check(), fixed_tables, wait, tune, layout, names, absence, timedelta(seconds=keep))
 
     # When to use `best_effort` and `force`: see crates/cli/src/commands/add.rs.
     def add(
@@ -170,6 +173,33 @@ class Cluster:
         """
         ranges = {axis: _ends(part) for axis, part in axes.items()}
         return Consumer(self._client.consumer(output, subscription, start, ranges, best_effort))
+
+    def dump(
+        self,
+        path: str | os.PathLike[str],
+        start: object,
+        stop: object = None,
+        *,
+        input: str | None = None,
+        overwrite: bool = False,
+        **axes: range,
+    ) -> Path:
+        """Saves a stretch of an input that the nodes still hold as a .npy or .dada file, and returns its path.
+
+        Args:
+            start: A sample's number, a time as for `labels`, or "-2.5s" for so long before the newest sample.
+            stop: The first sample that is left out, likewise. It may be yet to come; by default after the newest.
+            input: By default the program's first.
+            overwrite: Replaces the file if it exists.
+            axes: Only a part of each token, as in `antenna=range(64)`.
+        """
+        words = [f"--cluster={self.file}", f"--output={os.fspath(path)}", f"--from={_moment(start)}"]
+        words += [] if stop is None else [f"--to={_moment(stop)}"]
+        words += ["--slice={}={}..{}".format(axis, *_ends(part)) for axis, part in axes.items()]
+        words += ["--force"] if overwrite else []
+        # A process of its own gives each dump a core, so that threads can save slices side by side.
+        _command("dump", *words, *([] if input is None else [input]))
+        return Path(path)
 
     def labels(self, output: str, *, start: object = None) -> Labels:
         """The UTC of each token of an output, and the frequency of each channel.
@@ -275,7 +305,7 @@ class LocalCluster(Cluster):
     def restart(self) -> None:
         """Starts whatever is down, and returns when it is ready."""
         options = (f"--{key}={value}" for key, value in self._options.items() if value is not None)
-        _command("up", self.directory, *options)
+        _command("up", "--dir", self.directory, *options)
 
     def close(self) -> None:
         """Ends every process."""
@@ -293,15 +323,19 @@ def _end(directory: Path, is_temporary: bool, owner: int) -> None:
     if os.getpid() != owner:
         return
     if (directory / "layout.toml").exists():
-        _command("down", directory)
+        _command("down", "--dir", directory)
     if is_temporary:
         shutil.rmtree(directory)
 
 
-def _command(verb: str, directory: Path, *options: str) -> None:
-    done = subprocess.run([*COMMAND, verb, "--dir", directory, *options], capture_output=True, text=True)
+def _command(verb: str, *words: str | Path) -> None:
+    done = subprocess.run([*COMMAND, verb, *words], capture_output=True, text=True)
     if done.returncode:
         raise ClusterError(f"`retune {verb}` failed:\n{done.stderr.rstrip()}")
+
+
+def _moment(when: object) -> str:
+    return str(when) if isinstance(when, str | Integral) else time_text(when)
 
 
 def _listed(names: str | Sequence[str]) -> list[str]:

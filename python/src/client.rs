@@ -47,11 +47,12 @@ impl Client {
         layout: Option<String>,
         subscriptions: Vec<String>,
         fill_after: Option<Duration>,
+        keep: Duration,
     ) -> PyResult<()> {
         let (usual, first_plan) = (SubmitOptions::default(), switch_to(layout, vec![]));
         let lead = lead.unwrap_or(usual.lead);
         let options =
-            SubmitOptions { fixed_tables, lead, tune, first_plan, subscriptions, fill_after, ..usual };
+            SubmitOptions { fixed_tables, lead, tune, first_plan, subscriptions, fill_after, keep, ..usual };
         wait(py, self.0.submit(&program.0, options)).map(drop)
     }
 

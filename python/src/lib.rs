@@ -36,7 +36,7 @@ mod _native {
             .to_string())
     }
 
-    /// The samples, and the direction of the pulse.
+    /// The samples, and the direction of the pulse. `band` is the sample rate and the middle frequency.
     #[pyfunction]
     fn sky(
         py: Python<'_>,
@@ -44,10 +44,19 @@ mod _native {
         antennas: usize,
         first: u64,
         samples: usize,
+        bursts: Option<Vec<(u64, f64, f64, f64)>>,
+        band: (f64, f64),
     ) -> PyResult<(crate::arrays::Owned, f64)> {
         /// Ctrl-C is noticed between pieces of about this size.
         const PIECE_BYTES: usize = 1 << 20;
-        let (sky, mut bytes) = (retune_formats::Sky::new(seed, antennas), vec![0; samples * antennas * 2]);
+        let (mut sky, mut bytes) =
+            (retune_formats::Sky::new(seed, antennas), vec![0; samples * antennas * 2]);
+        if let Some(bursts) = bursts {
+            let burst =
+                |(at, dm, direction, amplitude)| retune_formats::Burst { at, dm, direction, amplitude };
+            let with_bursts = sky.with_bursts(&Vec::from_iter(bursts.into_iter().map(burst)), band.0, band.1);
+            sky = with_bursts.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        }
         let piece = PIECE_BYTES.div_ceil(antennas * 2);
         crate::waiting::compute(py, |unwanted| {
             let pieces = bytes.chunks_mut(piece * antennas * 2).zip((first..).step_by(piece));

@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from deployment import PATIENCE, wait_for
+from deployment import DEFINES, PATIENCE, ROOT, wait_for
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=PATIENCE * 1000)
@@ -111,3 +111,16 @@ def test_privileged_a_thousand_nodes_fit_on_the_screen_and_the_slow_are_named(si
     page.locator("#nodes").screenshot(path=site.folder / "thousand-nodes.png")
     page.locator("#map button[value^='<']").click()
     expect(page.locator("#node")).to_contain_text("<img src")
+
+
+def test_privileged_it_lists_the_candidates_of_a_burst_search(site, visit):
+    site.up_with_credentials("--nodes", 2)
+    site.run("submit", ROOT / "programs/frb.toml", *DEFINES, "-Dtrials=100")
+    page = visit("watch")
+    expect(page.locator("#candidates small")).to_contain_text("in scores")
+    site.start("trigger")
+    burst = "--burst=at=1000000,dm=1,direction=0.25,amplitude=1.5"
+    site.start("feed", "antennas", "--sky=1", burst, "--rate=16MB/s")
+    expect(page.locator("#candidates tbody td:nth-child(2)")).to_have_text("5")
+    expect(page.locator("#candidates tbody td:nth-child(3)")).to_have_text("1.0")
+    page.screenshot(path=site.folder / "candidates.png", full_page=True)

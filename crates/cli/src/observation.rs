@@ -5,7 +5,7 @@ use retune_formats::{Observation, Stated, Timestamp, parse_time};
 
 use crate::log::note;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct ObservationArgs {
     /// When sample 0 was taken, such as 2027-01-04T10:00:00Z [default: the program's parameter `start`]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]

@@ -12,6 +12,12 @@ pub struct SliceArgs {
     slice: Vec<(String, Range<usize>)>,
 }
 
+impl FromIterator<(String, Range<usize>)> for SliceArgs {
+    fn from_iter<T: IntoIterator<Item = (String, Range<usize>)>>(ranges: T) -> SliceArgs {
+        SliceArgs { slice: Vec::from_iter(ranges) }
+    }
+}
+
 impl SliceArgs {
     pub fn slice(&self) -> Result<Slice> {
         let mut slice = Slice::default();

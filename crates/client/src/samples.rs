@@ -6,11 +6,11 @@ use std::path::Path;
 use bytes::Bytes;
 use rayon::prelude::*;
 use retune_buffer::Buffer;
-use retune_formats::{Noise, Reader, Sky, Stated};
+use retune_formats::{Burst, BurstError, Noise, Reader, Sky, Stated};
 use retune_graph::{Elem, Region, Shape, Slice};
 
-use crate::Result;
 use crate::endpoint::check_slice;
+use crate::{Error, Result};
 
 /// How many stretches of a file, and how much of each, go into its digest.
 const PROBES: u64 = 256;
@@ -63,6 +63,17 @@ impl Samples {
             _ => Origin::Noise { noise: Noise::new(seed, input), until },
         };
         Ok(Samples { origin, whole: whole.clone(), region: whole.region(slice) })
+    }
+
+    /// Puts bursts in the place of the sky's pulse. They are dispersed over the band that the program states.
+    pub fn with_bursts(self, bursts: &[Burst], stated: &Stated) -> Result<Samples> {
+        let Origin::Sky { sky, until } = self.origin else {
+            return Err(Error::Invalid(format!("bursts need an input of ci8[antenna], not {}", self.whole)));
+        };
+        let band = stated.sample_rate.zip(stated.frequency).ok_or(BurstError::NoBand);
+        let sky = band.and_then(|(sample_rate, frequency)| sky.with_bursts(bursts, sample_rate, frequency));
+        let sky = sky.map_err(|error| Error::Invalid(error.to_string()))?;
+        Ok(Samples { origin: Origin::Sky { sky, until }, ..self })
     }
 
     /// The `-D` settings that a program lacks to agree with the files' headers, if their first token is put at `first`.

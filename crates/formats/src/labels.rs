@@ -13,10 +13,16 @@ pub(crate) const CHANNEL: &str = "channel";
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Labels {
     observation: Observation,
-    /// The position at which token zero begins, and the step to the next.
-    first: f64,
-    step: f64,
+    timing: Timing,
     band: Option<Band>,
+}
+
+/// Where the tokens of a stream lie among the positions.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Timing {
+    /// The position at which token zero begins, and the step to the next.
+    pub first: f64,
+    pub step: f64,
 }
 
 /// The channels that a channelizer makes, which are in FFT order: the middle of the band comes first.
@@ -28,26 +34,37 @@ pub struct Band {
     middle: f64,
 }
 
-impl Labels {
-    pub fn new(graph: &Graph, stream: StreamId, observation: Observation) -> Labels {
+impl Timing {
+    pub fn of(graph: &Graph, stream: StreamId) -> Timing {
         let Reach { start, end, .. } =
             reaches(graph)[stream.0].unwrap_or(Reach::at(graph.life(stream).from.0 as f64));
+        Timing { first: (start + end) / 2.0, step: step(graph, stream) }
+    }
+
+    /// Where a token's interval begins.
+    pub fn position(&self, token: f64) -> f64 {
+        self.first + token * self.step
+    }
+}
+
+impl Labels {
+    pub fn new(graph: &Graph, stream: StreamId, observation: Observation) -> Labels {
         let band = channelized(graph, stream).map(|(channels, positions)| Band {
             channels,
             width: observation.sample_rate / positions as f64,
             middle: observation.frequency,
         });
-        Labels { observation, first: (start + end) / 2.0, step: step(graph, stream), band }
+        Labels { observation, timing: Timing::of(graph, stream), band }
     }
 
     /// When a token's interval begins.
     pub fn time(&self, token: u64) -> Timestamp {
-        self.observation.time(self.first + token as f64 * self.step)
+        self.observation.time(self.timing.position(token as f64))
     }
 
     /// The seconds from one token to the next.
     pub fn interval(&self) -> f64 {
-        self.step / self.observation.sample_rate
+        self.timing.step / self.observation.sample_rate
     }
 
     /// `None` unless the stream has all the channels of a channelizer, in their own order, and nothing before

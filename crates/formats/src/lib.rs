@@ -2,6 +2,7 @@
 
 pub mod array;
 pub mod beam_files;
+mod burst;
 pub mod dada;
 pub mod durable;
 mod error;
@@ -19,10 +20,11 @@ pub mod spead;
 mod strided;
 mod time;
 
+pub use burst::{Burst, BurstError, DISPERSION_CONSTANT};
 pub use error::{Error, Problem};
 pub use gaussian::Gaussian;
 pub use jiff::Timestamp;
-pub use labels::{Band, Labels};
+pub use labels::{Band, Labels, Timing};
 pub use noise::Noise;
 pub use observation::{Observation, Stated};
 pub use reader::{Reader, has_extension};

@@ -1,5 +1,6 @@
 // Asks how things stand once a second, and hands the answer to each panel.
 
+import { showCandidates } from "./candidates.js";
 import { $, ask, counted, delay, html, order, pill } from "./common.js";
 import { showFigures } from "./figures.js";
 import { showGraph } from "./graph.js";
@@ -76,6 +77,7 @@ async function refresh() {
   showGraph(program, status.run);
   showNodes(status.nodes, session.right === "control");
   showWaterfall(program, status.run, history);
+  showCandidates(program, status);
   showTimeline(why);
   showClients(status.run);
 }

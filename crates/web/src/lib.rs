@@ -4,6 +4,7 @@
 //! the same as the leader, and no flood of requests can hold up a heartbeat.
 
 mod arguments;
+mod candidates;
 mod guard;
 mod metrics;
 mod monitor;
@@ -13,6 +14,7 @@ mod program;
 mod routes;
 mod server;
 mod upload;
+mod viewing;
 mod waterfall;
 
 pub use server::{Certificate, Error, serve, url};

@@ -4,6 +4,7 @@ use axum::Json;
 use retune_client::{Error, Failure};
 use retune_formats::Labels;
 use retune_graph::StreamId;
+use retune_stages::chain::BurstSearch;
 use serde_json::{Value, json};
 
 use crate::problem::Answer;
@@ -47,7 +48,8 @@ pub async fn describe(site: Site) -> Answer {
             let start = stated.start.map(|_| labels.time(0).to_string());
             Some(json!({ "start": start, "interval": labels.interval(), "band": band }))
         });
-        json!({ "name": output.name, "stream": output.stream, "labels": labels })
+        let has_candidates = BurstSearch::of(graph, output.stream).is_some();
+        json!({ "name": output.name, "stream": output.stream, "labels": labels, "has_candidates": has_candidates })
     });
     Ok(Json(json!({
         "streams": streams.collect::<Value>(),

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use crate::guard::{self, Guard};
 use crate::monitor::Monitor;
 use crate::problem::{Answer, Problem};
-use crate::{metrics, orders, program, waterfall};
+use crate::{candidates, metrics, orders, program, viewing, waterfall};
 
 macro_rules! page {
     ($path:literal, $file:literal, $kind:literal) => {
@@ -33,6 +33,7 @@ const PAGES: &[(&str, &str, &str)] = &[
     page!("/icon.svg", "icon.svg", "image/svg+xml"),
     page!("/style.css", "style.css", "text/css"),
     page!("/main.js", "main.js", "text/javascript"),
+    page!("/candidates.js", "candidates.js", "text/javascript"),
     page!("/common.js", "common.js", "text/javascript"),
     page!("/figures.js", "figures.js", "text/javascript"),
     page!("/graph.js", "graph.js", "text/javascript"),
@@ -60,8 +61,7 @@ impl Shared {
 /// `watchers` is where the requests of callers that may only watch are handled.
 pub fn all(cluster: ClusterFile, watchers: Handle) -> Router {
     let guard = Arc::new(Guard::new(cluster.credentials.as_ref()));
-    let (monitor, viewers) =
-        (Monitor::start(cluster.clone()), Semaphore::new(waterfall::MOST_VIEWERS).into());
+    let (monitor, viewers) = (Monitor::start(cluster.clone()), Semaphore::new(viewing::MOST_VIEWERS).into());
     let pages = PAGES.iter().fold(Router::new(), |router, &(path, kind, text)| {
         router.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
     });
@@ -74,6 +74,7 @@ pub fn all(cluster: ClusterFile, watchers: Handle) -> Router {
         .route("/api/program", get(program::describe))
         .route("/api/tables", get(tables))
         .route("/api/outputs/{name}/waterfall", get(waterfall::stream))
+        .route("/api/outputs/{name}/candidates", get(candidates::stream))
         .route("/api/submit", post(orders::submit))
         .route("/api/guests/{name}", post(orders::add))
         .route("/api/outputs/{name}/remove", post(orders::remove))

@@ -1,29 +1,19 @@
 //! One line of each token of an output as it passes, made small enough for a browser.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
-use std::time::Duration;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query};
-use axum::http::StatusCode;
-use axum::response::sse::{Event, KeepAlive, Sse};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use retune_client::{Viewer, find_output};
 use retune_graph::{Elem, Slice};
 use serde::Serialize;
-use tokio::sync::mpsc::{self, Sender};
-use tokio_stream::wrappers::ReceiverStream;
 
 use crate::problem::{Answer, Problem};
 use crate::routes::Site;
+use crate::viewing::{BUFFERED_BYTES, Events, Seat};
 
-/// Each is one more asker at every node.
-pub const MOST_VIEWERS: usize = 8;
-const BUFFERED_BYTES: usize = 16 << 20;
 const MOST_VALUES: usize = 1024;
-/// A caller that reads nothing for this long loses its place.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The mean of some consecutive tokens. Complex values count by their power.
 #[derive(Debug, PartialEq, Serialize)]
@@ -41,8 +31,7 @@ pub async fn stream(
 ) -> Answer<Response> {
     let Query(mut indices) = query.map_err(Problem::invalid)?;
     let average = indices.remove("average").unwrap_or(1).max(1) as u64;
-    let busy = Problem::new(StatusCode::TOO_MANY_REQUESTS, "this controller has too many viewers");
-    let seat = site.viewers.clone().try_acquire_owned().or(Err(busy))?;
+    let seat = Seat::take(&site)?;
     let client = site.client()?.for_this_run().await?;
     let graph = client.graph().await?;
     for axis in find_output(&graph, &output)?.1.axes.iter().rev().skip(1) {
@@ -50,22 +39,16 @@ pub async fn stream(
     }
     let slice = indices.into_iter().map(|(axis, index)| (axis, index..index.saturating_add(1)));
     let viewer = client.viewer(&output, Slice(slice.collect()), BUFFERED_BYTES).await?;
-    let (events, receiver) = mpsc::channel(64);
-    tokio::spawn(async move {
-        tokio::select! { _ = relay(viewer, average, &events) => {}, () = events.closed() => {} }
-        drop(seat);
-    });
-    Ok(Sse::new(ReceiverStream::new(receiver)).keep_alive(KeepAlive::default()).into_response())
+    Ok(seat.stream(|events| relay(viewer, average, events)))
 }
 
-async fn relay(mut viewer: Viewer, average: u64, events: &Sender<Result<Event, Infallible>>) -> Option<()> {
+async fn relay(mut viewer: Viewer, average: u64, events: Events) -> Option<()> {
     let (shape, mut mean) = (viewer.shape().clone(), Mean::default());
     while let Some(delivery) = viewer.next().await.ok()? {
         for (index, token) in (delivery.first..).zip(delivery.bytes.chunks(shape.bytes())) {
             mean.add(index, shape.elem, token);
             if mean.count == average {
-                let event = Event::default().json_data(mean.take()).ok()?;
-                events.send_timeout(Ok(event), PATIENCE).await.ok()?;
+                events.send(mean.take()).await?;
             }
         }
     }

@@ -45,6 +45,9 @@ pub struct Feed {
     /// Feed the synthetic sky with this seed; for an input that is not antennas, noise
     #[arg(long, value_name = "SEED", group = "samples")]
     sky: Option<u64>,
+    /// Give the sky this burst in place of its pulse, as at=SAMPLE,dm=300,direction=0.25,amplitude=0.05; may be repeated
+    #[arg(long, requires = "sky", conflicts_with_all = ["from", "count"])]
+    burst: Vec<retune_formats::Burst>,
     /// Feed the numbers from 0 to just below this, as the input `count` of a program with no [inputs]
     #[arg(long, value_name = "N", group = "samples")]
     count: Option<u64>,
@@ -104,8 +107,11 @@ impl Feed {
                 (None, None) => Samples::files(&self.from, shape, &slice),
                 (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
             };
-            let samples = samples.into_diagnostic()?;
+            let mut samples = samples.into_diagnostic()?;
             let stated = client.stated().into_diagnostic()?;
+            if !self.burst.is_empty() {
+                samples = samples.with_bursts(&self.burst, &stated).into_diagnostic()?;
+            }
             if let Some(keys) = samples.unusual_band().filter(|_| stated.frequency.is_some()) {
                 bail!(
                     help = "mirror or shift the spectrum and correct the header, or take `frequency` out of the program",

@@ -29,6 +29,7 @@ mod submit;
 mod switch;
 mod tables;
 mod top;
+mod trigger;
 mod tune;
 mod unsubscribe;
 mod up;
@@ -85,6 +86,8 @@ enum Command {
     Read(read::Read),
     /// Save a recent stretch of an input
     Dump(dump::Dump),
+    /// Print the candidates of a burst search, and dump their voltages
+    Trigger(trigger::Trigger),
     /// Show what the cluster is doing, and what it is waiting for
     Status(status::Status),
     /// Keep showing that, with the nodes in trouble first
@@ -138,6 +141,7 @@ impl Cli {
             Command::Fill(command) => command.run(&self.cluster),
             Command::Read(command) => command.run(&self.cluster),
             Command::Dump(command) => command.run(&self.cluster),
+            Command::Trigger(command) => command.run(&self.cluster),
             Command::Status(command) => command.run(&self.cluster),
             Command::Top(command) => command.run(&self.cluster),
             Command::Why(command) => command.run(&self.cluster),

@@ -1,0 +1,77 @@
+"""From a burst in the synthetic sky to a candidate and its voltages."""
+
+import json
+
+import numpy as np
+import pytest
+from array_site import ANTENNAS, CHANNELS, INTEGRATE
+
+import retune
+
+SPECTRUM = CHANNELS * INTEGRATE
+LENGTH = 3000 * SPECTRUM
+SWEEP = 80 * SPECTRUM
+BURST = retune.Burst(at=1560 * SPECTRUM, dm=1.4, direction=0.25, amplitude=1.8)
+FEED = f"feed antennas --sky 1 --burst at={BURST.at},dm=1.4,direction=0.25,amplitude=1.8"
+
+
+def candidates(site, trigger):
+    """A warning is no JSON, so it fails the test."""
+    return [json.loads(line) for line in site.finish(trigger).splitlines()]
+
+
+def assert_is_the_burst(found):
+    assert found["beam"] == 5 and found["snr"] > 10
+    assert found["dm"] == pytest.approx(BURST.dm, rel=0.04)
+    assert abs(found["sample"] - BURST.at) < 2 * SPECTRUM
+
+
+def test_a_burst_gives_one_candidate_and_its_voltages_through_a_switch_and_a_kill(site):
+    site.submit("frb", "--keep 600", frame=8192, trials=200)
+    trigger = site.start("trigger --dump dumps --slices 3")
+    site.retune(f"{FEED} --until {BURST.at - 2 * SWEEP // 3}")
+    site.retune("switch")
+    site.retune(f"{FEED} --until {BURST.at - SWEEP // 6}")
+    site.kill("node1")
+    site.retune(f"{FEED} --until {LENGTH} --close")
+
+    (found,) = candidates(site, trigger)
+    assert_is_the_burst(found)
+    start, end = found["samples"]["start"], found["samples"]["end"]
+    assert BURST.at - 2 * SWEEP < start < BURST.at - SWEEP and BURST.at < end < BURST.at + SWEEP
+    voltages = retune.Sky(ANTENNAS, 1, [BURST]).samples(end - start, start)
+    assert len(found["files"]) == 3
+    np.testing.assert_array_equal(np.concatenate([site.load(it) for it in found["files"]], axis=1), voltages)
+
+
+def test_noise_gives_no_candidate_and_python_can_dump_it(site):
+    site.submit("frb", "--keep 600", trials=200)
+    cluster = retune.Cluster(site.folder / site.cluster_file)
+    samples = retune.Sky(ANTENNAS, 2, bursts=[]).samples(LENGTH)
+    cluster.feed("antennas", samples, close=True)
+    assert candidates(site, site.start("trigger")) == []
+
+    path = cluster.dump(site.folder / "some.npy", 1000, np.int64(90_000), antenna=range(2, 5))
+    np.testing.assert_array_equal(np.load(path), samples[1000:90_000, 2:5])
+    with pytest.raises(retune.ClusterError, match="exists"):
+        cluster.dump(path, 0)
+
+
+def test_a_candidate_that_could_not_be_printed_is_found_again_but_only_once(site):
+    site.submit("frb", frame=8192, trials=200)
+    site.retune(f"{FEED} --until {LENGTH} --close")
+    unheard = site.start("trigger")
+    unheard.stdout.close()
+    assert unheard.wait(timeout=120) == 1
+
+    line, warning = site.retune("trigger").splitlines()
+    assert_is_the_burst(json.loads(line))
+    assert "submit with --keep 1" in warning
+    assert site.retune("trigger").splitlines() == [warning]
+
+
+def test_what_cannot_work_is_refused(site):
+    site.submit("kestrel", nodes=2)
+    assert "holds no scores" in site.refusal("trigger beams")
+    assert "above zero" in site.refusal("trigger beams --threshold nan")
+    assert "from -1 to 1" in site.refusal(FEED.replace("0.25", "25"))
