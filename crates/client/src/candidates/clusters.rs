@@ -25,12 +25,12 @@ impl Hit {
         self.end - self.trial as i64
     }
 
-    fn is_near(&self, other: &Hit) -> bool {
+    /// The last beam lies beside the first, since the default fan of beams wraps round.
+    fn is_near(&self, other: &Hit, beams: usize) -> bool {
         let (top, bottom) = (self.start() - other.start(), self.end - other.end);
+        let is_beside = [0, 1, beams - 1].contains(&self.beam.abs_diff(other.beam));
         let is_sidelobe = self.score.min(other.score) <= self.score.max(other.score) / SIDELOBE_RATIO;
-        top.min(bottom) <= SLACK
-            && top.max(bottom) >= -SLACK
-            && (self.beam.abs_diff(other.beam) <= 1 || is_sidelobe)
+        top.min(bottom) <= SLACK && top.max(bottom) >= -SLACK && (is_beside || is_sidelobe)
     }
 }
 
@@ -40,20 +40,24 @@ struct Cluster {
     first_output: u64,
 }
 
-#[derive(Default)]
 pub(super) struct Clusters {
+    beams: usize,
     open: Vec<Cluster>,
 }
 
 impl Clusters {
+    pub fn new(beams: usize) -> Clusters {
+        Clusters { beams, open: vec![] }
+    }
+
     /// Takes the hits of one beam of one output.
     pub fn add(&mut self, output: u64, mut hits: Vec<Hit>) {
         // Only local peaks are kept, which bounds the work that interference can cause.
         while let Some(&peak) = hits.iter().max_by_key(|hit| hit.score) {
-            hits.retain(|hit| !hit.is_near(&peak));
+            hits.retain(|hit| !hit.is_near(&peak, self.beams));
             let mut merged = Cluster { best: peak, hits: vec![peak], first_output: output };
             for mut cluster in
-                self.open.extract_if(.., |it| it.hits.iter().rev().any(|hit| hit.is_near(&peak)))
+                self.open.extract_if(.., |it| it.hits.iter().rev().any(|hit| hit.is_near(&peak, self.beams)))
             {
                 cluster.hits.append(&mut merged.hits);
                 cluster.first_output = cluster.first_output.min(merged.first_output);
@@ -83,10 +87,10 @@ impl Clusters {
 mod tests {
     use super::*;
 
-    const BURST: Hit = Hit { score: 100, beam: 5, trial: 700, end: 2000 };
+    const BURST: Hit = Hit { score: 100, beam: 0, trial: 700, end: 2000 };
 
     fn with_burst(other: Hit) -> Vec<Hit> {
-        let mut clusters = Clusters::default();
+        let mut clusters = Clusters::new(64);
         clusters.add(6, vec![other]);
         clusters.add(7, vec![BURST]);
         assert_eq!((clusters.close_before(1000), clusters.first_output()), (vec![], Some(6)));
@@ -96,7 +100,8 @@ mod tests {
     #[test]
     fn wrong_trials_next_beams_and_sidelobes_join_a_burst() {
         let wrong_trial = Hit { score: 60, trial: 10, end: 1500, ..BURST };
-        for echo in [wrong_trial, Hit { score: 99, beam: 6, ..BURST }, Hit { score: 30, beam: 40, ..BURST }] {
+        let in_beam = |beam, score| Hit { score, beam, ..BURST };
+        for echo in [wrong_trial, in_beam(1, 99), in_beam(63, 99), in_beam(40, 30)] {
             assert_eq!(with_burst(echo), [BURST]);
         }
     }

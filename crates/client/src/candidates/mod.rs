@@ -66,7 +66,7 @@ impl Client {
         })?;
         let stated = self.statements()?.of_output(output)?;
         let sigma = search.sigma(noise.or(search.noise).unwrap_or(DEFAULT_NOISE));
-        let (min_score, clusters) = ((threshold * sigma).ceil() as i32, Clusters::default());
+        let (min_score, clusters) = ((threshold * sigma).ceil() as i32, Clusters::new(search.beams));
         Ok(CandidateFinder { graph, scores, search, stated, sigma, min_score, clusters, next_output: 0 })
     }
 }
