@@ -181,8 +181,9 @@ impl Case {
             let start =
                 if let Stride::Parts(parts) = port.stride { parts.complete(first) } else { first / port.pop };
             let firings = start..port.firings_given(first + (stream.len() / read.bytes()) as u64);
-            let mut output = Buffer::new(firings.clone().count() * written.bytes());
-            for (index, output) in firings.zip(output.chunks_mut(written.bytes())) {
+            let pushed = stage.writes[0].push as usize * written.bytes();
+            let mut output = Buffer::new(firings.clone().count() * pushed);
+            for (index, output) in firings.zip(output.chunks_mut(pushed)) {
                 let (items, offset) =
                     (port.items(&(index..index + 1)), |item| (item - first) as usize * read.bytes());
                 let bytes = &stream[offset(items.start)..offset(items.end)];
@@ -210,18 +211,19 @@ impl Case {
         let recipe = self.recipe(variant);
         assert_eq!(recipe.stages(), self.stages.len());
         let count = self.firings.end - self.firings.start;
-        let written = self.shape(self.graph[self.stages[self.stages.len() - 1]].writes[0].stream);
+        let write = &self.graph[self.stages[self.stages.len() - 1]].writes[0];
         let [mut output, mut scratch] =
-            [count as usize * written.bytes(), recipe.scratch_bytes(count)].map(|len| {
-                let mut buffer = Buffer::new(len);
-                // Quiet rubbish must be tried too: loud rubbish alone would always rule out three products.
-                if rng.random() {
-                    rng.fill_bytes(&mut buffer)
-                } else {
-                    buffer.fill(0xf5)
-                }
-                buffer
-            });
+            [(count * write.push) as usize * self.shape(write.stream).bytes(), recipe.scratch_bytes(count)]
+                .map(|len| {
+                    let mut buffer = Buffer::new(len);
+                    // Quiet rubbish must be tried too: loud rubbish alone would always rule out three products.
+                    if rng.random() {
+                        rng.fill_bytes(&mut buffer)
+                    } else {
+                        buffer.fill(0xf5)
+                    }
+                    buffer
+                });
         let mut parts = vec![];
         self.scatter(self.input.name.clone(), rng.random_range(0..7), &mut parts, rng);
         parts.shuffle(rng);
