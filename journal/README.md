@@ -70,6 +70,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
 - [The history as a subscription](history-subscriptions.md): a follower of the tables holds versions as a reader holds input.
 - [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.
+- [Home copies](home-copies.md): a block's first copy stays on its source's machine, so it crosses the network once.
 - [Dealing late](dealing.md): each frame goes to the node that would finish it first, and receivers grant its blocks. It replaces the remedies of the next entries.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
 - [The tuner](tuner.md): it chooses structure only, by the nodes' own rates, and switches once staying has lost what a switch costs.

@@ -2,22 +2,33 @@
 
 ## Status
 
-Open. It costs only time.
+Fixed. It cost only time. If the leading controller dies too, a takeover still waits for the election.
 
 ## How it showed
 
-The simulator's test of the one-second target fails, with `(9, 3), PowerLoss: it took 1.055281s` (the pair is the nodes in all, and on each machine).
+The simulator's test of the one-second target failed, with `(9, 3), PowerLoss: it took 1.055281s` (the pair is the nodes in all, and on each machine).
 On real processes with crowded cores, [the outside check](../promise-check.md) measured takeovers of 0.5 to 1.6 s, and up to 4.7 s if the leader died too.
 In three runs whose gateways had only the right to feed, output had a gap of 3.1 s although the takeover was quick. No sample was missing in any of those runs.
 
 ## Cause
 
-Not traced. [The rule for hosts](../lost-hosts.md#how-long-a-takeover-takes) has earlier figures, and one cause that was mended.
+A recovery scan counts only answers under the source's own roster, so it asks again whenever a node is marked down. The source sometimes had the new roster before a node did.
+That node answered under the old one, the source discarded the answer, and it asked again only after 500 ms. A machine's nodes are marked down one after another, just while its standbys scan.
+
+The gaps of 3.1 s had nothing to do with the takeover or with credentials. The check reports the longest gap at any time after the kill, and that includes the end of the stream.
+A gateway listens for about three times `--wait` before it closes, so the output of the last, partial frame comes that much later. All three runs had drawn `--wait 1`, and the two runs with only the right to feed and short gaps had 0.2.
+In eight new runs, the last gap was 2.7 to 3.0 s in three of the four with `--wait 1`, and under 0.9 s in all four with 0.2.
+
+## Fix
+
+The scan names the source's roster, and a node keeps it until it has one as new.
 
 ## Tests
 
-`a_standby_takes_over_within_a_second_of_the_death_of_its_machine` in `crates/sim/tests/main/machines.rs`, which is marked as this bug. Its limits are unchanged.
+`a_standby_takes_over_within_a_second_of_the_death_of_its_machine` in `crates/sim/tests/main/machines.rs`. Its limits are unchanged, and a second test holds sources with homes to them.
 
-## What was tried and failed
+REAL
 
-Nothing yet.
+## What it costs
+
+One number in a message.

@@ -187,6 +187,20 @@ Bug {
         broken: "if write_offs == Some(crate::ViewVersion(0)) {",
     },
     Bug {
+        name: "compute from a home's copy because it is local",
+        breaks: "TwoCopies",
+        file: "node/compute/serve.rs",
+        sound: "name(final_bytes(&cx.agent.resolved, held.item))",
+        broken: "name(if cx.is_home_of(key) { held.item.label.len } else { final_bytes(&cx.agent.resolved, held.item) })",
+    },
+    Bug {
+        name: "leave the repair of a home's copy to its worker",
+        breaks: "TwoCopies",
+        file: "node/storage/repair.rs",
+        sound: "worth(agent, held.partner, candidates) == Worth::Safe",
+        broken: "worth(agent, held.partner, candidates) == Worth::Safe || (candidates.len() == 4 && agent.me == Some(candidates[1]))",
+    },
+    Bug {
         name: "carry out every copy of a request",
         breaks: "AtMostOnce",
         file: "controller/steps/callers.rs",

@@ -43,12 +43,22 @@ fn survives(layout: (usize, usize), seeds: u64, faults: &[(f64, Fault)]) -> Tall
 
 #[test]
 fn a_standby_takes_over_within_a_second_of_the_death_of_its_machine() {
-    for layout in [(6, 2), (9, 3), (12, 4)] {
+    every_takeover_is_within_a_second(&[(6, 2), (9, 3), (12, 4)], false);
+}
+
+#[test]
+fn a_standby_takes_over_within_a_second_although_the_home_has_died_too() {
+    every_takeover_is_within_a_second(&[(5, 1), (6, 2)], true);
+}
+
+fn every_takeover_is_within_a_second(layouts: &[(usize, usize)], has_homes: bool) {
+    for &layout in layouts {
         for outage in [Outage::Crash, Outage::PowerLoss] {
             let faults = [(2.0, lose(Target::Source(0), outage, None))];
             for (seed, has_short_delays) in (0..6).flat_map(|seed| [(seed, true), (seed, false)]) {
                 let tally = holds(seed..seed + 1, |seed| Scenario {
                     has_short_delays,
+                    has_homes,
                     ..script(seed, layout, &faults)
                 });
                 assert!(tally.machines_lost == 1 && tally.forgets == 0);
