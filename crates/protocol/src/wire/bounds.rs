@@ -71,6 +71,8 @@ impl Message {
             )),
             Grant { label }
             | WithdrawCopy { label }
+            | Relay { label, .. }
+            | Relayed { label, .. }
             | Stored { label, .. }
             | Refused { label, .. }
             | Replicated { label, .. } => check_key(label.key),

@@ -323,6 +323,18 @@ pub enum Message {
     NotCached {
         id: u64,
     },
+
+    /// A source asks a node that has stored a block to send the second copy.
+    Relay {
+        label: Label,
+        secret: Secret,
+        to: NodeId,
+    },
+    /// The receipt for that copy.
+    Relayed {
+        label: Label,
+        receipt: SignedReceipt,
+    },
 }
 
 impl Message {
@@ -348,7 +360,9 @@ impl Message {
             Request { request, .. } => request.right(),
             Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,
             Offer { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
-            RecoveryScan { .. } | Ballot { .. } | Write { .. } | Acknowledged { .. } => Right::Feed,
+            RecoveryScan { .. } | Relay { .. } | Ballot { .. } | Write { .. } | Acknowledged { .. } => {
+                Right::Feed
+            }
             _ => Right::Member,
         }
     }

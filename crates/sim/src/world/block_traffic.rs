@@ -12,8 +12,9 @@ pub struct BlockTraffic {
     /// Copies that sources sent to their own machines, and to others.
     pub at_home: u64,
     pub crossed: u64,
-    /// Copies that repair sent.
+    /// Copies that repair sent, and those of them that were stored on a source's behalf.
     pub repaired: u64,
+    pub relayed: u64,
 }
 
 impl BlockTraffic {
@@ -21,6 +22,7 @@ impl BlockTraffic {
         self.at_home += other.at_home;
         self.crossed += other.crossed;
         self.repaired += other.repaired;
+        self.relayed += other.relayed;
     }
 
     /// How many of a block's two copies a source sent over the network, on average.
@@ -40,6 +42,7 @@ impl World {
             Message::Put(item) if matches!(item.label.key, Key::Input { .. }) => {
                 self.tally.blocks.repaired += 1
             }
+            Message::Relayed { .. } => self.tally.blocks.relayed += 1,
             _ => {}
         }
     }

@@ -73,3 +73,26 @@ fn the_first_seeds_restore_a_backlog_that_has_lost_its_home_and_then_a_worker() 
     let tally = run(&[BACKLOG, (3000, lose(Target::Source(0))), (12_000, lose(Target::Node(1)))]);
     assert!(tally.machines_lost > tally.seeds && tally.blocks.repaired > tally.seeds * FRAMES / 3);
 }
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn the_first_seeds_restore_a_dead_workers_frames_from_their_home() {
+    // One seed with each node in turn, so that the home is among those that lose their disks next.
+    let tally = holds(0..NODES as u64, |node| {
+        let (target, next) = (Target::Node(node as usize), Fault::TrustStatus(node as usize + 1));
+        let emptied = Fault::Crash { target, has_power: true, disk: Return::Empty, duration: ms(50) };
+        script(0, &[BACKLOG, (4000, emptied), (8000, next)])
+    });
+    assert!(tally.disks_destroyed > tally.seeds && tally.blocks.repaired > FRAMES, "{tally:?}");
+}
+
+#[test]
+fn workers_relay_for_a_source_that_has_lost_its_home_and_falls_behind() {
+    let tally = holds(0..2 * NODES as u64, |index| {
+        let of = Target::Node(index as usize);
+        let faults =
+            [(1000, Fault::Pause(of, ms(6000))), (1500, Fault::SlowLinks(Target::Source(0), ms(4000)))];
+        Scenario { trusts_sources: index < NODES as u64, ..script(0, &faults) }
+    });
+    assert!(tally.blocks.relayed > 20, "{:?}", tally.blocks);
+}

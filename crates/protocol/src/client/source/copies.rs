@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use super::ballots::Ballots;
 use super::choice::{Chooser, STUCK_TIMEOUT, Vacancy, is_gone};
 use super::credit::Credit;
-use super::home_use::{HOME_TIMEOUT, home_of};
+use super::home_use::{HOME_TIMEOUT, crosses_twice, home_of};
 use crate::agent::Agent;
 use crate::estimate::Lateness;
 use crate::machine::ms;
@@ -74,7 +74,8 @@ struct Block {
     copies: SmallVec<[Copy; CANDIDATES]>,
     /// They are asked again only after the others. Full nodes that are slow to refuse would otherwise take turns at it.
     refusers: Vec<NodeId>,
-    /// When it was last offered to a node.
+    /// When it was first offered to a node, and when last.
+    first_offered: Option<Time>,
     offered: Time,
     next_look: Time,
     /// Since when one of its copies, or a younger block, has been stored.
@@ -102,6 +103,9 @@ enum State {
     Offered,
     Sent,
     SentOnCredit,
+    /// The first node to store the block is to pass it on, or has been asked to.
+    ToRelay,
+    Relayed,
     Stored(SignedReceipt),
 }
 
@@ -113,6 +117,25 @@ impl Block {
     fn send_offer(&self, agent: &mut Agent, node: NodeId) {
         let (found_on, version) = (self.found_on.clone(), agent.view().version());
         agent.send(Link::Node(node), Message::Offer { label: self.label, found_on, version });
+    }
+
+    /// Asks for a relay once the block is stored. If that cannot be done, or takes longer than `timeout`, the copy is
+    /// offered directly after all.
+    fn advance_relay(&mut self, agent: &mut Agent, secret: Secret, timeout: Duration) {
+        let is_relayed = |copy: &Copy| matches!(copy.state, State::ToRelay | State::Relayed);
+        let Some(index) = self.copies.iter().position(is_relayed) else { return };
+        let (to, holder) = (self.copies[index].node, self.copies.iter().copied().find(Copy::is_stored));
+        let can_relay =
+            |copy: &Copy| copy.node != to && !is_gone(agent, copy.node) && !agent.peers.is_silent(copy.node);
+        if !self.copies.iter().any(can_relay)
+            || (holder.is_some() && agent.now >= self.first_stored + timeout)
+        {
+            (self.copies[index].state, self.offered) = (State::Offered, agent.now);
+            self.send_offer(agent, to);
+        } else if let Some(holder) = holder.filter(|_| self.copies[index].state == State::ToRelay) {
+            (self.copies[index].state, self.offered) = (State::Relayed, agent.now);
+            agent.send(Link::Node(holder.node), Message::Relay { label: self.label, secret, to });
+        }
     }
 
     /// Sends the block, if it is on offer to the node.
@@ -188,6 +211,7 @@ impl Copies {
                 found_on,
                 copies: SmallVec::new(),
                 refusers: Vec::new(),
+                first_offered: None,
                 offered: Time::ZERO,
                 next_look: Time::ZERO,
                 overtaken: None,
@@ -394,6 +418,12 @@ impl Copies {
         self.postponed.drain(..).for_each(|(node, message)| agent.send(Link::Node(node), message));
     }
 
+    /// Whether the oldest block has been under way for so long that the source's link may be full.
+    fn is_behind(&self, now: Time) -> bool {
+        let since = self.blocks.first_key_value().and_then(|(_, block)| block.first_offered);
+        since.is_some_and(|since| now >= since + HOME_TIMEOUT)
+    }
+
     fn has_room(&self) -> bool {
         let offered = self.blocks.len() - self.unoffered.len();
         offered < MAX_BLOCKS || (self.offered_bytes < MAX_BYTES && offered < MAX_OFFERS / 2)
@@ -424,8 +454,11 @@ impl Copies {
 
     /// Offers the block to as many more nodes as it takes for two copies to be stored or to be expected.
     fn offer(&mut self, agent: &mut Agent, frame: u64) {
+        let is_behind = self.is_behind(agent.now);
         let (now, block) =
             (agent.now, self.blocks.get_mut(&frame).expect("only blocks that wait are offered"));
+        block.first_offered.get_or_insert(now);
+        block.advance_relay(agent, self.secret, self.lateness.timeout());
         if self.newest_stored > frame || (!block.copies.is_empty() && now >= block.offered + STUCK_TIMEOUT) {
             block.overtaken.get_or_insert(now);
         }
@@ -482,7 +515,17 @@ impl Copies {
         let is_pushed = agent.view().run.as_ref().is_some_and(|run| run.dealing == Dealing::Push);
         let Key::Input { source, .. } = block.label.key else { unreachable!("a source writes only input") };
         let is_timed = mix(frame ^ mix(source as u64)).is_multiple_of(TIMED_BLOCKS);
+        let relayed = chosen.get(1).copied().filter(|second| {
+            is_behind
+                && block.found_on.is_empty()
+                && crosses_twice(agent, frame, source, &chosen)
+                && agent.resolved.runners(frame).contains(second)
+        });
         for node in chosen {
+            if Some(node) == relayed {
+                block.copies.push(Copy { node, state: State::ToRelay, partner: None });
+                continue;
+            }
             block.copies.push(Copy { node, state: State::Offered, partner: None });
             (block.offered, block.next_look) = (now, now);
             // Only an offer says where to find the copy to compare with.

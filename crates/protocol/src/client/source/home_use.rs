@@ -1,7 +1,8 @@
 //! Decides whether a block's first copy goes to the source's [home](crate::model::homes).
 //!
 //! The dealer cannot steer input away from a home, so the source itself passes over one that is slow or has its share
-//! of the backlog. Such blocks go to the frame's first two runners, as they would with no home.
+//! of the backlog. Such blocks go to the frame's first two runners, as they would with no home. If the source then falls
+//! behind, it sends them only once, and has the first runner relay them to the second.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -34,6 +35,12 @@ pub(super) struct HomeUse {
 pub(super) fn home_of(agent: &Agent, key: Key) -> Option<NodeId> {
     let Key::Input { frame, source } = key else { return None };
     agent.resolved.home(frame, source)
+}
+
+/// Whether a source that has a home has chosen two nodes on other machines. Its link may be made for one crossing.
+pub(super) fn crosses_twice(agent: &Agent, frame: u64, source: SourceId, chosen: &[NodeId]) -> bool {
+    let beside = agent.resolved.homes.beside(agent.view(), frame, source);
+    !beside.is_empty() && chosen.len() == 2 && !chosen.iter().any(|node| beside.contains(node))
 }
 
 impl HomeUse {

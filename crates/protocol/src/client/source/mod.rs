@@ -348,6 +348,9 @@ impl Client for Source {
             (Message::Voted { label, vote }, Phase::Writing(writer)) => {
                 writer.copies.ballots.count(self.agent.now, node, label, vote)
             }
+            (Message::Relayed { label, receipt }, Phase::Writing(writer)) => {
+                writer.copies.stored(self.agent.now, receipt.receipt.holder.node, label, receipt)
+            }
             (Message::Grant { label }, Phase::Writing(writer)) => {
                 writer.copies.granted(&mut self.agent, node, label)
             }

@@ -26,6 +26,7 @@ mod juror;
 mod partners;
 mod quarantine;
 mod reads;
+mod relays;
 mod repair;
 mod scrub;
 mod sightings;
@@ -49,6 +50,7 @@ use self::grant_queue::GrantQueue;
 use self::ingress::Scan;
 use self::inventory_poll::Respondent;
 use self::juror::Juror;
+use self::relays::Relays;
 use self::repair::Repair;
 use self::scrub::Scrub;
 use self::sightings::Sightings;
@@ -89,6 +91,7 @@ pub(super) struct Storage {
 
     // Keeping two copies.
     repair: Repair,
+    relays: Relays,
     calm_offers: CalmOffers,
     /// Limits the copies that repair has sent and others have yet to read, so that they do not crowd out answers.
     copies: SendBudget,
@@ -120,6 +123,7 @@ impl Storage {
             respondent: Respondent::default(),
             receipt_key: ReceiptKey::default(),
             repair: Repair::default(),
+            relays: Relays::default(),
             calm_offers: CalmOffers::default(),
             copies: SendBudget::new(profile.memory_bytes),
             excess_replicas: ExcessReplicas::default(),
@@ -279,6 +283,7 @@ impl Storage {
             (Message::Grant { label }, Link::Node(node)) => {
                 self.repair.sender.granted(&mut cx.agent, node, label)
             }
+            (Message::Relay { label, secret, to }, _) => self.relay(cx, link, label, secret, to),
             (Message::Put(item), _) => {
                 self.received(cx, link, item.label);
                 self.put(cx, room, Some(link), item, is_intact(item.label.body_crc), body);
@@ -288,9 +293,7 @@ impl Storage {
                 self.resume_offers(cx, room);
             }
             (Message::Replicated { label, holders }, _) => self.replicated(cx, label, holders),
-            (Message::Stored { label, receipt }, Link::Node(node)) => {
-                self.stored(cx, node, label, receipt.receipt)
-            }
+            (Message::Stored { label, receipt }, Link::Node(node)) => self.stored(cx, node, label, receipt),
             (Message::Refused { label, .. }, Link::Node(node)) => self.refused(cx, node, label),
             (Message::Compare { items, receipt }, _) => self.compare(cx, link, items, receipt),
             (Message::Compared { have, lack, receipt }, Link::Node(_)) => {
@@ -312,7 +315,7 @@ impl Storage {
     pub fn follow(&mut self, cx: &mut Context, room: usize, old: &View, is_new_run: bool) {
         let view = cx.agent.view().clone();
         if is_new_run {
-            (self.fences, self.respondent, self.repair, self.juror) = Default::default();
+            (self.fences, self.respondent, self.repair, self.relays, self.juror) = Default::default();
             self.sightings = Sightings::default();
         }
         let is_amended = view.amendments.log.len() != old.amendments.log.len();
@@ -325,6 +328,7 @@ impl Storage {
         if is_new_run || view.roster.changed != old.roster.changed {
             self.keeper = Default::default();
         }
+        self.relays.forget_before(view.marks.first_frame);
         self.keeper.forget_before(view.marks.first_frame);
         self.juror.forget_before(view.marks.first_frame);
         self.sightings.forget_before(view.marks.first_frame);

@@ -11,7 +11,7 @@ use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal};
 use crate::model::frames::block_name;
 use crate::node::Context;
 use crate::wire::message::Release;
-use crate::{Link, Message};
+use crate::{Link, Message, SignedReceipt};
 
 impl Storage {
     /// Whether to take the word of whoever signed `receipt`.
@@ -68,9 +68,12 @@ impl Storage {
     }
 
     /// A copy that we sent has been stored.
-    pub(super) fn stored(&mut self, cx: &mut Context, node: NodeId, label: Label, theirs: Receipt) {
+    pub(super) fn stored(&mut self, cx: &mut Context, node: NodeId, label: Label, receipt: SignedReceipt) {
         self.repair.sender.answered(label.key);
-        let from = Link::Node(node);
+        if let Some(source) = self.relays.end(label.key) {
+            cx.agent.send(source, Message::Relayed { label, receipt });
+        }
+        let (from, theirs) = (Link::Node(node), receipt.receipt);
         if self.believes(cx, from, theirs)
             && self.learn(cx, label, theirs.holder)
             && let Some(ours) = cx.receipt()

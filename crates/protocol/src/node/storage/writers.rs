@@ -13,6 +13,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use retune_compiler::NodeId;
 
 use super::Storage;
 use crate::model::block::{Item, Key, Label, Refusal};
@@ -164,6 +165,20 @@ impl Storage {
         } else if self.block_index.has(label) {
             cx.agent.need_view(from, newest);
             self.repair.schedule(label.key, cx.agent.now);
+        }
+    }
+
+    /// A source may have only its own blocks relayed, only to their runners, and only while they lack a second copy.
+    pub(super) fn relay(&mut self, cx: &Context, from: Link, label: Label, secret: Secret, to: NodeId) {
+        let Key::Input { frame, .. } = label.key else { return };
+        let item = self.block_index.held.get(&label.key).map(|held| held.item);
+        if item.is_some_and(|item| item.label == label && item.replicated < label.len)
+            && self.is_opener(cx, label, secret)
+            && Some(to) != cx.agent.me
+            && cx.agent.resolved.runners(frame).contains(&to)
+            && self.relays.begin(label.key, from)
+        {
+            self.repair.sender.queue(label.key, to, false);
         }
     }
 
