@@ -17,7 +17,7 @@ That node answered under the old one, the source discarded the answer, and it as
 
 The gaps of 3.1 s had nothing to do with the takeover or with credentials. The check reports the longest gap at any time after the kill, and that includes the end of the stream.
 A gateway listens for about three times `--wait` before it closes, so the output of the last, partial frame comes that much later. All three runs had drawn `--wait 1`, and the two runs with only the right to feed and short gaps had 0.2.
-In eight new runs, the last gap was 2.7 to 3.0 s in three of the four with `--wait 1`, and under 0.9 s in all four with 0.2.
+Of twelve new runs, seven ended within a frame. Their last gap was 2.7 to 3.1 s with `--wait 1`, and 0.6 to 0.9 s with 0.2. The five that ended between frames had no such gap.
 
 ## Fix
 

@@ -188,7 +188,7 @@ Bug {
     },
     Bug {
         name: "compute from a home's copy because it is local",
-        breaks: "TwoCopies",
+        breaks: "OneContent",
         file: "node/compute/serve.rs",
         sound: "name(final_bytes(&cx.agent.resolved, held.item))",
         broken: "name(if cx.is_home_of(key) { held.item.label.len } else { final_bytes(&cx.agent.resolved, held.item) })",

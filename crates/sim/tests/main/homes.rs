@@ -96,3 +96,15 @@ fn workers_relay_for_a_source_that_has_lost_its_home_and_falls_behind() {
     });
     assert!(tally.blocks.relayed > 20, "{:?}", tally.blocks);
 }
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn the_first_seeds_compute_nothing_from_a_block_that_only_its_home_has() {
+    // The cut comes after each frame in turn, so some homes have just been dealt one and get only its look-ahead.
+    let tally = holds(0..2 * NODES as u64, |frame| {
+        let cut =
+            Fault::LoseMachine { of: Target::Source(0), outage: Outage::CutOff, duration: Some(ms(3000)) };
+        Scenario { trusts_sources: true, ..script(0, &[(1000 + 50 * frame, cut)]) }
+    });
+    assert!(tally.overruled_freed >= tally.seeds, "the standbys replaced no block that a home had");
+}
