@@ -68,6 +68,14 @@ fn best_pair(roster: &Roster, nodes: &[NodeId], candidates: &[NodeId]) -> Option
     Some([first, *rest.iter().find(|&&node| is_one_host || !roster.share_a_host(first, node))?])
 }
 
+/// The best pair among `me` and the other `holders`, unless `me` is one of it. Two nodes that each asked the other to
+/// keep a block would both refuse, again and again.
+fn keepers(roster: &Roster, me: NodeId, holders: &[NodeId], candidates: &[NodeId]) -> Option<[NodeId; 2]> {
+    let ranked: Nodes =
+        candidates.iter().copied().filter(|node| *node == me || holders.contains(node)).collect();
+    best_pair(roster, &ranked, candidates).filter(|pair| !pair.contains(&me))
+}
+
 /// Whether this node keeps its copy of a frame, whoever else has one.
 fn is_preferred(agent: &Agent, candidates: &[NodeId]) -> bool {
     let pair = best_pair(&agent.view().roster, candidates, candidates);
@@ -158,8 +166,7 @@ impl ExcessReplicas {
             };
             let (suspect, candidates) = (&self.suspects[&key], agent.resolved.holders_of(key));
             let others = || candidates.iter().copied().filter(|&node| node != receipt.holder.node);
-            let holders: Nodes = others().filter(|node| suspect.holders.contains(node)).collect();
-            let keepers = best_pair(&agent.view().roster, &holders, &candidates)
+            let keepers = keepers(&agent.view().roster, receipt.holder.node, &suspect.holders, &candidates)
                 .filter(|&[a, b]| agent.view().may_pair(a, b) && !is_preferred(agent, &candidates));
             let is_needed = candidates.contains(&receipt.holder.node)
                 && others().all(|node| suspect.answered.contains(&node));
@@ -261,5 +268,28 @@ impl Keeper {
 
     pub fn forget_before(&mut self, frame: u64) {
         self.leavers = self.leavers.split_off(&(Key::Input { frame, source: 0 }, NodeId(0)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::view_of_hosts;
+    use crate::model::view::Separation;
+
+    #[test]
+    fn of_any_three_of_four_candidates_exactly_one_lets_go() {
+        let candidates = [0, 1, 2, 3].map(NodeId);
+        for hosts in ["abcd", "abbc", "abab"] {
+            let roster = view_of_hosts(hosts, Separation::Verified).roster;
+            for lacking in candidates {
+                let holders: Nodes = candidates.into_iter().filter(|&node| node != lacking).collect();
+                let leavers = holders.iter().filter(|&&me| {
+                    let others: Nodes = holders.iter().copied().filter(|&node| node != me).collect();
+                    keepers(&roster, me, &others, &candidates).is_some()
+                });
+                assert_eq!(leavers.count(), 1, "{hosts} without {lacking:?}");
+            }
+        }
     }
 }
