@@ -37,11 +37,32 @@ and a restarted home dials the runners of its backlog. The first adds at most on
 
 A takeover used to be free, since the second holder had the frame. Now it costs a whole crossing.
 
+## The relay
+
+A source whose home is away needs twice its link, and no dealer can help it. So once it is 0.3 s behind, it sends each block once, and the worker makes the second copy through repair and passes the receipt back.
+These are single runs of the model of large clusters: 24 machines at 200 MB/s each, links of 290 MB/s, and one node stopped for 10 s.
+
+| p99 delay | first 2 s | last 2 s |
+|---|--:|--:|
+| never relay | 1.18 s | 3.29 s, and rising |
+| relay when behind (chosen) | 1.18 s | 0.72 s |
+| always relay | 1.18 s | 0.57 s |
+
+Always relaying did a little better here. But it puts two syncs in series, and a source whose link has room must not get slower.
+
+## Sources that trail
+
+On 24 real machines the limit was a source on a weak machine, whose own node was still dealt 2 to 3% of the frames. Every frame waits for that source.
+So the dealer now counts a node as a second slower while a source beside it trails the median source by 0.25 s. Only a unit test covers that. Its gain has not been measured.
+
 ## What it costs
 
 Behind a backlog a home shares blocks with every other node. So nearly any two simultaneous losses that include a home lose input, where in a large cluster they had to be neighbours. No promise covers two losses.
 
-## A wrong guess
+## Wrong guesses
+
+With homes forced on in the tests of the smallest disks, one seed stopped for good. We suspected that two of four candidates kept asking each other to keep a third copy. That could happen, and is mended, but it was not the cause:
+of 60 timings of that scenario, the same 4 stop before and after the change, and 2 stop without homes.
 
 The first test of a source that moves demanded one crossing in every seed. In one, the new machine's node had joined just after the run began and took no input, so it was rightly no home.
 The test now demands that nine tenths of all blocks go home, where two thirds would without the new home.

@@ -27,7 +27,7 @@ The scan names the source's roster, and a node keeps it until it has one as new.
 
 `a_standby_takes_over_within_a_second_of_the_death_of_its_machine` in `crates/sim/tests/main/machines.rs`. Its limits are unchanged, and a second test holds sources with homes to them.
 
-REAL
+On real processes, one cluster at a time, four takeovers took 0.43 to 0.54 s. With four clusters at once on four overloaded cores, eight took 1.6 to 3.4 s. Those were not traced. All were debug builds, and no sample was missing.
 
 ## What it costs
 

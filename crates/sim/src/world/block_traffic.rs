@@ -31,19 +31,15 @@ impl BlockTraffic {
     }
 }
 
-impl World {
-    pub(super) fn count_block(&mut self, pid: Pid, to: Host, message: &Message) {
-        let Host::Node(node) = to else { return };
-        match message {
-            Message::Write { .. } if machine_of(self, pid) == Some(machine_of_node(self, node)) => {
-                self.tally.blocks.at_home += 1
-            }
-            Message::Write { .. } => self.tally.blocks.crossed += 1,
-            Message::Put(item) if matches!(item.label.key, Key::Input { .. }) => {
-                self.tally.blocks.repaired += 1
-            }
-            Message::Relayed { .. } => self.tally.blocks.relayed += 1,
-            _ => {}
+pub(super) fn count_block(world: &mut World, pid: Pid, to: Host, message: &Message) {
+    let Host::Node(node) = to else { return };
+    match message {
+        Message::Write { .. } if machine_of(world, pid) == Some(machine_of_node(world, node)) => {
+            world.tally.blocks.at_home += 1
         }
+        Message::Write { .. } => world.tally.blocks.crossed += 1,
+        Message::Put(item) if matches!(item.label.key, Key::Input { .. }) => world.tally.blocks.repaired += 1,
+        Message::Relayed { .. } => world.tally.blocks.relayed += 1,
+        _ => {}
     }
 }

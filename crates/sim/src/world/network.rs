@@ -161,7 +161,7 @@ impl World {
         self.tally.digest = (self.tally.digest ^ self.agenda.now.as_nanos() as u64 ^ (end as u64) << 40)
             .wrapping_mul(0x100_0000_01b3);
         self.measure(&message);
-        self.count_block(pid, self.network.ends[end ^ 1].host, &message);
+        super::block_traffic::count_block(self, pid, self.network.ends[end ^ 1].host, &message);
         // Encoding is too slow to do always. Copying the body is what lets the sender's memory be counted.
         let message = match self.scenario.nodes < 30 && self.chance.odds(0.02) {
             true => {

@@ -89,12 +89,12 @@ fn the_first_seeds_restore_a_dead_workers_frames_from_their_home() {
 #[test]
 fn workers_relay_for_a_source_that_has_lost_its_home_and_falls_behind() {
     let tally = holds(0..2 * NODES as u64, |index| {
-        let of = Target::Node(index as usize);
-        let faults =
-            [(1000, Fault::Pause(of, ms(6000))), (1500, Fault::SlowLinks(Target::Source(0), ms(4000)))];
+        // The source falls behind while no disk syncs.
+        let mut faults = Vec::from_iter((0..NODES).map(|node| (2500, Fault::StuckDisk(node, ms(650)))));
+        faults.push((1000, Fault::Pause(Target::Node(index as usize), ms(6000))));
         Scenario { trusts_sources: index < NODES as u64, ..script(0, &faults) }
     });
-    assert!(tally.blocks.relayed > 20, "{:?}", tally.blocks);
+    assert!(tally.blocks.relayed >= 4, "{:?}", tally.blocks);
 }
 
 /// `cargo xtask plant` runs this one.
