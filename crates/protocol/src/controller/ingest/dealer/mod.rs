@@ -37,6 +37,11 @@ const MAX_DEAL_RATE: f64 = 25.0;
 const AGING: f64 = 0.05;
 /// In a large cluster a frame goes to one of so many neighbours, which bounds the peers of each node.
 const NEIGHBOURHOOD: usize = 24;
+/// A source that trails the others by this long is short of processor time or of link, and every frame waits for it.
+/// It is more than the time between a source's reports.
+const MAX_TRAIL: Duration = ms(250);
+/// The nodes beside such a source count as this much slower, so they get frames only if all others have queues.
+const TRAIL_PENALTY: Duration = ms(1000);
 /// In rounds.
 const LAG_MEMORY: f64 = 8.0;
 
@@ -50,6 +55,8 @@ pub(in crate::controller) struct Table<'a> {
     pub homes: &'a BTreeMap<NodeId, f64>,
     /// The part of each frame that goes to no home, and so to its second runner.
     pub homeless: f64,
+    /// By how many frames a source beside each node trails the other sources.
+    pub trailing: &'a BTreeMap<NodeId, u64>,
     /// Frames: the first that is kept, the first that is not acknowledged, the first that no consumer has asked
     /// for, and the first that sources may not send.
     pub first_frame: u64,
@@ -78,6 +85,8 @@ pub(in crate::controller) struct Dealer {
     /// Since when it has kept quiet, in order to learn how far sources have got by the ring.
     listening: Option<Time>,
     last_round: Time,
+    /// [`MAX_TRAIL`] in frames, at the present rate.
+    max_trail: u64,
     /// The frames that each node holds as either of their first two runners, and those that it holds as the first.
     held: Tally,
     held_as_worker: Tally,
@@ -146,6 +155,7 @@ impl Dealer {
             lag: Average::default(),
             listening: Some(now),
             last_round: now,
+            max_trail: u64::MAX,
             held: Tally::new(2, &log),
             held_as_worker: Tally::new(1, &log),
             unasked: Tally::new(1, &log),
@@ -233,6 +243,7 @@ impl Dealer {
         let (before, nodes) = (self.log.cursor(), table.shares.len().max(1) as u64);
         let lead = LEAD + 2 * deal_interval(table.roster.0.len()) + self.lag();
         let frames_in = |time: Duration| (rate * time.as_secs_f64()).ceil() as u64;
+        self.max_trail = frames_in(MAX_TRAIL).max(1);
         // A stream at rest may start again at any rate, so every node then gets a frame in advance.
         let is_idle = self.moved.is_none_or(|moved| now > moved + IDLE_TIMEOUT);
         let ahead = frames_in(lead).max(if is_idle { nodes } else { 1 }) + table.span;
@@ -366,14 +377,20 @@ impl Dealer {
             // Without the jitter, equal nodes would always come in one order, and each would have only two partners.
             let jitter = 0.75 + (mix(from << 20 | u64::from(node.0)) % 512) as f64 / 1024.0;
             let is_probing = forecast.load().is_some_and(|load| load.is_probing);
-            let credit = if is_probing { 0.0 } else { AGING * forecast.idle(now).as_secs_f64() * jitter };
+            let is_trailing = table.trailing.get(&node).is_some_and(|&frames| frames > self.max_trail);
+            let penalty = if is_trailing { TRAIL_PENALTY.as_secs_f64() } else { 0.0 };
+            let credit = if is_probing || is_trailing {
+                0.0
+            } else {
+                AGING * forecast.idle(now).as_secs_f64() * jitter
+            };
             Bidder {
                 node,
                 is_excluded: share.is_err(),
                 is_full: held > quota,
                 // A time before the frame is due would make all the others look late.
                 stored: (stored + absent - credit).max(due.as_secs_f64()),
-                finished: finished + absent - credit,
+                finished: finished + absent + penalty - credit,
             }
         };
         let mut bidders: Vec<Bidder> = pool.into_iter().map(bidder).collect();

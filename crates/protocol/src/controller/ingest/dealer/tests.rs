@@ -15,6 +15,7 @@ struct Cluster {
     nodes: Vec<(Duration, Time)>,
     silent: Option<NodeId>,
     probing: Option<NodeId>,
+    trailing: BTreeMap<NodeId, u64>,
     next_frame: u64,
     limit: u64,
     /// The worst time from a frame's arrival to its result.
@@ -34,6 +35,7 @@ impl Cluster {
             nodes: milliseconds.iter().map(|&time| (ms(time), Time::ZERO)).collect(),
             silent: None,
             probing: None,
+            trailing: BTreeMap::new(),
             next_frame: 0,
             limit: 1 << 20,
             delay: Duration::ZERO,
@@ -73,6 +75,7 @@ impl Cluster {
             shares: &Vec::from_iter(self.roster.serving().map(|node| (node, 1))),
             homes: &BTreeMap::new(),
             homeless: 1.0,
+            trailing: &self.trailing,
             circuit: None,
             first_frame: 0,
             ingested: 0,
@@ -83,6 +86,19 @@ impl Cluster {
         };
         self.dealer.round(now, &table);
     }
+}
+
+#[test]
+fn the_home_of_a_source_that_trails_gets_no_frames_until_that_has_caught_up() {
+    let mut cluster = Cluster::new(&[40; 6]);
+    cluster.run(100);
+    // Ten frames are only the age of a report.
+    cluster.trailing = [(NodeId(0), 20), (NodeId(1), 10)].into();
+    cluster.run(20);
+    let counts = cluster.run(2000);
+    assert!(counts[0] == 0 && counts[1] > 300, "{counts:?}");
+    cluster.trailing.clear();
+    assert!(cluster.run(600)[0] > 60);
 }
 
 #[test]
