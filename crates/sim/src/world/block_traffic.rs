@@ -32,6 +32,7 @@ impl BlockTraffic {
 }
 
 pub(super) fn count_block(world: &mut World, pid: Pid, to: Host, message: &Message) {
+    world.tally.blocks.relayed += u64::from(matches!(message, Message::Relayed { .. }));
     let Host::Node(node) = to else { return };
     match message {
         Message::Write { .. } if machine_of(world, pid) == Some(machine_of_node(world, node)) => {
@@ -39,7 +40,6 @@ pub(super) fn count_block(world: &mut World, pid: Pid, to: Host, message: &Messa
         }
         Message::Write { .. } => world.tally.blocks.crossed += 1,
         Message::Put(item) if matches!(item.label.key, Key::Input { .. }) => world.tally.blocks.repaired += 1,
-        Message::Relayed { .. } => world.tally.blocks.relayed += 1,
         _ => {}
     }
 }

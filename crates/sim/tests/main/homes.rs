@@ -108,3 +108,14 @@ fn the_first_seeds_compute_nothing_from_a_block_that_only_its_home_has() {
     });
     assert!(tally.overruled_freed >= tally.seeds, "the standbys replaced no block that a home had");
 }
+
+#[test]
+fn workers_relay_for_a_source_that_has_lost_its_home_and_has_slow_links() {
+    let tally = holds(0..2 * NODES as u64, |index| {
+        let of = Target::Node(index as usize);
+        let faults =
+            [(1000, Fault::Pause(of, ms(6000))), (1500, Fault::SlowLinks(Target::Source(0), ms(4000)))];
+        Scenario { trusts_sources: index < NODES as u64, ..script(0, &faults) }
+    });
+    assert!(tally.blocks.relayed > 20, "{:?}", tally.blocks);
+}
