@@ -340,7 +340,7 @@ pub enum Message {
 impl Message {
     /// Raise it with any change to how a message, or the body of a gateway's notice, is encoded.
     /// Peers that differ refuse each other.
-    pub const VERSION: u32 = 27;
+    pub const VERSION: u32 = 28;
 
     /// The right that a caller needs in order to send this.
     pub fn right(&self) -> Right {
