@@ -82,6 +82,8 @@ The standard chain, flat out on four nodes, gave 403 and 557 MB/s before, and 43
 
 ## Wrong guesses
 
+- That small clusters would lose nothing. In the simulator, eight nodes with frames of a second stalled for 635 ms in a switch with the short window, and not with the old one. So up to 64 nodes keep the old window.
+  They also still send all requests to a node where a block has overflowed. With four of six disks full, that alone shortened the worst delay in 11 of 16 seeds, the longest from 6.8 to 5.3 s.
 - That the remaining stalls came from decoding large plans. Small plans stalled as long.
 - That links explained C46. They add to it, but a calm node with 240 links was already over.
 - That handshakes made recovery from a partition slow. They were a small part of it.

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_compiler::NodeId;
+use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Name, StreamId};
 use retune_packing::is_sound;
 
@@ -57,7 +57,7 @@ pub(crate) struct Puller<T> {
     stale: Vec<u64>,
     /// Those whose routes depend on a frame that has not been dealt, by frame.
     undealt: BTreeSet<(u64, u64)>,
-    /// Where a search has lately found input, and when. More of it will lie there, and
+    /// Where input that overflowed was lately found, and when. More of it will lie there, and
     /// a search for each block in turn would be slower than the stream.
     overflows: BTreeMap<NodeId, Time>,
     transfers: Transfers,
@@ -269,8 +269,11 @@ impl<T: Copy + Ord> Puller<T> {
         }
         let request = self.remove(id);
         request.cancel(agent);
-        let was_sought = request.searches > 0 || self.overflows.contains_key(&from);
-        if was_sought && request.is_for_input() && !request.route.nodes.contains(&from) {
+        // In a large cluster, each block that overflows goes to other nodes, and the next pointer is soon enough.
+        let is_worth_remembering = request.searches > 0
+            || self.overflows.contains_key(&from)
+            || Circuit::of(agent.view().roster.0.len()).is_none();
+        if is_worth_remembering && request.is_for_input() && !request.route.nodes.contains(&from) {
             self.found_overflow(agent, from);
         }
         let (first, queue) =

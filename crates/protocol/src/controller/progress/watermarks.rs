@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_compiler::{Compiled, NodeId, SNAPSHOT_FRAMES};
+use retune_compiler::{Circuit, Compiled, NodeId, SNAPSHOT_FRAMES};
 use retune_graph::{Graph, Position, StageId, StreamId};
 
 use crate::controller::observed::Observed;
@@ -27,6 +27,8 @@ const LULL: Duration = ms(1000);
 const ROOM_TO_WAIT: u64 = 4;
 /// So many units are asked for however slow the input is, so that a stream at rest starts without waiting for a commit.
 const IDLE_UNITS: u64 = 8;
+/// The same in a small cluster, where a switch has few requests to make again.
+const SMALL_CLUSTER_IDLE_UNITS: u64 = 256;
 
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
 pub fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
@@ -117,7 +119,8 @@ fn next_window(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> u64 {
     // Enough to keep every core busy, but not far beyond the input: a switch must make every standing request again.
     let busy = 4 * span * profiles().map(|profile| profile.cores as u64).sum::<u64>();
     let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted;
-    let wanted = wanted.max(busy.min(near.max(IDLE_UNITS * span)));
+    let idle_units = Circuit::of(profiles().count()).map_or(SMALL_CLUSTER_IDLE_UNITS, |_| IDLE_UNITS);
+    let wanted = wanted.max(busy.min(near.max(idle_units * span)));
     // What is asked for is computed, and must wait in memory for its slowest reader.
     let exports =
         (0..plan.plan.pieces.len()).flat_map(|piece| plan.exports(piece)).map(|&stream| &plan.graph[stream]);
