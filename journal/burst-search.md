@@ -55,5 +55,8 @@ equation. A median of the scores would follow the mask, but it is too low while 
 On arrays of 8 and 16 antennas, eight bursts with amplitudes from 1 to 20 gave eight candidates, each within 1% of its dispersion measure.
 One that clipped at 31 in several overlapping beams was put one beam off. Clipping hides which beam is brightest.
 
+A first version asked for a `--keep` of one sweep. But that counts from the newest sample, and a cluster stays open for a second sweep. It also
+never confirmed an open cluster's scores, so on disks that hold less than a sweep it would have waited for ever.
+
 The dashboard runs the same finder on a viewer of the scores. That needs no message and no stored list, but a page shows only what passes while it is open.
 Dumps are off unless a folder is named, since the longest sweep of the whole array is 70 GB.

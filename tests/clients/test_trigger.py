@@ -70,6 +70,15 @@ def test_a_candidate_that_could_not_be_printed_is_found_again_but_only_once(site
     assert site.retune("trigger").splitlines() == [warning]
 
 
+def test_an_open_candidate_does_not_stop_a_stream_whose_disks_are_small(site):
+    site.submit("frb", nodes=2, disk="64MiB", frame=65_536, integrate=128)
+    trigger = site.start("trigger")
+    site.retune(f"{FEED.replace('dm=1.4', 'dm=10')} --until 15000000 --close")
+    line, *warnings = site.finish(trigger).splitlines()
+    assert json.loads(line)["beam"] == 5 and all(it.startswith("warning") for it in warnings)
+    assert "the disks are full" in warnings[-1]
+
+
 def test_what_cannot_work_is_refused(site):
     site.submit("kestrel", nodes=2)
     assert "holds no scores" in site.refusal("trigger beams")

@@ -3,11 +3,13 @@
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, WrapErr, ensure};
 use retune_client::view::RunId;
 use retune_client::{
-    Candidate, Client, ClusterFile, ConsumerOptions, DEFAULT_SUBSCRIPTION, DEFAULT_THRESHOLD,
+    Candidate, Client, ClusterFile, Consumer, ConsumerOptions, DEFAULT_SUBSCRIPTION, DEFAULT_THRESHOLD,
+    Delivery,
 };
 use retune_graph::{Axis, Elem};
 use serde::Serialize;
@@ -16,6 +18,9 @@ use tokio::task::spawn_blocking;
 use super::dump::Dump;
 use crate::cluster::{ClusterArgs, runtime};
 use crate::log::note;
+
+/// After so long without scores, the trigger looks whether it is what they wait for.
+const STALL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Trigger {
@@ -62,7 +67,7 @@ impl Trigger {
             let mut failed_slices = 0;
             loop {
                 // However the scores end, the candidates that were still open are printed.
-                let delivery = consumer.next().await;
+                let delivery = next_scores(&client, &mut consumer, finder.first_needed()).await;
                 let found =
                     if let Ok(Some(scores)) = &delivery { finder.push(scores) } else { finder.finish() };
                 let has_found = !found.is_empty();
@@ -82,6 +87,30 @@ impl Trigger {
             }
         })
     }
+}
+
+/// A candidate that is still open leaves scores unconfirmed until later ones come. If that has filled the disks, none
+/// would ever come, so they are confirmed early.
+async fn next_scores(
+    client: &Client,
+    consumer: &mut Consumer,
+    confirmed: u64,
+) -> retune_client::Result<Option<Delivery>> {
+    while confirmed < consumer.position() {
+        if let Ok(scores) = tokio::time::timeout(STALL, consumer.next()).await {
+            return scores;
+        }
+        let marks = client.view().marks;
+        if marks.ingested >= marks.limit {
+            note!(
+                "warning: the disks are full, so scores before {} are let go ahead of their candidate",
+                consumer.position()
+            );
+            consumer.confirm(consumer.position());
+            break;
+        }
+    }
+    consumer.next().await
 }
 
 fn warn_of_short_keep(client: &Client, needed: Option<f64>) {

@@ -105,11 +105,13 @@ impl CandidateFinder {
         self.clusters.first_output().unwrap_or(self.next_output)
     }
 
-    /// The most seconds by which a candidate's samples begin before its first output is made.
+    /// The most seconds by which a candidate's samples begin before the newest, once it is found. Its sweep may take
+    /// `trials` spectra, and its cluster stays open for as many again.
     pub fn lookback_seconds(&self) -> Option<f64> {
         let BurstSearch { trials, block, spectra, .. } = self.search;
         let timing = Timing::of(&self.graph, spectra);
-        let positions = (trials + block + BurstSearch::MAX_WIDTH) as f64 * timing.step + self.margin(timing);
+        let positions =
+            2.0 * (trials + block + BurstSearch::MAX_WIDTH) as f64 * timing.step + self.margin(timing);
         Some(positions / self.stated.sample_rate?)
     }
 
