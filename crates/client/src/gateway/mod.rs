@@ -137,7 +137,7 @@ impl Gateway {
 
         // Another process may join a multicast group on another interface, and then its packets come to us too.
         let has_credentials = post.client.access.security.has_credentials();
-        let queue_bytes = options.queue_bytes();
+        let queue_bytes = options.undecoded_bytes();
         let admits = move |sender: IpAddr| {
             (has_credentials || sender.to_canonical().is_loopback())
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))

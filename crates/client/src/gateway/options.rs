@@ -54,10 +54,16 @@ pub struct GatewayOptions {
 impl GatewayOptions {
     /// The memory, besides the buffer, for transposed copies of the frames that are on their way to the nodes.
     pub(super) fn source_bytes(&self) -> usize {
-        SourceOptions::default().unacknowledged_bytes.min(2 * self.queue_bytes())
+        SourceOptions::default().unacknowledged_bytes.min(2 * self.queue_bytes() - self.undecoded_bytes())
     }
 
-    /// The same for each queue of packets: before the decoder, inside it, and before the salvage disk.
+    /// The same for packets that have been read, and wait for the decoder.
+    pub(super) fn undecoded_bytes(&self) -> usize {
+        self.queue_bytes() / 2
+    }
+
+    /// The same for packets that wait in the decoder, and again for those that wait for the salvage disk.
+    /// All the queues together take four times this, which the manual promises.
     pub(super) fn queue_bytes(&self) -> usize {
         MIN_QUEUE_BYTES.max(self.buffer_bytes / 16)
     }
