@@ -26,7 +26,8 @@ pub async fn stream(
     let Query(Options { threshold, noise }) = query.map_err(Problem::invalid)?;
     let seat = Seat::take(&site)?;
     let client = site.client()?.for_this_run().await?;
-    let finder = client.candidate_finder(&output, threshold.unwrap_or(DEFAULT_THRESHOLD), noise).await?;
+    let finder =
+        CandidateFinder::new(&client, &output, threshold.unwrap_or(DEFAULT_THRESHOLD), noise).await?;
     let viewer = client.viewer(&output, Slice::default(), BUFFERED_BYTES).await?;
     Ok(seat.stream(|events| relay(viewer, finder, events)))
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use miette::{IntoDiagnostic, Result, WrapErr, ensure};
 use retune_client::view::RunId;
 use retune_client::{
-    Candidate, Client, ClusterFile, Consumer, ConsumerOptions, DEFAULT_SUBSCRIPTION, DEFAULT_THRESHOLD,
-    Delivery,
+    Candidate, CandidateFinder, Client, ClusterFile, Consumer, ConsumerOptions, DEFAULT_SUBSCRIPTION,
+    DEFAULT_THRESHOLD, Delivery,
 };
 use retune_graph::{Axis, Elem};
 use serde::Serialize;
@@ -56,7 +56,7 @@ struct Line {
 impl Trigger {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
         cluster.with_run(async |client| {
-            let finder = client.candidate_finder(&self.output, self.threshold, self.noise).await;
+            let finder = CandidateFinder::new(&client, &self.output, self.threshold, self.noise).await;
             let (mut finder, mut dumper) = (finder.into_diagnostic()?, None);
             if let Some(folder) = &self.dump {
                 dumper = Some(Dumper::new(&client, cluster.file()?, folder, self.slices).await?);

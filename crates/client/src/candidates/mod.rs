@@ -46,10 +46,10 @@ pub struct CandidateFinder {
     next_output: u64,
 }
 
-impl Client {
+impl CandidateFinder {
     /// `threshold` is in standard deviations. `noise` is the rms of one whitened channel, if not what the program implies.
-    pub async fn candidate_finder(
-        &self,
+    pub async fn new(
+        client: &Client,
         output: &str,
         threshold: f64,
         noise: Option<f64>,
@@ -57,21 +57,19 @@ impl Client {
         if !noise.into_iter().chain([threshold]).all(|it| it > 0.0 && it.is_finite()) {
             return Err(Error::Invalid("the threshold and the noise must be numbers above zero".into()));
         }
-        let graph = self.graph().await?;
+        let graph = client.graph().await?;
         let scores = graph.outputs[find_output(&graph, output)?.0].stream;
         let search = BurstSearch::of(&graph, scores).ok_or_else(|| {
             Error::Invalid(format!(
                 "`{output}` holds no scores: those come from a `boxcar` that reads a `dedisperse`"
             ))
         })?;
-        let stated = self.statements()?.of_output(output)?;
+        let stated = client.statements()?.of_output(output)?;
         let sigma = search.sigma(noise.or(search.noise).unwrap_or(DEFAULT_NOISE));
         let (min_score, clusters) = ((threshold * sigma).ceil() as i32, Clusters::new(search.beams));
         Ok(CandidateFinder { graph, scores, search, stated, sigma, min_score, clusters, next_output: 0 })
     }
-}
 
-impl CandidateFinder {
     /// Takes the next whole tokens of scores, and returns the candidates that no later ones can improve.
     pub fn push(&mut self, delivery: &Delivery) -> Vec<Candidate> {
         let (search, mut found) = (self.search, vec![]);
