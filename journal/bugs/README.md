@@ -79,6 +79,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A43](A43-clock-ahead-on-a-delayed-path.md) | A clock that was ahead was believed if its path was delayed by more | ee3547e6 | [a_clock_that_is_ahead_on_a_delayed_path_does_not_vouch_for_its_overdue_packets](../../crates/gateway/tests/main/staged.rs) | Overdue packets are placed 0.4 s later |
 | [A44](A44-refusal-by-antenna-ends-at-a-restart.md) | A refusal by antenna ended when its gateway restarted alone | a0d99b41 | [test_a_refusal_by_antenna_outlives_a_restart](../../tests/gateway/test_shared_refusals.py) | A mended sender on a new port needs sound descriptors, or the saved refusals deleted |
 | [A45](A45-overdue-packets-of-a-wrong-clock.md) | Overdue packets of a wrong clock were believed in holes, after reordering, and after a pause | with its test | [no_seed_breaks_an_invariant_on_delayed_paths](../../crates/gateway/tests/main/adversary.rs) | Stragglers over `--wait` late are placed 0.4 s later |
+| [A46](A46-lagging-clock-heard-alone.md) | A clock that was behind was believed whenever it was heard alone | with its test | [a_clock_that_is_known_to_be_behind_is_not_believed_while_the_others_are_silent_or_held](../../crates/gateway/tests/main/staged.rs) | A path that is always over `--wait` slow stays in doubt while the others are silent |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -238,6 +239,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F25](F25-calibration-arguments.md) | Calibration refused a wrong table late, and NaN never | 3700ff4f | [test_a_table_that_cannot_take_the_gains_is_refused_before_any_input_arrives](../../tests/python/test_calibration.py) | None |
 | [F26](F26-delayed-path-taken-for-wrong-clock.md) | A delay in the network was taken for a clock that had slipped back | f1fd73d5 | [a_delayed_path_that_catches_up_fills_frames_that_an_outage_keeps_open](../../crates/gateway/tests/main/staged.rs) | A clock that is behind is named 0.4 s later |
 | [F27](F27-stray-descriptor-refuses-for-good.md) | One stray descriptor had a host's sound senders refused, and they were blamed for it | a stated limit | [test_a_stray_descriptor_is_named_and_sound_ones_from_another_socket_end_the_refusal](../../tests/gateway/test_shared_refusals.py) | They are still salvaged until sound descriptors come |
+| [F28](F28-overtaken-packets-miss-the-stream.md) | After a delay of the whole array, packets that were overtaken missed the stream | with its test | [a_delay_of_the_whole_array_costs_nothing_although_it_ends_out_of_order](../../crates/gateway/tests/main/staged.rs) | After a silence, overdue packets can delay zeros by up to 0.8 s |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |

@@ -35,6 +35,8 @@ struct Lane {
     /// The bytes that have been heard and were not early, and those of them that came in time.
     heard: RangeSet,
     in_time: RangeSet,
+    /// From then on, until one comes in time, its packets are overdue even if the other antennas have not passed them.
+    lags_from: Option<Duration>,
     /// Its clock is in doubt until then. The wait begins with the first packet after a sign of a wrong clock, since a
     /// silence clears nobody.
     suspect_until: Duration,
@@ -91,6 +93,27 @@ impl Backlog {
         self.sample_bytes += span.bytes.len();
         self.memory_bytes += EarlyQueue::cost(span);
         self.lanes[span.lane].behind.push_back(QueuedPacket::new(Verdict::Place, stamp, span));
+    }
+
+    /// Says whether a packet is overdue, before it is heard. The array `has_passed` it, or it `leaps` far beyond the array.
+    pub fn judge(&mut self, stamp: Stamp, lane: usize, has_passed: bool, leaps: bool) -> bool {
+        let lane = &mut self.lanes[lane];
+        if !stamp.is_behind {
+            lane.lags_from = None;
+        } else if leaps && lane.heard.ranges().is_empty() {
+            // An array that has stalled would go on where it stopped.
+            lane.lags_from = Some(stamp.arrival);
+        } else if has_passed {
+            lane.lags_from.get_or_insert(stamp.arrival + MAX_WAIT);
+        }
+        has_passed || lane.lags_from.is_some_and(|it| it <= stamp.arrival)
+    }
+
+    /// Whether a packet that arrived before `time` still waits.
+    pub fn has_older_than(&self, time: Duration) -> bool {
+        let oldest =
+            |lane: &Lane| Some(lane.caught_up.front().map(|it| &it.1).or(lane.behind.front())?.stamp.arrival);
+        self.memory_bytes > 0 && self.lanes.iter().filter_map(oldest).any(|it| it < time)
     }
 
     pub fn hear_early(&mut self, stamp: Stamp, lane: usize) {

@@ -96,7 +96,12 @@ impl Clock {
     }
 
     pub fn vote(&mut self, lane: usize, stamp: Stamp) {
-        self.votes[lane] = Some(stamp);
+        // Packets that have just been overtaken must not set the clock back, or right ones would then look early.
+        let has_overtaken =
+            |it: Stamp| it.end > stamp.end && stamp.arrival < it.arrival + self.settings.tolerance();
+        if !(stamp.is_behind && self.votes[lane].is_some_and(has_overtaken)) {
+            self.votes[lane] = Some(stamp);
+        }
         self.first_heard_at.get_or_insert(stamp.arrival);
         if self.state == State::Unstarted {
             // The controller will do the same. Not waiting for it keeps a stream's first packets out of the queue.

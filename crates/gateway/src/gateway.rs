@@ -285,6 +285,7 @@ impl Gateway {
                 if self.is_listening()
                     || !self.mark.is_resting()
                     || self.floor() < next
+                    || self.window.unjudged().is_some()
                     || self.window.closable_end(next, &self.mark) > next
                 {
                     Phase::Active

@@ -33,6 +33,8 @@ pub(crate) struct Window {
     /// are apart because a reply may be far newer than the packets in the socket.
     heard_front: Mark,
     told_front: Option<Mark>,
+    /// Where packets in time last leapt from, and until when those that they overtook may come.
+    leap: Option<(u64, Duration)>,
     /// While the gateway is active, the positions that it has closed from the frames. They no longer change.
     sent: Option<RangeSet>,
     /// For each lane, the latest bytes that are known to be stored as real.
@@ -55,6 +57,7 @@ impl Window {
             placed: 0,
             heard_front: Mark::new(settings.wait, first),
             told_front: None,
+            leap: None,
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
@@ -149,22 +152,21 @@ impl Window {
     }
 
     fn place_or_hold(&mut self, stamp: Stamp, span: Span) {
-        let skipped = (span.start / self.settings.cell_bytes()).saturating_sub(self.placed) as f64;
-        self.placed = self.placed.max(stamp.end);
+        let has_passed =
+            stamp.is_behind && (stamp.end < self.due(stamp.arrival) || stamp.end <= self.first_open());
+        let is_overdue =
+            self.backlog.judge(stamp, span.lane, has_passed, self.leaps(span, self.heard_front.position()));
         self.backlog.hear(stamp, span, || self.frames.holds(span));
         if !stamp.is_behind {
             // A delayed array catches up step by step. A leap shows that we have missed what lies before.
-            if self
-                .settings
-                .sample_rate
-                .is_some_and(|it| skipped > it * self.settings.tolerance().as_secs_f64())
-            {
+            if self.leaps(span, self.placed) {
+                self.leap.take_if(|it| it.1 <= stamp.arrival);
+                self.leap.get_or_insert((self.heard_front.position(), stamp.arrival + self.settings.wait));
                 self.heard_front.rest_at(stamp.end);
             }
             self.heard_front.raise(stamp.arrival, stamp.end);
         }
-        let is_overdue =
-            stamp.is_behind && (stamp.end < self.due(stamp.arrival) || stamp.end <= self.first_open());
+        self.placed = self.placed.max(stamp.end);
         if !is_overdue || self.is_taken(span) {
             self.place(stamp, span);
         } else if self.has_room(EarlyQueue::cost(span)) {
@@ -172,6 +174,12 @@ impl Window {
         } else {
             self.salvage.save(Cause::Behind, span);
         }
+    }
+
+    /// Whether a span begins further beyond `position` than clocks may differ.
+    fn leaps(&self, span: Span, position: u64) -> bool {
+        let skipped = (span.start / self.settings.cell_bytes()).saturating_sub(position) as f64;
+        self.settings.sample_rate.is_some_and(|it| skipped > it * self.settings.tolerance().as_secs_f64())
     }
 
     fn decide(&mut self, stamp: Stamp, span: Span) {
@@ -302,13 +310,19 @@ impl Window {
         while self.evict(Cause::Stopped, 0) {}
     }
 
+    /// The position from which zeros must wait, because packets that a leap overtook have yet to be judged.
+    pub fn unjudged(&self) -> Option<u64> {
+        self.leap.filter(|it| self.backlog.has_older_than(it.1)).map(|it| it.0)
+    }
+
     /// How far the frame that has `start` can be closed now. That is `start` or less if it cannot.
     pub fn closable_end(&self, start: u64, mark: &Mark) -> u64 {
-        let end = self.settings.frame_end(start);
-        if mark.due() >= end || self.frames.is_whole(self.settings.bytes_of(&(start..end))) {
+        let (end, due) =
+            (self.settings.frame_end(start), mark.due().min(self.unjudged().unwrap_or(u64::MAX)));
+        if due >= end || self.frames.is_whole(self.settings.bytes_of(&(start..end))) {
             end
         } else if mark.is_resting() {
-            self.settings.stretch_start(mark.due())
+            self.settings.stretch_start(due)
         } else {
             start
         }

@@ -1,4 +1,4 @@
-//! What one gateway has been given, and which wrong timestamps it could not have told from right ones.
+//! What one gateway has been given, and which wrong timestamps it may have believed.
 //!
 //! A packet that is stamped `e` too late and delayed by `d` arrives just as a right one does that is delayed by `d - e`.
 //! So a wrong timestamp may be believed in these cases, and in no other:

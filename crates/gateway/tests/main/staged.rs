@@ -456,3 +456,45 @@ fn reordering_does_not_let_a_clock_that_is_ahead_vouch_for_its_overdue_packets()
     assert_eq!(oracle.fate(&Samples { antenna: 0, label: 5 * SECOND, taken: 4 * SECOND }), "Behind");
     assert!(oracle.believed_wrongly().iter().all(|it| it.label >= 6 * SECOND - WAIT - 2));
 }
+
+#[test]
+fn a_clock_that_is_known_to_be_behind_is_not_believed_while_the_others_are_silent_or_held() {
+    for is_held in [false, true] {
+        let mut world = four_antennas(false);
+        world.digitisers[0].error = -SECOND;
+        for other in &mut world.run(2 * SECOND).digitisers[1..] {
+            *(if is_held { &mut other.delayed_until } else { &mut other.silent_until }) = 9 * SECOND;
+        }
+        world.run(5 * SECOND);
+        let oracle = world.finish();
+        assert_eq!(oracle.fate(&Samples { antenna: 0, label: 7 * SECOND, taken: 8 * SECOND }), "Behind");
+        assert_eq!(oracle.believed_wrongly(), []);
+    }
+}
+
+#[test]
+fn a_restarted_gateway_does_not_believe_a_clock_that_is_behind_because_it_hears_that_first() {
+    let mut world = four_antennas(false);
+    world.digitisers[0].error = -SECOND;
+    world.kill(0);
+    world.run(2 * SECOND).silence(1..4, 2 * WAIT);
+    // A real gateway has its first reply before it takes a packet.
+    world.silence([0], 2 * REPORT);
+    world.start_gateway(0);
+    world.run(2 * SECOND);
+    let (oracle, taken) = (world.finish(), 6 * SECOND + WAIT);
+    assert_eq!(oracle.fate(&Samples { antenna: 0, label: taken - SECOND, taken }), "Behind");
+    assert_eq!(oracle.believed_wrongly(), []);
+}
+
+#[test]
+fn a_delay_of_the_whole_array_costs_nothing_although_it_ends_out_of_order() {
+    for (jitter, phase) in [0, REPORT].into_iter().flat_map(|it| (0..REPORT).map(move |phase| (it, phase))) {
+        let mut world = four_antennas(false);
+        world.digitisers.iter_mut().for_each(|it| it.delayed_until = 4 * SECOND + 4 * WAIT + phase);
+        world.network.jitter = jitter;
+        world.run(4 * WAIT + phase - 2).digitisers.iter_mut().for_each(|it| it.delayed_until = 0);
+        world.run(8 * SECOND - world.around.now);
+        assert_eq!(finish(world, &["Stream"]).stream.len(), 4 * 800);
+    }
+}
