@@ -31,6 +31,8 @@ pub(in crate::node) struct BlockIndex {
     pub held_bytes: u64,
     /// What that would be if no block were packed.
     unpacked_bytes: u64,
+    /// The disk that the blocks being written will take. Their journal entries make it more than their memory.
+    unsynced_disk_bytes: u64,
     pub out: VecDeque<Effect>,
 }
 
@@ -130,11 +132,16 @@ impl BlockIndex {
         self.latest(key).into_iter().chain(self.quarantine.under(key))
     }
 
+    /// The disk that blocks take, whether they are synced yet or not.
+    pub fn disk_bytes(&self) -> u64 {
+        self.held_bytes + self.unsynced_disk_bytes
+    }
+
     /// How much disk would be in use with this block. `None` if it needs no more, as it is here already or
     /// replaces an unreadable copy.
     pub fn bytes_with(&self, label: Label) -> Option<u64> {
         let mut known = self.all_under(label.key);
-        let total = self.held_bytes + self.writing_bytes as u64 + self.footprint.on_disk(label.len);
+        let total = self.disk_bytes() + self.footprint.on_disk(label.len);
         known.all(|old| label.supersedes(&old.label)).then_some(total)
     }
 
@@ -205,6 +212,7 @@ impl BlockIndex {
             None => self.out.push_back(Effect::Write(label, bytes.clone())),
         }
         self.writing_bytes += self.footprint.in_memory(bytes.len());
+        self.unsynced_disk_bytes += self.footprint.on_disk(bytes.len());
         let held = Held::new(Item { label, replicated: replicated.min(label.len) }, bytes.len());
         let write = Writing { held, bytes, owed: from.into_iter().collect(), awaits };
         self.writing.entry(label.key).or_default().push(write);
@@ -238,6 +246,7 @@ impl BlockIndex {
         }
         let write = write.expect("only what was being written is reported");
         self.writing_bytes -= self.footprint.in_memory(write.bytes.len());
+        self.unsynced_disk_bytes -= self.footprint.on_disk(write.bytes.len());
         if is_synced && self.keep(Held { arrived: roster, ..write.held }) {
             self.cache(label.key, write.bytes);
         }

@@ -154,6 +154,7 @@ fn front(view: &View, run: &ResolvedRun) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::model::block::Item;
     use crate::model::resolved_view::ResolvedView;
     use crate::model::view::RunId;
     use crate::{Incarnation, ViewVersion, fixture};
@@ -206,6 +207,21 @@ mod tests {
             disk.fill(1..100);
             assert!(disk.admits(block(0, Incarnation(1), 8)), "on {disk_bytes} bytes");
         }
+    }
+
+    #[test]
+    fn blocks_that_wait_for_a_sync_take_as_much_room_as_they_will_after_it() {
+        let footprint = Footprint { page_bytes: 4096, journal_bytes: 2048, index_bytes: 0 };
+        let (mut block_index, front) = (BlockIndex::new(footprint), block(0, Incarnation(1), 8));
+        let later = [1, 2, 3].map(|frame| block(frame, Incarnation(1), 8));
+        for label in later {
+            assert_eq!(block_index.put(Item { label, replicated: 0 }, vec![0; 8].into(), None), Ok(None));
+        }
+        for (label, is_synced) in later.into_iter().zip([true, true, false]) {
+            assert_eq!(block_index.bytes_with(front), Some(4 * 6144));
+            block_index.written(label, is_synced, ViewVersion(1));
+        }
+        assert_eq!(block_index.bytes_with(front), Some(3 * 6144));
     }
 
     #[test]
