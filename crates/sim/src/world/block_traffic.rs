@@ -1,7 +1,7 @@
 //! Counts the copies of input that are sent, by who sends them and how far.
 
 use retune_protocol::Message;
-use retune_protocol::block::Key;
+use retune_protocol::block::{Key, Refusal};
 
 use super::{Host, World};
 use crate::faults::{machine_of, machine_of_node};
@@ -12,17 +12,23 @@ pub struct BlockTraffic {
     /// Copies that sources sent to their own machines, and to others.
     pub at_home: u64,
     pub crossed: u64,
+    /// Those of either kind that carried the other copy's receipt.
+    pub with_receipt: u64,
     /// Copies that repair sent, and those of them that were stored on a source's behalf.
     pub repaired: u64,
     pub relayed: u64,
+    /// Copies, or offers of them, that were refused for want of room.
+    pub refused_for_room: u64,
 }
 
 impl BlockTraffic {
     pub(crate) fn add(&mut self, other: &BlockTraffic) {
         self.at_home += other.at_home;
         self.crossed += other.crossed;
+        self.with_receipt += other.with_receipt;
         self.repaired += other.repaired;
         self.relayed += other.relayed;
+        self.refused_for_room += other.refused_for_room;
     }
 
     /// How many of a block's two copies a source sent over the network, on average.
@@ -33,6 +39,9 @@ impl BlockTraffic {
 
 pub(super) fn count_block(world: &mut World, pid: Pid, to: Host, message: &Message) {
     world.tally.blocks.relayed += u64::from(matches!(message, Message::Relayed { .. }));
+    world.tally.blocks.refused_for_room +=
+        u64::from(matches!(message, Message::Refused { why: Refusal::NoRoom, .. }));
+    world.tally.blocks.with_receipt += u64::from(matches!(message, Message::Write { partner: Some(_), .. }));
     let Host::Node(node) = to else { return };
     match message {
         Message::Write { .. } if machine_of(world, pid) == Some(machine_of_node(world, node)) => {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use retune_compiler::Layout;
 use retune_sim::scenario::When;
 use retune_sim::{Fault, Return, Scenario, Target};
 
@@ -22,6 +23,12 @@ pub fn script(index: u64, nodes: usize, frames: u64, period_ms: u64, faults: &[(
     (workload.switches, workload.table_updates) = Default::default();
     let faults = faults.iter().map(|&(at, fault)| (When::After(ms(at)), fault));
     Scenario { faults: faults.collect(), is_calm: false, ..scenario }
+}
+
+/// A first plan that is drawn may leave a node out, and that node then gets no input.
+pub fn on_all_nodes(mut scenario: Scenario) -> Scenario {
+    scenario.programs[0].layouts = vec![Layout::Dealt];
+    scenario
 }
 
 fn crash(target: Target, disk: Return, milliseconds: u64) -> Fault {
@@ -53,6 +60,24 @@ fn the_first_seeds_do_not_revive_overruled_blocks_when_both_their_holders_return
     assert!(tally.overruled_freed > 2 * tally.seeds, "the nodes did not return with overruled blocks");
 }
 
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_block_that_came_with_a_receipt_is_no_second_copy_before_its_sync() {
+    // The source loses its credit and n1's grants are late, so the last blocks reach n1 with n0's receipts.
+    // The next source finds them there unsynced.
+    let faults = [
+        (725, Fault::CutLink(Target::Node(1), Target::Source(0), ms(500))),
+        (726, Fault::BreakConnections(Target::Source(0))),
+        (800, Fault::StuckDisk(1, ms(4000))),
+        (2500, Fault::RestartSource { feed: 0, contradicts: false, zombie: None }),
+    ];
+    let tally = holds(0..6, |index| {
+        let scenario = script(index, 2, 20, 50, &faults);
+        Scenario { trusts_sources: true, has_short_delays: true, ..scenario }
+    });
+    assert!(tally.blocks.with_receipt >= 5 * tally.seeds && !tally.longest_takeover.is_zero(), "{tally:?}");
+}
+
 /// Each of the first nodes in turn is paused for so long that its copies are restored elsewhere.
 fn pauses() -> Vec<(u64, Fault)> {
     let pause = |node| (2500 + 5000 * node as u64, Fault::Pause(Target::Node(node), ms(4800)));
@@ -77,6 +102,17 @@ fn the_first_seeds_free_no_copy_in_favour_of_one_that_has_rotted() {
     let faults: Vec<_> = rot.chain([pauses()[0], reader_away(14_000)]).collect();
     let tally = holds(0..12, |index| script(index, 4, 40, 50, &faults));
     assert!(tally.surplus_freed > 0 && tally.failed_reads.input > 0, "{tally:?}");
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn no_copy_is_freed_in_favour_of_a_rotten_one_that_is_slow_to_read() {
+    // n0 returns with third copies that have rotted. No read ends meanwhile, so it is asked to keep them before it knows.
+    let rot = std::iter::repeat_n((7000, Fault::FlipBits(0)), 20);
+    let faults: Vec<_> =
+        rot.chain([pauses()[0], (7000, Fault::StuckReads(0, ms(5000))), reader_away(14_000)]).collect();
+    let tally = holds(0..6, |index| on_all_nodes(script(index, 4, 40, 50, &faults)));
+    assert!(tally.releases_beside_rot > 5 * tally.seeds, "{tally:?}");
 }
 
 #[test]

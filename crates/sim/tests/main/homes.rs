@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use retune_sim::{Fault, Outage, Return, Scenario, Tally, Target};
 
+use crate::copies::on_all_nodes;
 use crate::holds;
 
 const NODES: usize = 6;
@@ -37,11 +38,19 @@ fn the_first_seeds_send_each_block_across_once_and_repair_leaves_it_there() {
 
 #[test]
 fn the_backlog_stays_where_it_is_when_a_source_moves() {
-    let Tally { blocks, longest_takeover, seeds, .. } =
-        run(&[BACKLOG, (4000, Fault::RestartSource { feed: 0, contradicts: false, zombie: None })]);
-    // Two thirds of the frames come before the move. A node that joined after the run began is no home.
-    assert!(!longest_takeover.is_zero() && blocks.at_home > seeds * FRAMES * 9 / 10, "{blocks:?}");
-    assert!(blocks.repaired * 50 < blocks.crossed, "{blocks:?}");
+    let faults = [BACKLOG, (4000, Fault::RestartSource { feed: 0, contradicts: false, zombie: None })];
+    for index in 0..8 {
+        let drawn = holds(index..index + 1, |index| script(index, &faults));
+        // A node that the operator has left out is no home. Such a seed runs again on all nodes.
+        let whole = match drawn.submitted_without_a_node {
+            0 => drawn.clone(),
+            _ => holds(index..index + 1, |index| on_all_nodes(script(index, &faults))),
+        };
+        assert!(whole.blocks.at_home >= FRAMES && whole.blocks.crossings() < 1.01, "{:?}", whole.blocks);
+        for Tally { blocks, longest_takeover, .. } in [drawn, whole] {
+            assert!(!longest_takeover.is_zero() && blocks.repaired == 0, "{blocks:?}");
+        }
+    }
 }
 
 #[test]

@@ -67,6 +67,18 @@ fn a_jury_that_can_spare_a_juror_is_kept() {
     }
 }
 
+/// Only a quorum is asked at first. `cargo xtask plant` runs this one.
+#[test]
+fn a_ballot_goes_to_the_other_jurors_if_one_that_was_asked_dies_in_silence() {
+    // One seed with each node in turn, so that those of the first quorum are among them.
+    let tally = holds(0..5, |node| {
+        let target = Target::Node(node as usize);
+        let death = Fault::Crash { target, has_power: false, disk: Return::Never, duration: ms(0) };
+        Scenario { neighbours: 1, ..crate::copies::script(0, 5, 40, 50, &[(1025, death)]) }
+    });
+    assert!(tally.disks_destroyed == 5 && tally.juries_renewed == 0, "{tally:?}");
+}
+
 /// Of the four nodes that are left, two share a host.
 #[test]
 fn a_jury_that_has_come_to_depend_on_one_host_is_renewed_once() {

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target};
+use retune_sim::{Fault, Promise, Return, Scenario, Target, open_bug};
 use retune_stages::random::LONG_MEMORY_SEEDS;
 
-use crate::holds;
+use crate::{breaks_only, holds};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -30,11 +30,13 @@ fn on_the_smallest_disks(seed: u64, frames: u64) -> Scenario {
     }
 }
 
+fn loss_of(node: usize) -> Fault {
+    Fault::Crash { target: Target::Node(node), has_power: true, disk: Return::Never, duration: ms(0) }
+}
+
 fn with_a_node_lost(seed: u64, frames: u64) -> Scenario {
     let mut scenario = on_the_smallest_disks(seed, frames);
-    let loss =
-        Fault::Crash { target: Target::Node(0), has_power: true, disk: Return::Never, duration: ms(0) };
-    scenario.faults.push((When::After(ms(seed % 5 * 1000)), loss));
+    scenario.faults.push((When::After(ms(seed % 5 * 1000)), loss_of(0)));
     scenario
 }
 
@@ -50,6 +52,43 @@ fn the_smallest_disks_still_do_when_a_node_is_lost_for_good() {
         let tally = holds(first..first + 36, |seed| with_a_node_lost(seed, frames));
         assert!(tally.disks_destroyed > tally.seeds / 2);
     }
+}
+
+/// The limit is set for ten nodes, of which two remain. These faults follow, each so many milliseconds in.
+fn with_eight_nodes_lost(seed: u64, faults: &[(u64, Fault)]) -> Scenario {
+    let mut scenario = on_the_smallest_disks(0, 50);
+    scenario.programs[0].period = ms(50);
+    scenario.programs[0].switches.clear();
+    let faults = (0..8).map(|node| (0, loss_of(node))).chain(faults.iter().copied());
+    let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).collect();
+    Scenario { seed, nodes: 10, faults, trusts_sources: true, has_short_delays: true, ..scenario }
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn blocks_that_wait_for_a_sync_leave_room_for_a_source_that_lags() {
+    // Both sources pause until the loss is known. Then one sends more than a disk holds, while no disk syncs.
+    let faults = [
+        (300, Fault::Pause(Target::Source(0), ms(9000))),
+        (300, Fault::Pause(Target::Source(1), ms(14_000))),
+        (9200, Fault::StuckDisk(8, ms(3000))),
+        (9200, Fault::StuckDisk(9, ms(3000))),
+    ];
+    let tally = holds(0..4, |seed| with_eight_nodes_lost(seed, &faults));
+    assert!(tally.disks_destroyed == 8 * tally.seeds && tally.blocks.refused_for_room > 0, "{tally:?}");
+}
+
+#[test]
+fn blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags() {
+    let faults = [
+        (300, Fault::Pause(Target::Source(1), ms(5000))),
+        (300, Fault::StuckDisk(8, ms(3000))),
+        (300, Fault::StuckDisk(9, ms(3000))),
+    ];
+    let new_nodes = [(20_000, Fault::AddNode); 2];
+    holds(0..1, |seed| with_eight_nodes_lost(seed, &[&faults[..], &new_nodes].concat()));
+    let sweep = breaks_only(Promise::Progress, 0..2, |seed| with_eight_nodes_lost(seed, &faults));
+    open_bug("C66", || assert!(sweep.failures.is_empty()));
 }
 
 fn with_restarts(mut scenario: Scenario, rounds: u64, every: u64) -> Scenario {
