@@ -1,5 +1,6 @@
 //! `cargo xtask plant`: shows that the checks of the simulators can fail.
 
+mod blocks;
 mod gateway;
 mod trailing;
 
@@ -19,9 +20,14 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 3] = [
+const SUBJECTS: [Subject; 8] = [
     gateway::SUBJECT,
     trailing::SUBJECT,
+    blocks::ROOM,
+    blocks::ROT,
+    blocks::RELAY,
+    blocks::RECEIPT,
+    blocks::JURY,
     Subject {
         name: "protocol",
         source: "crates/protocol/src",
@@ -91,13 +97,6 @@ Bug {
             if matches!(label.key, Key::Input { frame, .. } if cx.agent.resolved.runners(frame).get(2) == cx.agent.me.as_ref()) {
                 self.block_index.free(label);
             }",
-    },
-    Bug {
-        name: "vouch for a copy without reading it",
-        breaks: "TwoCopies",
-        file: "node/storage/excess_replicas.rs",
-        sound: "is_read: false,",
-        broken: "is_read: true,",
     },
     Bug {
         name: "overrule no block",
@@ -216,6 +215,14 @@ Bug {
     },
 ];
 
+impl Subject {
+    /// With no names, all of them.
+    fn bugs_named(&self, names: &[String]) -> Vec<&Bug> {
+        let is_named = |bug: &&Bug| names.iter().any(|name| name == self.name || bug.name.contains(name));
+        self.bugs.iter().filter(|bug| names.is_empty() || is_named(bug)).collect()
+    }
+}
+
 impl Bug {
     fn plant(&self, text: &str) -> Result<String> {
         let (name, file) = (self.name, self.file);
@@ -228,23 +235,36 @@ impl Bug {
 }
 
 /// Works in `scratch`, so that no broken file or binary is ever mistaken for a sound one.
-pub fn run(sh: &Shell, scratch: &Path, only: Option<&str>) -> Result<()> {
+pub fn run(sh: &Shell, scratch: &Path, only: &[String]) -> Result<()> {
+    for name in only {
+        let is_known = SUBJECTS.iter().any(|it| !it.bugs_named(std::slice::from_ref(name)).is_empty());
+        ensure!(is_known, "no part or bug is named `{name}`; they are listed in xtask/src/plant.rs");
+    }
     sh.remove_path(scratch.join("source"))?;
     let copy = sh.create_dir(scratch.join("source"))?;
     cmd!(sh, "cp -r Cargo.toml Cargo.lock bench crates programs python scenarios xtask {copy}")
         .quiet()
         .run()?;
     let (_inside, _target) = (sh.push_dir(&copy), sh.push_env("CARGO_TARGET_DIR", scratch));
-    SUBJECTS.iter().filter(|it| only.is_none_or(|name| name == it.name)).try_for_each(|it| plant_each(sh, it))
+    let mut missed = Vec::new();
+    for subject in &SUBJECTS {
+        let bugs = subject.bugs_named(only);
+        if !bugs.is_empty() {
+            missed.extend(plant_each(sh, subject, &bugs)?);
+        }
+    }
+    ensure!(missed.is_empty(), "the simulator missed {missed:?}");
+    Ok(())
 }
 
-fn plant_each(sh: &Shell, subject: &Subject) -> Result<()> {
+/// Returns the names of the bugs that were missed.
+fn plant_each(sh: &Shell, subject: &Subject, bugs: &[&Bug]) -> Result<Vec<&'static str>> {
     let failures = failing_seeds(sh, subject)?;
     ensure!(failures.is_empty(), "seeds fail with no bug planted: {failures:#?}");
     println!("no bug: every seed passes");
 
     let mut missed = Vec::new();
-    for bug in subject.bugs {
+    for bug in bugs {
         let path = Path::new(subject.source).join(bug.file);
         let sound = sh.read_file(&path)?;
         sh.write_file(&path, bug.plant(&sound)?)?;
@@ -264,8 +284,7 @@ fn plant_each(sh: &Shell, subject: &Subject) -> Result<()> {
         caught.first().inspect(|first| println!("    {first:.140}"));
         missed.extend(caught.is_empty().then_some(bug.name));
     }
-    ensure!(missed.is_empty(), "the simulator missed {missed:?}");
-    Ok(())
+    Ok(missed)
 }
 
 fn failing_seeds(sh: &Shell, subject: &Subject) -> Result<Vec<String>> {
@@ -274,7 +293,9 @@ fn failing_seeds(sh: &Shell, subject: &Subject) -> Result<Vec<String>> {
     let output = test.quiet().ignore_status().output()?;
     let report = String::from_utf8_lossy(&output.stdout);
     ensure!(report.contains(summary), "{}", String::from_utf8_lossy(&output.stderr));
-    Ok(report.lines().filter(|line| line.starts_with("seed ")).map(String::from).collect())
+    // The test harness prints a dot for each test that passes, and no line break.
+    let lines = report.lines().map(|line| line.trim_start_matches('.'));
+    Ok(lines.filter(|line| line.starts_with("seed ")).map(String::from).collect())
 }
 
 #[test]

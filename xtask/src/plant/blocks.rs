@@ -1,0 +1,84 @@
+//! Bugs in how blocks are stored. The drawn seeds meet them only by luck, so each has a test that stages its case.
+
+use super::{Bug, Subject};
+
+const fn staged_by(test: &'static str, bugs: &'static [Bug]) -> Subject {
+    Subject {
+        name: "blocks",
+        source: "crates/protocol/src",
+        package: "retune-sim",
+        test,
+        summary: "outputs checked",
+        bugs,
+    }
+}
+
+pub(super) const ROOM: Subject = staged_by(
+    "blocks_that_wait_for_a_sync_leave_room",
+    &[
+        Bug {
+            name: "count a block's journal entry only once it is synced",
+            breaks: "Progress",
+            file: "node/storage/block_index.rs",
+            sound: "self.held_bytes + self.unsynced_disk_bytes",
+            broken: "self.held_bytes + self.writing_bytes as u64",
+        },
+        Bug {
+            name: "keep offers out of the disk's reserve, but not blocks that come on credit or on a grant",
+            breaks: "Progress",
+            file: "node/storage/ingress.rs",
+            sound: "if !self.disk_reserve.admits(",
+            broken: "if body_len == 0 && !self.disk_reserve.admits(",
+        },
+    ],
+);
+
+pub(super) const ROT: Subject = staged_by(
+    "a_rotten_one_that_is_slow_to_read",
+    &[Bug {
+        name: "vouch for a copy without reading it",
+        breaks: "TwoCopies",
+        file: "node/storage/excess_replicas.rs",
+        sound: "is_read: false,",
+        broken: "is_read: true,",
+    }],
+);
+
+pub(super) const RELAY: Subject = staged_by(
+    "has_lost_its_home_and_has_slow_links",
+    &[Bug {
+        name: "give the receipt for a relayed copy as soon as it is queued",
+        breaks: "TwoCopies",
+        file: "node/storage/mod.rs",
+        sound: "self.relay(cx, link, label, secret, to),",
+        broken: "{
+            self.relay(cx, link, label, secret, to);
+            if let Some(mut receipt) = cx.receipt() {
+                (receipt.holder.node, receipt.holder.since) = (to, cx.agent.view().roster[to].since);
+                cx.agent.send(link, Message::Relayed { label, receipt: self.receipt_key.sign(label, receipt) });
+            }
+        }",
+    }],
+);
+
+pub(super) const RECEIPT: Subject = staged_by(
+    "no_second_copy_before_its_sync",
+    &[Bug {
+        name: "count a receipt that rides on a block before that block is synced",
+        breaks: "TwoCopies",
+        file: "node/storage/writers.rs",
+        sound: "match self.block_index.held.get(&label.key).is_some_and(|held| held.item.label == label) {",
+        broken: "match is_taken {",
+    }],
+);
+
+pub(super) const JURY: Subject = staged_by(
+    "a_ballot_goes_to_the_other_jurors",
+    &[Bug {
+        name: "ask only the jurors of the first round again",
+        breaks: "Progress",
+        file: "client/source/ballots.rs",
+        sound: "HEDGE_DELAY => jury.jurors().collect(),",
+        broken: "HEDGE_DELAY => ballot.next_ask.iter().map(|&(juror, _)| juror).collect(),",
+    }],
+);
