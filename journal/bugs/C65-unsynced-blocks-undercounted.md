@@ -39,3 +39,4 @@ One counter.
 
 Homes and credit were suspected first, since both were new. They only change the order in which blocks arrive.
 The first staging still stalled with the fix. It had met [C66](C66-lagging-source-after-many-losses.md), and is now that bug's test.
+The second passed without the fix. On the least disks, too few of one source's blocks wait at once, so the test has disks three times that size.

@@ -74,7 +74,12 @@ fn blocks_that_wait_for_a_sync_leave_room_for_a_source_that_lags() {
         (9200, Fault::StuckDisk(8, ms(3000))),
         (9200, Fault::StuckDisk(9, ms(3000))),
     ];
-    let tally = holds(0..4, |seed| with_eight_nodes_lost(seed, &faults));
+    let tally = holds(0..4, |seed| {
+        let mut scenario = with_eight_nodes_lost(seed, &faults);
+        scenario.programs[0].lengthen(80, ms(50));
+        // The journal entries of so many blocks take more than the whole reserve.
+        Scenario { disk_bytes: 3 * scenario.disk_bytes, ..scenario }
+    });
     assert!(tally.disks_destroyed == 8 * tally.seeds && tally.blocks.refused_for_room > 0, "{tally:?}");
 }
 
