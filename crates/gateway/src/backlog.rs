@@ -130,6 +130,9 @@ impl Backlog {
             runs.insert(span.range());
             runs.keep_last(MAX_RUNS);
         }
+        if is_second && stamp.is_behind {
+            lane.lags_from = Some(stamp.arrival);
+        }
         lane.note(stamp.arrival, is_second);
     }
 

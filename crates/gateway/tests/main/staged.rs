@@ -498,3 +498,14 @@ fn a_delay_of_the_whole_array_costs_nothing_although_it_ends_out_of_order() {
         assert_eq!(finish(world, &["Stream"]).stream.len(), 4 * 800);
     }
 }
+
+#[test]
+fn a_clock_that_repeats_timestamps_while_the_others_are_silent_is_not_taken_for_a_stall() {
+    let mut world = four_antennas(false);
+    world.silence(1..4, 4 * SECOND);
+    world.run(SECOND).digitisers[0].error = -8 * HEAP;
+    world.run(4 * SECOND);
+    let (oracle, taken) = (world.finish(), 7 * SECOND);
+    assert_eq!(oracle.fate(&Samples { antenna: 0, label: taken - 8 * HEAP, taken }), "Behind");
+    assert_eq!(oracle.believed_wrongly(), []);
+}
