@@ -16,6 +16,8 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import absences  # noqa: F401 (it adds its scenes)
+import homes  # noqa: F401 (it adds its scenes)
 import record
 import restarts  # noqa: F401 (it adds its scenes)
 import spoil

@@ -5,6 +5,7 @@ import random
 import sys
 import threading
 import time
+import zlib
 from pathlib import Path
 
 import model
@@ -28,9 +29,11 @@ def patiently(opening):
 def source(index):
     """Sends what is due. It cannot repeat an earlier life's bytes, so it fills the gap before any strays and opens anew."""
     width = settings["lanes"] // 2
+    lanes = range(index * width, (index + 1) * width)
+    host = (folder / f"{name}.host").read_text() if settings["homes"] else None
     while True:
         began = time.monotonic()
-        opened = patiently(lambda cluster: cluster.source("x", range(index * width, (index + 1) * width)))
+        opened = patiently(lambda cluster: cluster.source("x", lanes, host=host))
         life, stray = (
             time.monotonic_ns() // 10**5 % 2**31 + 1,
             min([each.start for each in opened.strays], default=2**62),
@@ -64,7 +67,7 @@ def note_acknowledgements(opened, index, life, known=0):
 
 def reader(output):
     """`who` and `loop` resume at their own index, and the others at their subscription's. `casual` is best-effort."""
-    slot, per_token = name if name in record.BOARD else "guest", 1 if output == "who" else model.OVER
+    slot, per_token = name if name in record.BOARD else "guest", 1 if output in model.UNSUMMED else model.OVER
     start = int(board[slot]) // per_token if name in ("who", "loop") else None
     lanes = {"lane": range(5, 21)} if name == "loop" and settings["sliced"] else {}
     opened = patiently(
@@ -82,6 +85,8 @@ def reader(output):
         first, rows = opened.position - len(tokens), np.arange(len(tokens))
         if output == "who":  # Only the rows at which a sender changes are kept.
             rows = np.flatnonzero(np.r_[True, (tokens[1:] != tokens[:-1]).any(1)])
+        if output == "wide":  # It is judged by its checksum. The start of each frame shows where it is cached.
+            rows = np.s_[-first % model.FRAME :: model.FRAME]
         part = slice(5, 21) if lanes else slice(None)
         log(
             "got",
@@ -90,6 +95,7 @@ def reader(output):
             end=opened.position,
             rows=rows,
             data=tokens[rows],
+            crc=zlib.crc32(tokens),
             part=part,
             missed=opened.missed[told:],
         )

@@ -23,8 +23,9 @@ class Judge:
             defaultdict(list),
         )
         over = next((event.time for event in events if event.kind == "over"), np.inf)
+        anew = next((event.time for event in events if event.kind == "anew"), 0)
         for event in events:
-            if event.time < over or event.kind == "expected":
+            if anew < event.time < over or event.kind in ("settings", "expected", "peak", "exit"):
                 self.events[event.verb if event.kind == "order" else event.kind].append(event)
         self.settings, self.faults = self.events["settings"][0], self.events["fault"]
         started = next(e.time for e in self.events["submit"] if e.ok)
@@ -35,6 +36,7 @@ class Judge:
         self.under_faults = [5, 9] * bool(self.faults) + [8] * any(fault.aimed for fault in self.faults)
         self.under_faults += [10] * any(fault.fault == "lost_disk" for fault in self.faults)
         self.under_faults += [21] * any(fault.fault == "flipped_bits" for fault in self.faults)
+        self.under_faults += [promise for e in self.events["at stake"] for promise in e.promises]
         for e in self.events["expected"]:
             self.rule(e.promises, e.holds, f"expected that {e.what} (waiting for: {e.waiting})", e)
         for check in self.checks():
@@ -44,6 +46,7 @@ class Judge:
             "faults in switches": sum(fault.aimed for fault in self.faults),
         }
         self.counts |= {verb: sum(e.ok for e in self.events[verb]) for verb in ("switch", "set", "add")}
+        self.counts |= {e.what: e.count for e in self.events["counted"]}
         for verb in "switch", "add":
             self.counts[f"{verb} refused"] = sum(not (e.ok or e.unknown) for e in self.events[verb])
 
@@ -154,7 +157,8 @@ class Judge:
         return dict(listed) if lists else {0: 0} | returned
 
     def bits(self):
-        expected = model.outputs(owners := self.content(), self.tables(), **vars(self.settings))
+        expected = model.outputs(owners := self.content(), versions := self.tables(), **vars(self.settings))
+        self.wide(model.keyer(owners, versions, **vars(self.settings)), len(owners))
         self.files(owners, expected["plain"])
         self.bases = {"plain": 0, "loop": 0}  # The host's sum with which each stream begins.
         for e in self.events["add"]:
@@ -175,7 +179,7 @@ class Judge:
             elif not e.unknown:
                 self.rule([53], name not in self.until, f"{name} was added after: {e.said}", e)
         for e in self.events["got"]:
-            if e.output != "who":
+            if e.output not in model.UNSUMMED:
                 right = expected[e.output][e.first : e.end, e.part]
                 wrong = e.first + np.flatnonzero((e.data[: len(right)] != right).any(1))
                 promises = (
@@ -197,6 +201,13 @@ class Judge:
                     e,
                 )
                 self.counts["tokens compared"] = self.counts.get("tokens compared", 0) + len(right)
+
+    def wide(self, keyed, known):
+        for e in self.events["got"]:
+            if e.output == "wide" and e.end <= known:
+                is_exact = zlib.crc32(keyed(e.first, e.end)) == e.crc
+                self.rule([2, 30, *self.under_faults], is_exact, f"{e.name} got wrong tokens from {e.first}", e)
+                self.counts["wide tokens"] = self.counts.get("wide tokens", 0) + e.end - e.first
 
     def files(self, owners, plain):
         for e in self.events["dumped"]:
@@ -258,7 +269,7 @@ class Judge:
             else:
                 until = self.until.get(e.output)
                 end = length if until is None else min(length, until)
-                due = end if e.output == "who" else max(end // OVER - self.bases[e.output], 0)
+                due = end if e.output in model.UNSUMMED else max(end // OVER - self.bases[e.output], 0)
                 holds = (
                     at[e.name] == due or until is not None and self.faults and at[e.name] > due
                 )  # See K28.

@@ -45,7 +45,7 @@ def has_failed(process, seconds):
 
 
 class Machine:
-    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, credentials, hosts, power, **_):
+    def __init__(self, folder, log, nodes, etcd, memory, disk, clocks, credentials, hosts, power, racks, **_):
         self.allowances, self.clocks = (
             defaultdict(lambda: {"memory": memory << 20, "disk": disk << 20}),
             clocks,
@@ -55,6 +55,8 @@ class Machine:
         self.lock = threading.RLock()
         self.nodes = [f"node{index}" for index in range(nodes)]
         self.hosts = {name: f"host{index % (hosts or nodes)}" for index, name in enumerate(self.nodes)}
+        # Nodes of one host are a rack if each has an address of its own, and otherwise one machine.
+        self.lodgers = {} if racks else {it: self.nodes[at % hosts] for at, it in enumerate(self.nodes)}
         self.members = [f"etcd{index}" for index in range(3 * etcd)]
         self.controllers = [f"controller{index}" for index in range(3 if etcd else 1)]
         shell(f"mkdir {self.data} && mount -t tmpfs none {self.data} && ip link set lo up mtu 9000")
@@ -118,7 +120,7 @@ class Machine:
         return self.ids.setdefault(name, 10 + len(self.ids))
 
     def address(self, name):
-        return f"127.0.1.{self.id(name)}"
+        return f"127.0.1.{self.id(self.lodgers.get(name, name))}"
 
     def restart_with(self, name, **allowances):
         """Kills a node, and at once starts it with other bytes of memory or disk."""
@@ -130,12 +132,13 @@ class Machine:
 
     def start_node(self, name):
         allowances = " ".join(f"--{what} {size}" for what, size in self.allowances[name].items())
+        port = 7500 + self.id(name) if self.lodgers else 7401
         self.start(
             name,
             [
                 *self.retune,
                 *f"node --name {name} --host {self.hosts.get(name, name)} --dir {self.data / name} "
-                f"--cores 1 --listen {self.address(name)}:7401 {allowances}".split(),
+                f"--cores 1 --listen {self.address(name)}:{port} {allowances}".split(),
             ],
         )
 
@@ -296,6 +299,20 @@ class Machine:
             self.start(names[0])
         yield
         send(victims, signal.SIGCONT)
+
+    def stuttering(self, names):
+        """They run for a tenth of the time."""
+
+        def stutter():
+            while not healed.wait(0.05):
+                for _ in self.paused(names):
+                    healed.wait(0.45)
+
+        healed, thread = threading.Event(), threading.Thread(target=stutter, daemon=True)
+        thread.start()
+        yield
+        healed.set()
+        thread.join()
 
     def bad_disk(self, names, how):
         flag = self.data / f"{names[0]}.{how}"

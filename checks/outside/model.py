@@ -3,6 +3,7 @@
 import numpy as np
 
 FRAME, OVER, DELAY = 4096, 100, 9001
+UNSUMMED = ("who", "wide")
 
 # `turns` sets the cost of a token. The model does all the turns in one step.
 STAGE = """from retune.language import Read, Table, Write, stage, u32
@@ -21,7 +22,7 @@ GUESTS = {
 }
 
 
-def write_programs(folder, lanes, turns, state, **_):
+def write_programs(folder, lanes, turns, state, readers, trails, **_):
     """Two sources feed half of the lanes each. `who` repeats the first lane of each half, which names its sender."""
     token, wrap = f'"u32[lane={lanes}]"', 'overflow = "wrap"'
     stages = [
@@ -34,6 +35,7 @@ def write_programs(folder, lanes, turns, state, **_):
         f'loop = {{ kind = "sum", from = "mix", over = {OVER}, {wrap} }}',
     ]
     outputs = [f'{name} = "{name}"' for name in ["who", "plain"] + state * ["loop"]]
+    outputs += ['wide = "keyed"'] * ("wide" in [*readers.split(","), trails])
     lines = [
         f"frame = {FRAME}",
         "[inputs]",
@@ -69,21 +71,34 @@ def key(version, lanes):
     return np.arange(lanes, dtype=np.uint32) * np.uint32(2 * version) + np.uint32(2 * version + 1)
 
 
-def outputs(owners, versions, lanes, turns, **_):
-    """`owners[position, source]` is the life that sent a token, and `versions` maps positions to versions of the key."""
+def keyer(owners, versions, lanes, turns, **_):
+    """A function that gives a stretch of the stream `keyed`.
+
+    `owners[position, source]` is the life that sent a token, and `versions` maps positions to versions of the key.
+    """
     factor, offset = 1, 0
     for _ in range(turns):
         factor, offset = factor * 69069 % 2**32, (offset * 69069 + 1) % 2**32
     starts = np.array(sorted(versions))
     keys = np.array([key(versions[start], lanes) for start in starts]) * np.uint32(factor)
+
+    def keyed(first, end):
+        tokens = np.hstack([samples(first, owners[first:end, source], lanes // 2) for source in (0, 1)])
+        tokens *= keys[np.searchsorted(starts, np.arange(first, end), "right") - 1]
+        tokens += np.uint32(offset)
+        return tokens
+
+    return keyed
+
+
+def outputs(owners, versions, lanes, turns, **_):
+    keyed = keyer(owners, versions, lanes, turns)
     length, step = len(owners) // OVER * OVER, DELAY // OVER * OVER
     plain, loop = np.zeros((2, length // OVER, lanes), np.uint32)
     back = np.zeros((DELAY, lanes), np.uint32)
     for first in range(0, length, step):
         end = min(first + step, length)
-        tokens = np.hstack([samples(first, owners[first:end, source], lanes // 2) for source in (0, 1)])
-        tokens *= keys[np.searchsorted(starts, np.arange(first, end), "right") - 1]
-        tokens += np.uint32(offset)
+        tokens = keyed(first, end)
         plain[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)
         tokens += back[: end - first]
         loop[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)

@@ -23,7 +23,7 @@ sys.path.append(str(ROOT / "tests/kit"))
 from array_site import SMALL  # noqa: E402
 from digitisers import digitisers_for  # noqa: E402
 
-CHAIN_SCENES = ("rack", "rack_feed", "salvage")
+CHAIN_SCENES = ("rack", "rack_feed", "salvage", "home_gateway")
 LIVE = ROOT / "programs/live.toml"
 DELAY_SECONDS = 3
 CHAIN = {
@@ -75,10 +75,13 @@ class ChainTrial(ArrayTrial):
         self.log("stored", sent=end, samples=self.dump("antennas"), flags=self.dump("arrived"), mended=mended)
 
 
+def host_of(t: Trial, node: str) -> list[str]:
+    """All the nodes of its host."""
+    return [name for name in t.nodes if t.machine.hosts[name] == t.machine.hosts[node]]
+
+
 def draw_host(t: Trial) -> list[str]:
-    """The nodes of one host."""
-    host = t.machine.hosts[t.dice.choice(t.nodes)]
-    return [name for name in t.nodes if t.machine.hosts[name] == host]
+    return host_of(t, t.dice.choice(t.nodes))
 
 
 @scene(**CHAIN | {"right": "cluster"}, with_leader=[False, True])
@@ -88,7 +91,9 @@ def rack(t: ChainTrial) -> None:
     actives, standbys = zip(*(sorted(pair, key=t.is_active, reverse=True) for pair in PAIRS), strict=True)
     assert not any(map(t.is_active, standbys)), "a pair has no standby"
     control = [t.leader(), t.dice.choice(t.members)] if t.settings.with_leader else []
-    t.for_good("killed", [*draw_host(t), *actives, *control])
+    assert not t.settings.homes or actives == ("gateway0", "gateway2"), "a standby took over unasked"
+    nodes = host_of(t, t.nodes[0]) if t.settings.homes else draw_host(t)
+    t.for_good("killed", [*nodes, *actives, *control])
     have_taken_over = eventually(lambda: all(map(t.is_active, standbys)), 30)
     if not t.expect([37, 81, 108, 109], have_taken_over, "the standbys take over within 30 s"):
         return
@@ -186,10 +191,12 @@ class ChainJudge(ArrayJudge):
             self.counts["tokens compared"] = self.counts.get("tokens compared", 0) + position
 
     def delays(self) -> None:
-        """These are measured and not judged, since no time is promised for the loss of a host."""
+        """Only a takeover under a live leader has a promised time. The rest is measured and not judged."""
         for e in self.events["taken over"]:
             killed = self.faults[0].time
             self.counts["worst takeover, ms"] = int(1000 * (e.time - killed))
+            if not self.settings.with_leader:
+                self.rule([117], e.time - killed <= 1, f"the takeover took {e.time - killed:.2f} s", e)
             times = np.array([got.time for got in self.events["got"] if got.name == "beams"])
             self.counts["worst gap, ms"] = int(1000 * np.diff(times)[times[1:] > killed].max(initial=0))
 

@@ -26,6 +26,7 @@ BOARD = [
 ]
 BOARD += ["samples", "flags", "gateway0", "gateway1", "gateway2", "gateway3"]  # See gateways.py.
 BOARD += ["beams", "real", "delayed"]  # See racks.py.
+BOARD += ["wide"]  # See absences.py.
 
 
 def open_board(folder):

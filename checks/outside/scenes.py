@@ -42,6 +42,8 @@ def draw(name, seed):
         "power": False,
         "trails": "plain",
         "trail": 6,
+        "homes": 0,
+        "racks": True,
     }
     dice = random.Random(seed)
     return {

@@ -62,13 +62,27 @@ class Trial:
         assert eventually(lambda: self.latest and len(self.latest["nodes"]) == len(self.nodes), 30), (
             "the cluster did not start"
         )
+        self.homes = {}
+        for index in range(2 * bool(self.settings.homes)):
+            self.move(f"source{index}", self.nodes[index % self.settings.homes])
         self.begin()
+
+    def host_beside(self, node):
+        """What the manual has a source give as its host. In a rack that is the node's address."""
+        is_in_rack = self.settings.racks and 0 < self.settings.hosts < len(self.nodes)
+        return self.machine.address(node) if is_in_rack else self.machine.hosts[node]
+
+    def move(self, source, node):
+        """The source's next life is on that node's machine, or on one with no node."""
+        self.homes[source] = node
+        (draft := self.folder / "host").write_text(self.host_beside(node) if node else "elsewhere")
+        draft.replace(self.folder / f"{source}.host")
 
     def begin(self):
         """Submits the program, on the disks that a refusal names if need be, and starts its clients."""
         folder, settings = self.folder, vars(self.settings)
         model.write_programs(folder, **settings)
-        outputs = {"who": "who", "plain": "plain", "loop": "loop", "casual": "plain"}
+        outputs = {"who": "who", "plain": "plain", "loop": "loop", "casual": "plain", "wide": "wide"}
         outputs["trailing"] = settings["trails"]
         self.readers = [
             name for name in settings["readers"].split(",") if name != "loop" or settings["state"]
