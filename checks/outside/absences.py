@@ -6,7 +6,8 @@ import model
 import numpy as np
 import record
 from homes import acked_frames, takes_input
-from scenes import scene
+from restarts import STORMY
+from scenes import scene, storm
 from trial import NEVER, Trial, eventually
 
 # The reader `trailing` keeps up here, except while a scene holds it back.
@@ -95,6 +96,13 @@ def rotten(t: Trial) -> None:
     t.log("counted", what="cached values damaged", count=damaged)
     t.expect([120], damaged, "missed output is found on the disks")
     t.finish([28, 121])
+
+
+@scene(**AWAY | STORMY | {"trail": [4, 8], "memory": [128, 256]}, chains=[False, True], fill_after=[0, 0, 2])
+def away_storm(t: Trial) -> None:
+    """A storm with guests, in which a reader always trails by seconds."""
+    t.log("at stake", promises=[121])
+    storm(t)
 
 
 @scene(**AWAY | {"disk": 128, "nodes": 4, "trails": "wide", "rate": 20})

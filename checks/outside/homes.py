@@ -106,6 +106,28 @@ def bad_home(t: Trial) -> None:
     t.finish([12, 113])
 
 
+@scene(**HOMES, nodes=[4, 5, 6], lanes=32, rate=10)
+def relay(t: Trial) -> None:
+    """The home dies, and the source's link cannot carry two copies. The nodes that pass them on fail in turn."""
+    t.for_good("killed", [begin_at_home(t, 113, 114)])
+    kilobytes_a_second = t.settings.rate * model.FRAME * t.settings.lanes * 2 // 1000
+    with t.fault("slow", ["source0"], t.nodes, kilobytes_a_second * 3 // 2), t.fault("killed", t.readers):
+        time.sleep(25)
+        lag = (t.board["due"] / model.FRAME - acked_frames(t)) / t.settings.rate
+        t.log("counted", what="worst lag of a relayed source, ms", count=int(1000 * lag))
+        t.expect([113], lag < 2, f"input is acknowledged within 2 s; it takes {lag:.1f} s")
+        for _ in range(5):
+            if not t.expect([17], eventually(t.is_all_clear, 40), "repair ends within 40 s"):
+                break
+            worker, other = t.dice.sample(t.nodes[1:], 2)
+            with t.fault(*t.dice.choice([("cut", [worker], [other]), ("bad_disk", [other], "hung")])):
+                time.sleep(t.dice.uniform(0.3, 1))
+                with t.fault("lost_disk", [worker]), t.fault("killed", t.sources[: t.dice.randrange(2)]):
+                    time.sleep(0.2)
+            time.sleep(4)
+    t.finish([11, 113, 114])
+
+
 @scene(**HOMES | {"homes": 1}, nodes=7, disk=96, lanes=32, rate=40)
 def full_home(t: Trial) -> None:
     """Both sources share a home, and nobody reads until the store is full. The home is lost, and then another."""
