@@ -10,6 +10,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [A47](A47-freed-input-and-a-store-gone-back.md) | Freed input gets a second content if the control store goes back by under 5 s |  | [test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back](../../tests/storage/test_rolled_back.py) | No fix was tried |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
@@ -165,7 +166,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C43](C43-starved-loop-beyond-memory.md) | Compiling a loop took a node to one and a half times its memory | 24d8d0ba | [test_a_long_sum_over_few_lanes_is_compiled_within_the_memory](../../tests/memory/test_compiling_memory.py) | A long period over few lanes runs as several loops; not timed |
 | [C44](C44-jury-lost-to-one-fault.md) | One fault could make a source with only the right to feed wait until a node returned | e8f5f8f5 | [a_source_goes_on_while_the_leader_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | More renewals, of about 0.1 s each; format |
 | [C45](C45-forgotten-renewal.md) | A running source failed if the ledger had forgotten its renewal | e8f5f8f5 | [a_source_goes_on_although_the_request_log_has_forgotten_its_requests](../../crates/protocol/src/client/source/renewal.rs) | None |
-| [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/storage/repair.rs) | Repair may be slower on small nodes; not timed |
+| [C47](C47-copies-on-a-slow-link.md) | Repair's copies on a slow link took a node beyond its memory | 037ce824 | [copies_that_a_node_grants_but_does_not_read_take_little_memory_and_hold_up_no_others](../../crates/protocol/src/node/storage/copying.rs) | Repair may be slower on small nodes; not timed |
 | [C48](C48-memory-of-compiling.md) | Compiling took a node to several times its memory | 3528da98 | [test_a_node_that_starts_with_many_slices_to_compile_stays_within_its_memory](../../tests/memory/test_compiling_memory.py) | A very large stage may be refused on a small node, and threads take turns to compile |
 | [C49](C49-renewal-refused-after-a-write-off.md) | A running source with only the right to feed fails after `forget --accept-loss` | aff5a211 | [test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_away](../../tests/ingest/test_juries.py) | Such a source waits where it raised an error |
 | [C50](C50-sparse-input-fed-first.md) | A sparse input could not be fed ahead of the others | 76cbdae7 | [test_a_sparse_input_can_be_fed_before_the_other](../../tests/ingest/test_sparse_inputs.py) | Frames before an early sparse token go by the ring, so a slow node is not passed over |

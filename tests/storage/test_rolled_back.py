@@ -5,9 +5,10 @@ import signal
 from pathlib import Path
 
 import numpy as np
+import pytest
 import retune
-from durability_kit import kill, restart, start
-from testbed import eventually, noise, require
+from durability_kit import blocks, kill, restart, start
+from testbed import Call, Reader, eventually, noise, require
 
 FRAME, LANES = 1024, 4
 PROGRAM = """frame = 1024
@@ -41,6 +42,44 @@ def test_a_store_that_has_gone_back_by_a_moment_is_refused(bed):
     restart(bed, "controller", *bed.names)
     logs = [bed.folder / f"{name}.log" for name in bed.names]
     assert eventually(lambda: all("rolled back" in log.read_text() for log in logs), 20)
+
+
+@pytest.mark.open_bug("A47", timing=True)
+def test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back(bed):
+    """Only the marks move after the backup. A node whose periodic save falls in that moment hides the bug."""
+    cluster = start(bed, 2)
+    store, backup = bed._data / "controller", bed.folder / "backup"
+    (bed.folder / "gain.toml").write_text(PROGRAM)
+    cluster.submit(retune.Program.load(bed.folder / "gain.toml"), fixed_tables=True, tune=False)
+    source, _reader = cluster.source("x"), Reader(cluster)
+
+    def feed_until_freed():
+        source.send(noise(10 * FRAME, LANES))
+        source.flush()
+        require(eventually(lambda: cluster.status()["run"]["floor"] == source.position, 20), "the floor to rise")
+        require(eventually(lambda: max(blocks(bed).values()) == 1, 20), "only the table to be left")
+
+    feed_until_freed()
+    bed.signal(["controller"], signal.SIGSTOP)
+    require(eventually(lambda: is_stopped(bed.processes["controller"].pid), 20), "the controller to stop")
+    shutil.copytree(store, backup)
+    bed.signal(["controller"], signal.SIGCONT)
+    feed_until_freed()
+    # Frees reach the disk with the next block.
+    source.send(noise(FRAME, LANES))
+    source.flush()
+    # A source that lived on would tell the controller how far it had come.
+    source = None
+
+    kill(bed, "controller", *bed.names)
+    shutil.rmtree(store)
+    shutil.copytree(backup, store)
+    restart(bed, "controller", *bed.names)
+    logs = [bed.folder / f"{name}.log" for name in bed.names]
+    positions = []
+    Call(lambda: positions.append(retune.Cluster(bed.file).source("x").position))
+    assert eventually(lambda: positions or any("rolled back" in log.read_text() for log in logs), 20)
+    assert positions in ([], [21 * FRAME]), "a new source begins before what was acknowledged"
 
 
 def is_stopped(pid):
