@@ -20,6 +20,8 @@ use crate::subgraphs::{noise, run};
 /// These fix their own axes, and `chain.rs` tests them. `random.rs` tests `scramble`.
 const OTHER_KINDS: [&str; 8] =
     ["channelize", "correct", "beamform", "detect", "baseline", "peak", "correlate", "scramble"];
+/// These fix their own axes too, and have a test of their own below.
+const BURST_KINDS: [&str; 3] = ["whiten", "dedisperse", "boxcar"];
 const WRITTEN: &str = "written";
 
 const SHORT: [usize; 4] = [2, 3, 4, 4];
@@ -30,7 +32,8 @@ const MAX_ELEMENTS: usize = 9000;
 const CASES_FOR_EACH_KIND: u64 = 3 * 8;
 
 fn kinds() -> Vec<&'static str> {
-    let general = retune_stages::kinds().filter(|kind| !OTHER_KINDS.contains(kind));
+    let general =
+        retune_stages::kinds().filter(|kind| !OTHER_KINDS.contains(kind) && !BURST_KINDS.contains(kind));
     general.chain([WRITTEN; 4]).collect()
 }
 
@@ -228,32 +231,44 @@ fn plain_arguments(kind: &str) -> &'static str {
 
 #[test]
 fn every_stage_along_every_axis_matches_the_reference_under_every_layout() {
-    for_seeds(case_count(), |seed| {
-        let (graph, mut rng) = (Arc::new(Generator::graph(seed)), ChaCha8Rng::seed_from_u64(seed));
-        let positions = rng.random_range(40..60) + if graph.original.is_some() { 136 } else { 0 };
-        let inputs = vec![noise(&mut rng, &graph[graph.inputs[0].stream].shape, positions, seed % 5 == 0)];
-        let tables = graph.tables.iter().map(|table| noise(&mut rng, &table.shape, 1, false));
-        let tables: Vec<_> = tables.map(|bytes| vec![TableVersion::new(Position(0), bytes)]).collect();
-        let expected = retune_reference::run(&graph, &tables, &inputs).unwrap();
-        let trial = Trial { graph: graph.clone(), inputs, tables, expected, rng };
+    for_seeds(case_count(), |seed| match_under_every_layout(Generator::graph(seed), seed));
+}
 
-        let local = Local::for_whole(graph.clone(), 1, &trial.whole());
-        assert!(
-            run(&local, &trial.whole(), &trial.inputs[0], &trial.tables).unwrap() == trial.expected,
-            "{graph}"
-        );
-        let machines = Machines::alike(3);
-        for layout in Layout::ALL {
-            let choices = Style::from(layout).choices(&graph, &machines);
-            let plan = Compiled::new(graph.clone(), compile(&graph, &choices, &machines).unwrap()).unwrap();
-            let log = [(Position(0), plan)];
-            let mut cluster = Cluster::new(&log, &trial.inputs, &trial.tables, seed);
-            let outputs =
-                (0..graph.outputs.len()).map(|output| cluster.read(output, trial.whole().positions));
-            assert!(Vec::from_iter(outputs) == trial.expected, "{layout:?}: {graph}");
-        }
-        check_random_plans(trial, seed);
-    });
+#[test]
+fn the_burst_search_matches_the_reference_under_every_layout() {
+    let text = "inputs.x = 'f32[beam=5, channel=16]'
+        stages.whiten = { from = 'x', block = 8 }
+        stages.dedisperse = { from = { stream = 'whiten', delay = 7 }, trials = 8, highest = 6e8, lowest = 5e8 }
+        stages.boxcar = { from = { stream = 'dedisperse', delay = 31 }, block = 8 }
+        outputs.scores = 'boxcar'";
+    let program = Program { text: text.into(), ..Program::default() };
+    for_seeds(24, |seed| match_under_every_layout(retune_stages::build(&program).unwrap(), seed));
+}
+
+fn match_under_every_layout(graph: Graph, seed: u64) {
+    let (graph, mut rng) = (Arc::new(graph), ChaCha8Rng::seed_from_u64(seed));
+    let positions = rng.random_range(40..60) + if graph.original.is_some() { 136 } else { 0 };
+    let inputs = vec![noise(&mut rng, &graph[graph.inputs[0].stream].shape, positions, seed % 5 == 0)];
+    let tables = graph.tables.iter().map(|table| noise(&mut rng, &table.shape, 1, false));
+    let tables: Vec<_> = tables.map(|bytes| vec![TableVersion::new(Position(0), bytes)]).collect();
+    let expected = retune_reference::run(&graph, &tables, &inputs).unwrap();
+    let trial = Trial { graph: graph.clone(), inputs, tables, expected, rng };
+
+    let local = Local::for_whole(graph.clone(), 1, &trial.whole());
+    assert!(
+        run(&local, &trial.whole(), &trial.inputs[0], &trial.tables).unwrap() == trial.expected,
+        "{graph}"
+    );
+    let machines = Machines::alike(3);
+    for layout in Layout::ALL {
+        let choices = Style::from(layout).choices(&graph, &machines);
+        let plan = Compiled::new(graph.clone(), compile(&graph, &choices, &machines).unwrap()).unwrap();
+        let log = [(Position(0), plan)];
+        let mut cluster = Cluster::new(&log, &trial.inputs, &trial.tables, seed);
+        let outputs = (0..graph.outputs.len()).map(|output| cluster.read(output, trial.whole().positions));
+        assert!(Vec::from_iter(outputs) == trial.expected, "{layout:?}: {graph}");
+    }
+    check_random_plans(trial, seed);
 }
 
 /// Otherwise the test above could pass although its stages were too large to be compiled into loops.
