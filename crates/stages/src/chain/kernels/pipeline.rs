@@ -182,7 +182,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
 
     fn resident_bytes(&self) -> usize {
         let filter = self.channelize().map_or(0, Filter::<S>::bytes);
-        let gains = if self.corrects { Gains::bytes::<S>(self.feeds(), self.channels) } else { 0 };
+        let gains = if self.corrects { Gains::bytes(self.feeds(), self.channels) } else { 0 };
         self.geometry()
             .map_or(0, |geometry| geometry.bytes::<S>(self.channels))
             .saturating_add(filter + gains)
@@ -268,12 +268,12 @@ impl<S: Multiplies> Built<S> {
 
             match (&self.filter, &self.gains) {
                 (None, _) => voltages.read(simd, window, spectra, sharers)?,
-                (Some(filter), Some(gains)) => {
+                (Some(_), Some(gains)) => {
                     let mut records = voltages.by_run();
                     let bands = records.axis_chunks_iter_mut(COLUMNS, GROUP / QUAD * (channels + 1));
                     self.channelize(window, spectra, bands, sharers, |records, waiting, run| {
                         let records = records.reborrow();
-                        run(&mut Corrector { simd, filter, gains, feeds, pols, channels, waiting, records })
+                        run(&mut Corrector { simd, gains, feeds, pols, channels, waiting, records })
                     })?;
                 }
                 (Some(filter), None) => {

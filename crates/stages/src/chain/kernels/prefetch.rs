@@ -57,7 +57,12 @@ impl Prefetch {
     /// For loops that turn too seldom for a single step to keep up.
     #[inline(always)]
     pub fn burst(&mut self) {
-        for _ in 0..self.repeats {
+        self.bursts(1);
+    }
+
+    #[inline(always)]
+    pub fn bursts(&mut self, count: usize) {
+        for _ in 0..count * self.repeats {
             self.step();
         }
     }

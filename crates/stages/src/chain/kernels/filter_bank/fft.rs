@@ -3,17 +3,20 @@
 //! Neighbours in time meet only in the last rounds. So the early rounds pair whole vectors, with one twiddle for all
 //! lanes. Before each late round, two vectors exchange lanes so that one has the partners of the other's points.
 //! Nothing puts the lanes back: [`Fft::channels`] says where each channel ends up.
+//!
+//! With [few channels](is_few), each lane has a spectrum of its own, and all rounds pair whole vectors.
 
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 
-use super::Points;
+use super::{POINTS_TOGETHER, Points};
 use crate::chain::Complex;
 use crate::chain::channelize::{Channelize, reversed};
+use crate::chain::kernels::pipeline::SWEEP;
 use crate::chain::kernels::prefetch::{Prefetch, draw_near};
 use crate::chain::kernels::simd::Simd;
 use crate::chain::kernels::voltages::RUN;
 
-/// One vector of the input for each spectrum of a run. A spare one spreads a spectrum's vectors over cache sets.
+/// One vector of the input for each row of a run. A spare one spreads a row's vectors over cache sets.
 pub type Inputs<S> = [Points<S>; RUN + 1];
 
 /// From this many channels on, a run's input has left the core's caches by the time that it is read.
@@ -22,18 +25,24 @@ const MANY_CHANNELS: usize = 4096;
 /// In one pass. Their points overflow 16 registers, but that costs less than another pass.
 const MOST_ROUNDS: u32 = 3;
 
-/// The vectors that hold a spectrum. There must be two to exchange lanes, so few channels leave lanes unused.
-pub fn vectors<S: Simd>(channels: usize) -> usize {
-    (channels / S::LANES).max(2)
+/// Whether a spectrum is too short to be spread over lanes. A vector then has one channel of several spectra.
+pub fn is_few<S: Simd>(channels: usize) -> bool {
+    channels <= 4 * S::LANES
 }
 
-/// What a round does. The definition's first two only add and subtract, which rounds differently.
-#[derive(Clone, Copy, PartialEq)]
-enum Round {
-    /// It would pair a point with an unused lane.
-    Skipped,
-    Exact,
-    Fused,
+/// The spectra that share vectors, and so make up a *row*.
+pub fn spectra_per_row<S: Simd>(channels: usize) -> usize {
+    if is_few::<S>(channels) { S::LANES } else { 1 }
+}
+
+/// The spectra of a feed's run. Short ones make longer runs, which repay the cost of starting each step.
+pub fn run_len<S: Simd>(channels: usize) -> usize {
+    if is_few::<S>(channels) { (POINTS_TOGETHER >> channels.ilog2()).clamp(RUN, SWEEP) } else { RUN }
+}
+
+/// The vectors that hold a row.
+pub fn vectors<S: Simd>(channels: usize) -> usize {
+    channels * spectra_per_row::<S>(channels) / S::LANES
 }
 
 /// Rounds that pair whole vectors, `len` at a time, from the round whose pairs are `half` vectors apart.
@@ -50,13 +59,11 @@ pub struct Fft<S: Simd> {
     starts: Vec<usize>,
     first: Pass,
     middle: Vec<Pass>,
-    /// It goes on with the rounds across lanes.
+    /// It goes on with the rounds across lanes. With few channels there are none, and its length is one.
     last: Pass,
-    /// Those of a last pass that has only two vectors, as in a small FFT. Longer ones have only fused rounds.
-    last_rounds: Vec<Round>,
     /// `[offset][round][pair]`.
     lane_twiddles: Vec<Points<S>>,
-    channels: Vec<Option<u32>>,
+    channels: Vec<u32>,
     places: Vec<usize>,
     slots: Vec<usize>,
     /// For real samples: each lane's factor, and the place of the opposite frequency.
@@ -69,17 +76,10 @@ impl<S: Simd> Fft<S> {
 
     pub fn new(simd: S, op: &Channelize) -> Self {
         let (channels, vectors, with) = (op.channels, vectors::<S>(op.channels), op.coefficients());
-        // With unused lanes this is a longer FFT without its first rounds, of which we want every `spacing`th point.
-        let spacing = vectors * S::LANES / channels;
-        let kind = |half: usize| match half / spacing {
-            0 => Round::Skipped,
-            1 | 2 => Round::Exact,
-            _ => Round::Fused,
-        };
-        let twiddle = |point: usize, half: usize| match (kind(half), point % half / spacing) {
-            (Round::Fused, k) => with.twiddles[k * (channels * spacing / (2 * half))],
-            (_, 0) => [1.0, 0.0],
-            _ => [0.0, -1.0],
+        // One channel has no twiddles, and its pass uses none.
+        let twiddle = |point: usize, half: usize| match channels {
+            1 => [1.0, 0.0],
+            _ => with.twiddles[point % half * (channels / (2 * half))],
         };
         let pass = |len: usize, half: usize| {
             let entry = |at: usize| {
@@ -90,7 +90,11 @@ impl<S: Simd> Fft<S> {
             Pass { len, half, twiddles: (0..half * len).map(entry).collect() }
         };
 
-        let last = if vectors >= 32 { pass(8, vectors / 8) } else { pass(2, vectors / 2) };
+        let last = match vectors {
+            _ if is_few::<S>(channels) => Pass { len: 1, half: vectors, twiddles: Vec::new() },
+            32.. => pass(8, vectors / 8),
+            _ => pass(2, vectors / 2),
+        };
         let next = |half: usize| {
             let rounds = (last.half / half).ilog2();
             pass(1 << rounds.div_ceil(rounds.div_ceil(MOST_ROUNDS).max(1)), half)
@@ -101,8 +105,13 @@ impl<S: Simd> Fft<S> {
 
         // We follow the points' numbers through the last pass, to learn each lane's twiddles and channel.
         let (mut lane_twiddles, mut order, mut places) =
-            (Vec::new(), vec![None; vectors * S::LANES], vec![0; channels]);
+            (Vec::new(), vec![0; vectors * S::LANES], vec![0; channels]);
         for offset in 0..last.half {
+            if last.len == 1 {
+                order[offset * S::LANES..][..S::LANES].fill(offset as u32);
+                places[offset] = 2 * offset * S::LANES;
+                continue;
+            }
             let mut x = vec![S::Floats::zeroed(); last.len];
             for (at, number) in cast_slice_mut::<_, u32>(&mut x).iter_mut().enumerate() {
                 *number =
@@ -117,22 +126,21 @@ impl<S: Simd> Fft<S> {
             }
             for (at, &number) in cast_slice::<_, u32>(&x).iter().enumerate() {
                 let (vector, lane) = (at / S::LANES * last.half + offset, at % S::LANES);
-                if number.is_multiple_of(spacing as u32) {
-                    order[vector * S::LANES + lane] = Some(number / spacing as u32);
-                    places[number as usize / spacing] = 2 * vector * S::LANES + lane;
-                }
+                order[vector * S::LANES + lane] = number;
+                places[number as usize] = 2 * vector * S::LANES + lane;
             }
         }
 
         let (mut untangling, mut opposites) = (Vec::new(), Vec::new());
         if op.encoding.is_real() {
-            let order = Vec::from_iter(order.iter().map(|channel| channel.unwrap_or(0) as usize));
+            let order = Vec::from_iter(order.iter().map(|&channel| channel as usize));
             opposites.extend(order.iter().map(|channel| places[(channels - channel) % channels]));
             untangling
                 .extend(order.chunks(S::LANES).map(|it| by_lane::<S>(|lane| with.untangling[it[lane]])));
         }
         let mut slots = vec![0; channels];
-        order.iter().flatten().enumerate().for_each(|(slot, &channel)| slots[channel as usize] = slot);
+        let ranked = order.iter().step_by(spectra_per_row::<S>(channels)).enumerate();
+        ranked.for_each(|(slot, &channel)| slots[channel as usize] = slot);
         let blocks = vectors / first.len;
         Fft {
             simd,
@@ -140,7 +148,6 @@ impl<S: Simd> Fft<S> {
             first,
             middle,
             last,
-            last_rounds: (0..=Self::LANE_ROUNDS).map(|round| kind((vectors / 2) << round)).collect(),
             lane_twiddles,
             channels: order,
             places,
@@ -150,17 +157,17 @@ impl<S: Simd> Fft<S> {
         }
     }
 
-    /// The channel in each lane of each vector of a spectrum, unless the lane is unused.
-    pub fn channels(&self) -> &[Option<u32>] {
+    /// The channel in each lane of each vector of a row.
+    pub fn channels(&self) -> &[u32] {
         &self.channels
     }
 
-    /// Which float of a spectrum is each channel's real part.
+    /// Which float of a row is each channel's real part, in its first spectrum.
     pub fn places(&self) -> &[usize] {
         &self.places
     }
 
-    /// Each channel's rank among the lanes that are used.
+    /// Each channel's rank in a row.
     pub fn slots(&self) -> &[usize] {
         &self.slots
     }
@@ -170,7 +177,7 @@ impl<S: Simd> Fft<S> {
         self.last.half
     }
 
-    /// Fills `points` with spectra of a run, from number `first` on.
+    /// Fills `points` with rows of a run, from number `first` on.
     pub fn transform(
         &self,
         input: &[Inputs<S>],
@@ -192,6 +199,7 @@ impl<S: Simd> Fft<S> {
             }
         }
         match self.last.len {
+            1 => prefetch.bursts(points.len()),
             2 => self.last_pass::<2>(points, prefetch),
             _ => self.last_pass::<8>(points, prefetch),
         }
@@ -250,22 +258,16 @@ impl<S: Simd> Fft<S> {
             #[inline(always)]
             move || {
                 for points in points.chunks_mut(N * half) {
-                    let (mut rows, kinds) =
-                        (rows::<_, N>(points, half), &self.last_rounds[..=Self::LANE_ROUNDS]);
+                    let mut rows = rows::<_, N>(points, half);
                     let lane_twiddles = self.lane_twiddles.chunks_exact(Self::LANE_ROUNDS * N / 2);
                     for ((offset, twiddles), lane_twiddles) in (0..half).zip(twiddles).zip(lane_twiddles) {
                         prefetch.burst();
                         let mut x = column(&rows, offset);
-                        match &mut x[..] {
-                            [a, b] => {
-                                [*a, *b] = butterfly(simd, kinds[0], [*a, *b], splat(simd, twiddles[1]))
-                            }
-                            _ => rounds::<S, N, false>(simd, &mut x, twiddles),
-                        }
-                        lane_round::<S, N, 0>(simd, &mut x, kinds, lane_twiddles);
-                        lane_round::<S, N, 1>(simd, &mut x, kinds, lane_twiddles);
-                        lane_round::<S, N, 2>(simd, &mut x, kinds, lane_twiddles);
-                        lane_round::<S, N, 3>(simd, &mut x, kinds, lane_twiddles);
+                        rounds::<S, N, false>(simd, &mut x, twiddles);
+                        lane_round::<S, N, 0>(simd, &mut x, lane_twiddles);
+                        lane_round::<S, N, 1>(simd, &mut x, lane_twiddles);
+                        lane_round::<S, N, 2>(simd, &mut x, lane_twiddles);
+                        lane_round::<S, N, 3>(simd, &mut x, lane_twiddles);
                         set_column(&mut rows, offset, &x);
                     }
                 }
@@ -282,7 +284,9 @@ impl<S: Simd> Fft<S> {
                 for (vector, (value, &w)) in spectrum.iter_mut().zip(&self.untangling).enumerate() {
                     // Negating a number inverts all its bits above the lowest that is set. Unless the offset is
                     // zero, those include the bits that choose the lane.
-                    let [br, bi] = if vector & (half - 1) == 0 {
+                    let [br, bi] = if self.last.len == 1 {
+                        points[vector.wrapping_neg() & (half - 1)]
+                    } else if vector & (half - 1) == 0 {
                         let places = &self.opposites[vector * S::LANES..][..S::LANES];
                         by_lane::<S>(|lane| [floats[places[lane]], floats[places[lane] + S::LANES]])
                     } else {
@@ -291,7 +295,7 @@ impl<S: Simd> Fft<S> {
                     };
                     let [ar, ai] = points[vector];
                     let halves = [[simd.add(ar, br), simd.sub(ai, bi)], [simd.sub(ar, br), simd.add(ai, bi)]];
-                    [*value, _] = butterfly(simd, Round::Fused, halves, w);
+                    [*value, _] = butterfly(simd, halves, w);
                 }
             },
         )
@@ -338,7 +342,7 @@ fn set_column<T: Copy, const N: usize>(rows: &mut [&mut [T]; N], at: usize, colu
     }
 }
 
-/// The log₂ N rounds among `x`.
+/// The log₂ N rounds among `x`. The definition's first two only add and subtract, which rounds differently.
 #[inline(always)]
 fn rounds<S: Simd, const N: usize, const FIRST: bool>(
     simd: S,
@@ -366,7 +370,7 @@ fn round<S: Simd, const N: usize, const HALF: usize, const FIRST: bool>(
         [x[at], x[at + HALF]] = match (FIRST, HALF, k) {
             (true, 1 | 2, 0) => [[simd.add(ar, br), simd.add(ai, bi)], [simd.sub(ar, br), simd.sub(ai, bi)]],
             (true, 2, 1) => [[simd.add(ar, bi), simd.sub(ai, br)], [simd.sub(ar, bi), simd.add(ai, br)]],
-            _ => butterfly(simd, Round::Fused, both, splat(simd, twiddles[HALF + k])),
+            _ => butterfly(simd, both, splat(simd, twiddles[HALF + k])),
         };
     }
 }
@@ -376,33 +380,21 @@ fn round<S: Simd, const N: usize, const HALF: usize, const FIRST: bool>(
 fn lane_round<S: Simd, const N: usize, const ROUND: usize>(
     simd: S,
     x: &mut [Points<S>; N],
-    kinds: &[Round],
     twiddles: &[Points<S>],
 ) {
     let Some(bit) = Fft::<S>::LANE_ROUNDS.checked_sub(ROUND + 1) else { return };
-    let kind = if N == 2 { kinds[ROUND + 1] } else { Round::Fused };
     for pair in 0..N / 2 {
         let (a, b) = (x[pair], x[pair + N / 2]);
         let ([ar, br], [ai, bi]) = (simd.exchange(bit, [a[0], b[0]]), simd.exchange(bit, [a[1], b[1]]));
-        [x[pair], x[pair + N / 2]] =
-            butterfly(simd, kind, [[ar, ai], [br, bi]], twiddles[ROUND * N / 2 + pair]);
+        [x[pair], x[pair + N / 2]] = butterfly(simd, [[ar, ai], [br, bi]], twiddles[ROUND * N / 2 + pair]);
     }
 }
 
 /// `a + w·b` and `a - w·b`.
 #[inline(always)]
-fn butterfly<S: Simd>(simd: S, kind: Round, both: [Points<S>; 2], [wr, wi]: Points<S>) -> [Points<S>; 2] {
+fn butterfly<S: Simd>(simd: S, both: [Points<S>; 2], [wr, wi]: Points<S>) -> [Points<S>; 2] {
     let ([[ar, ai], [br, bi]], two) = (both, simd.splat(2.0));
     let re = simd.neg_mul_add(wi, bi, simd.mul_add(wr, br, ar));
     let im = simd.mul_add(wi, br, simd.mul_add(wr, bi, ai));
-    match kind {
-        Round::Skipped => both,
-        // Here `w` is 1 or -i, so one product is exact and the other is zero. That zero's sign could matter only
-        // if a part of `a` were -0, which neither the filter nor these rounds can make.
-        Round::Exact => {
-            let other_re = simd.mul_add(wi, bi, simd.neg_mul_add(wr, br, ar));
-            [[re, im], [other_re, simd.neg_mul_add(wi, br, simd.neg_mul_add(wr, bi, ai))]]
-        }
-        Round::Fused => [[re, im], [simd.mul_sub(two, ar, re), simd.mul_sub(two, ai, im)]],
-    }
+    [[re, im], [simd.mul_sub(two, ar, re), simd.mul_sub(two, ai, im)]]
 }

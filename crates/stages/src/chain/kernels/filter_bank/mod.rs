@@ -3,6 +3,7 @@
 //! The lanes of a vector are neighbours in time, and after the FFT in frequency. So one spectrum fits the nearest
 //! cache, and the cost of a feed does not depend on how many there are. The `samples` of each feed become a series,
 //! which goes through the `fir` filter, the `fft`, any `tracker`, and one of the `sinks`.
+//! With [few channels](fft::is_few), the lanes are neighbouring spectra from the filter on.
 
 mod fft;
 mod fir;
@@ -19,7 +20,6 @@ use retune_packing::Strip;
 use super::prefetch::Prefetch;
 use super::scratch::{CACHE_LINE, Scratch};
 use super::simd::Simd;
-use super::voltages::RUN;
 use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
 use crate::chain::encoding::Encoding;
@@ -36,7 +36,7 @@ pub const GROUP: usize = 32;
 /// Small FFTs are done together, up to this many points, since one alone would keep waiting for its own results.
 const POINTS_TOGETHER: usize = 1024;
 
-/// As many points of one spectrum as a vector has lanes.
+/// As many points as a vector has lanes.
 type Points<S> = Complex<<S as Simd>::Floats>;
 
 /// What the filter bank works out in advance from its stage and tables.
@@ -81,6 +81,10 @@ pub struct FilterBank<'a, S: Simd> {
     simd: S,
     feeds: usize,
     pop: usize,
+    run_len: usize,
+    spectra_per_row: usize,
+    /// How many spectra are transformed together.
+    together: usize,
     taps: usize,
     encoding: Encoding,
     /// For each feed of a bundle, `pitch` bytes: the samples under one run of spectra, in order of time. After them
@@ -98,15 +102,20 @@ pub struct FilterBank<'a, S: Simd> {
 impl<'a, S: Simd> FilterBank<'a, S> {
     pub fn new(simd: S, op: &Channelize, feeds: usize, scratch: &mut Scratch<'a>) -> Self {
         let Channelize { channels, taps, encoding, .. } = *op;
+        let run_len = fft::run_len::<S>(channels);
         let shared = (taps - 1) * op.pop() + op.tracking.map_or(0, |geometry| 2 * geometry.max_delay);
         let lines = |tokens: usize| (tokens * encoding.bytes() + fir::OVERREACH).div_ceil(CACHE_LINE);
         // An odd number of lines spreads the feeds over cache sets.
-        let pitch = (lines(RUN * op.pop() + shared) | 1) * CACHE_LINE;
-        let vectors = fft::vectors::<S>(channels) * (POINTS_TOGETHER / channels).clamp(1, RUN);
+        let pitch = (lines(run_len * op.pop() + shared) | 1) * CACHE_LINE;
+        let together = (POINTS_TOGETHER / channels).clamp(fft::spectra_per_row::<S>(channels), run_len);
+        let vectors = together * channels / S::LANES;
         FilterBank {
             simd,
             feeds,
             pop: op.pop(),
+            run_len,
+            spectra_per_row: fft::spectra_per_row::<S>(channels),
+            together,
             taps,
             encoding,
             series: scratch.take(feeds.min(GROUP) * (pitch + shared * encoding.bytes())),
@@ -127,7 +136,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         spectra: &Range<u64>,
         sink: &mut dyn SpectraSink<S>,
     ) {
-        let FilterBank { simd, pop, pitch, .. } = *self;
+        let FilterBank { simd, pop, pitch, run_len, .. } = *self;
         let (feeds, bytes) = (group * GROUP..self.feeds.min((group + 1) * GROUP), self.encoding.bytes());
         let tracker = self.tracker.as_ref().zip(filter.tracking.as_ref());
         let offset = |feed| tracker.map_or(0, |(it, with)| it.offset(with, feed, spectra.start));
@@ -139,7 +148,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         let end_of = |spectrum: u64| start_of(spectrum.min(spectra.end)) + shared as u64;
         let samples =
             Group::new(window, feeds.clone(), bytes, &(start_of(spectra.start)..end_of(spectra.end)));
-        let first_of = |run: usize| spectra.start + (run * RUN) as u64;
+        let first_of = |run: usize| spectra.start + (run * run_len) as u64;
         let new_in = |run: usize| {
             (if run == 0 { start_of(spectra.start) } else { end_of(first_of(run)) })
                 ..end_of(first_of(run + 1))
@@ -156,17 +165,23 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             start..start + shared * bytes
         };
         let turn = |index: usize| (index / bundles.len(), &bundles[index % bundles.len()]);
-        for index in 0..((spectra.end - spectra.start) as usize).div_ceil(RUN) * bundles.len() {
+        for index in 0..((spectra.end - spectra.start) as usize).div_ceil(run_len) * bundles.len() {
             let ((run, bundle), (next_run, next_bundle)) = (turn(index), turn(index + 1));
             let of_run = first_of(run)..first_of(run + 1).min(spectra.end);
             let count = (of_run.end - of_run.start) as usize;
-            prefetch.plan(bundle.len() * count * filter.fft.bursts(), |prefetch| {
-                samples.prefetch(next_bundle, &new_in(next_run), prefetch);
-                if next_run > 0 && bundles.len() > 1 {
-                    prefetch
-                        .all(&self.series[kept_by(next_bundle.start).start..kept_by(next_bundle.end).start]);
-                }
-            });
+            prefetch.plan(
+                bundle.len() * count.div_ceil(self.spectra_per_row) * filter.fft.bursts(),
+                |prefetch| {
+                    if !knob(1) {
+                        samples.prefetch(next_bundle, &new_in(next_run), prefetch);
+                    }
+                    if next_run > 0 && bundles.len() > 1 {
+                        prefetch.all(
+                            &self.series[kept_by(next_bundle.start).start..kept_by(next_bundle.end).start],
+                        );
+                    }
+                },
+            );
             let new = &mut self.series[if run == 0 { 0 } else { shared * bytes }..];
             samples.transpose(simd, bundle, &new_in(run), (new, pitch), self.unpacked);
 
@@ -176,20 +191,22 @@ impl<'a, S: Simd> FilterBank<'a, S> {
                 }
                 self.fir.run(&filter.taps, &self.series[start + (offsets[member] - least) * bytes..], count);
                 if of_run.end < spectra.end {
-                    let left = start + RUN * pop * bytes;
+                    let left = start + run_len * pop * bytes;
                     self.series.copy_within(left..left + shared * bytes, kept_by(member).start);
                 }
                 if let Some((tracker, tracking)) = self.tracker.as_mut().zip(filter.tracking.as_ref()) {
                     tracker.prepare(tracking, feeds.start + member, of_run.clone(), offsets[member]);
                 }
-                self.transform(
-                    filter,
-                    feeds.start + member,
-                    run * RUN..run * RUN + count,
-                    sink,
-                    &mut prefetch,
-                );
-                sink.end_run(feeds.start + member, run);
+                let within = run * run_len..run * run_len + count;
+                if knob(2) {
+                    prefetch.plan(count.div_ceil(self.spectra_per_row) * filter.fft.bursts(), |p| {
+                        if member + 1 < bundle.end {
+                            p.all(&self.series[start + pitch..][..pitch])
+                        }
+                    });
+                }
+                self.transform(filter, feeds.start + member, within.clone(), sink, &mut prefetch);
+                sink.end_run(feeds.start + member, within);
             }
         }
     }
@@ -204,20 +221,37 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         prefetch: &mut Prefetch,
     ) {
         let (vectors, input) = (self.fir.output().len(), self.fir.output());
-        for first in (0..spectra.len()).step_by(self.spectra[0].len() / vectors) {
-            let len = self.spectra[0].len().min((spectra.len() - first) * vectors);
+        // Divisions would take as long as a small FFT.
+        let (shift, mut first) = (self.spectra_per_row.ilog2(), 0);
+        while first < spectra.len() {
+            let end = spectra.len().min(first + self.together);
+            let len = ((end - first + self.spectra_per_row - 1) >> shift) * vectors;
+            if knob(8) {
+                prefetch.plan(filter.fft.bursts(), |p| {
+                    p.strided(&input[0][end], size_of::<Points<S>>(), size_of_val(&input[0]), vectors)
+                });
+            }
             let [points, spare] = &mut self.spectra;
-            filter.fft.transform(input, first, &mut points[..len], prefetch);
+            filter.fft.transform(input, first >> shift, &mut points[..len], prefetch);
             if self.encoding.is_real() {
                 let pairs = points[..len].chunks(vectors).zip(spare.chunks_mut(vectors));
                 pairs.for_each(|(points, spectrum)| filter.fft.untangle(points, spectrum));
                 std::mem::swap(points, spare);
             }
             if let Some((tracker, tracking)) = self.tracker.as_mut().zip(filter.tracking.as_ref()) {
-                let all = (first..).zip(points[..len].chunks_mut(vectors));
-                all.for_each(|(index, spectrum)| tracker.rotate(tracking, index, spectrum));
+                let all = (first..).step_by(self.spectra_per_row).zip(points[..len].chunks_mut(vectors));
+                all.for_each(|(index, row)| tracker.rotate(tracking, index, row));
             }
-            sink.take(feed, spectra.start + first, &points[..len]);
+            sink.take(feed, spectra.start + first..spectra.start + end, &points[..len]);
+            first = end;
         }
     }
+}
+
+#[unsafe(no_mangle)]
+#[allow(unsafe_code)]
+pub static KNOB: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
+#[inline(always)]
+pub fn knob(n: u32) -> bool {
+    KNOB.load(std::sync::atomic::Ordering::Relaxed) & n != 0
 }

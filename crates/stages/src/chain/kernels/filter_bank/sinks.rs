@@ -1,9 +1,11 @@
 //! What becomes of the filter bank's spectra: they are corrected and stored as voltages, or written as they are.
 
+use std::ops::Range;
+
 use bytemuck::{Zeroable, cast, cast_slice, cast_slice_mut};
 use retune_buffer::Buffer;
 
-use super::fft::{by_lane, vectors};
+use super::fft::{by_lane, is_few, run_len, spectra_per_row, splat, vectors};
 use super::tracker::product;
 use super::{Filter, GROUP, Points};
 use crate::chain::Complex;
@@ -14,11 +16,11 @@ use crate::chain::kernels::tiles::{Band, row_of};
 use crate::chain::kernels::voltages::{RUN, Record};
 
 pub trait SpectraSink<S: Simd> {
-    /// Takes spectra of one run, counting `first` from the sweep's. Each feed of the group gives that run in turn.
-    fn take(&mut self, feed: usize, first: usize, points: &[Points<S>]);
+    /// Takes the rows of `spectra` of one run, counted within the sweep. Each feed of the group gives that run in turn.
+    fn take(&mut self, feed: usize, spectra: Range<usize>, points: &[Points<S>]);
 
     /// Follows the last spectrum that a feed has in a run.
-    fn end_run(&mut self, _feed: usize, _run: usize) {}
+    fn end_run(&mut self, _feed: usize, _spectra: Range<usize>) {}
 }
 
 /// Writes spectra as `channelize`'s own tokens.
@@ -29,10 +31,12 @@ pub struct SpectraWriter<'a, S: Simd> {
 }
 
 impl<S: Simd> SpectraSink<S> for SpectraWriter<'_, S> {
-    fn take(&mut self, feed: usize, first: usize, points: &[Points<S>]) {
+    fn take(&mut self, feed: usize, spectra: Range<usize>, points: &[Points<S>]) {
         let places = self.filter.fft.places();
-        for (spectrum, points) in (first..).zip(points.chunks(vectors::<S>(places.len()))) {
-            let (floats, token): (&[f32], _) = (cast_slice(points), row_of(&mut self.tokens, spectrum));
+        let (shared, len) = (spectra_per_row::<S>(places.len()), vectors::<S>(places.len()));
+        for (index, spectrum) in spectra.enumerate() {
+            let floats = &cast_slice::<_, f32>(&points[index / shared * len..])[index % shared..];
+            let token = row_of(&mut self.tokens, spectrum);
             for (value, &place) in token[feed % GROUP * places.len()..].iter_mut().zip(places) {
                 *value = [floats[place], floats[place + S::LANES]];
             }
@@ -40,7 +44,7 @@ impl<S: Simd> SpectraSink<S> for SpectraWriter<'_, S> {
     }
 }
 
-/// Each feed's gains, in the order in which the FFT leaves its channels.
+/// Each feed's gains, in the order in which the FFT leaves its channels. Few channels' are not in vectors.
 pub struct Gains {
     vectors: Buffer,
     /// Whether some product could be NaN or too large for a word.
@@ -48,21 +52,22 @@ pub struct Gains {
 }
 
 impl Gains {
-    pub fn bytes<S: Simd>(feeds: usize, channels: usize) -> usize {
-        feeds * vectors::<S>(channels) * size_of::<Points<S>>()
+    pub fn bytes(feeds: usize, channels: usize) -> usize {
+        feeds * channels * size_of::<Complex<f32>>()
     }
 
     pub fn new<S: Simd>(table: &[u8], filter: &Filter<S>) -> Gains {
         let (gains, channels): (&[Complex<[u8; 4]>], _) = (cast_slice(table), filter.fft.places().len());
-        let (mut buffer, order) =
-            (Buffer::new(Gains::bytes::<S>(gains.len() / channels, channels)), filter.fft.channels());
-        for (vectors, gains) in
-            cast_slice_mut(&mut buffer).chunks_mut(vectors::<S>(channels)).zip(gains.chunks(channels))
-        {
-            for (vector, order) in vectors.iter_mut().zip(order.chunks(S::LANES)) {
-                *vector = by_lane::<S>(|lane| {
-                    order[lane].map_or([0.0; 2], |it| gains[it as usize].map(f32::from_le_bytes))
-                });
+        let (mut buffer, order) = (Buffer::new(table.len()), filter.fft.channels());
+        let gain = |index: usize| gains[index].map(f32::from_le_bytes);
+        if is_few::<S>(channels) {
+            cast_slice_mut(&mut buffer).iter_mut().enumerate().for_each(|(index, it)| *it = gain(index));
+        } else {
+            for (feed, vectors) in cast_slice_mut(&mut buffer).chunks_mut(vectors::<S>(channels)).enumerate()
+            {
+                for (vector, order) in vectors.iter_mut().zip(order.chunks(S::LANES)) {
+                    *vector = by_lane::<S>(|lane| gain(feed * channels + order[lane] as usize));
+                }
             }
         }
         let tame = |&part: &[u8; 4]| {
@@ -75,12 +80,11 @@ impl Gains {
 /// `correct` for one group, as the last step of the filter bank. The voltages are complete once it is dropped.
 pub struct Corrector<'a, S: Simd> {
     pub simd: S,
-    pub filter: &'a Filter<S>,
     pub gains: &'a Gains,
     pub feeds: usize,
     pub pols: usize,
     pub channels: usize,
-    /// Voltages that wait for the rest of their quad, as `[feed][spectrum]` rows.
+    /// Voltages that wait for the rest of their quad, as `[feed][row]`.
     pub waiting: &'a mut [S::Words],
     /// The group's band of [`Voltages::by_run`](crate::chain::kernels::voltages::Voltages::by_run).
     pub records: Band<'a, Record>,
@@ -88,20 +92,71 @@ pub struct Corrector<'a, S: Simd> {
 
 impl<'a, S: Simd> Corrector<'a, S> {
     pub fn waiting(pols: usize, channels: usize, scratch: &mut Scratch<'a>) -> &'a mut [S::Words] {
-        scratch.take(QUAD * pols * RUN * Self::pitch(channels))
+        scratch.take(
+            QUAD * pols * run_len::<S>(channels) / spectra_per_row::<S>(channels) * Self::pitch(channels),
+        )
     }
 
     /// The length of a row of `waiting`. A spare line spreads the rows over cache sets.
     fn pitch(channels: usize) -> usize {
-        vectors::<S>(channels) / 2 + CACHE_LINE / size_of::<S::Words>()
+        vectors::<S>(channels).div_ceil(2) + CACHE_LINE / size_of::<S::Words>()
+    }
+
+    /// [`SpectraSink::take`] for few channels, which come a whole run at a time.
+    fn take_few(&mut self, feed: usize, points: &[Points<S>]) {
+        let (simd, wild, channels, pitch) =
+            (self.simd, self.gains.wild, self.channels, Self::pitch(self.channels));
+        let gains = &cast_slice::<u8, Complex<f32>>(&self.gains.vectors)[feed * channels..][..channels];
+        let rows =
+            &mut self.waiting[(feed & (QUAD * self.pols - 1)) * run_len::<S>(channels) / S::LANES * pitch..];
+        simd.enter(
+            #[inline(always)]
+            move || {
+                for (row, x) in points.chunks(channels).enumerate() {
+                    for (pair, voltages) in rows[row * pitch..][..channels.div_ceil(2)].iter_mut().enumerate()
+                    {
+                        // A lone channel is its own partner.
+                        let (a, b) = (2 * pair, (2 * pair + 1) & (channels - 1));
+                        *voltages =
+                            correct(simd, wild, [x[a], x[b]], [splat(simd, gains[a]), splat(simd, gains[b])]);
+                    }
+                }
+            },
+        );
+    }
+
+    /// Stores a quad's run of few channels, from record number `first` on. Their lanes are already those of a record.
+    fn store_few(&mut self, pol: usize, spectra: Range<usize>, first: usize) {
+        let Corrector { simd, pols, channels, .. } = *self;
+        let (pitch, rows) = (Self::pitch(channels), run_len::<S>(channels) / S::LANES);
+        let (waiting, records) = (&*self.waiting, &mut self.records);
+        simd.enter(
+            #[inline(always)]
+            move || {
+                for (row, spectrum) in spectra.step_by(S::LANES).enumerate() {
+                    let records = &mut row_of(records, spectrum / RUN)[first..][..channels];
+                    for (pair, records) in records.chunks_mut(2).enumerate() {
+                        let of =
+                            |antenna: usize| waiting[((antenna * pols + pol) * rows + row) * pitch + pair];
+                        let words = simd.transpose_segments(1, [of(0), of(1), of(2), of(3)]);
+                        for (line, &words) in records.as_flattened_mut().iter_mut().zip(&words) {
+                            cast_slice_mut(std::slice::from_mut(line))[spectrum % RUN / S::LANES] = words;
+                        }
+                    }
+                }
+            },
+        );
     }
 }
 
 impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
-    fn take(&mut self, feed: usize, first: usize, points: &[Points<S>]) {
+    fn take(&mut self, feed: usize, spectra: Range<usize>, points: &[Points<S>]) {
+        if is_few::<S>(self.channels) {
+            return self.take_few(feed, points);
+        }
         let (simd, wild, len) = (self.simd, self.gains.wild, vectors::<S>(self.channels));
         let gains = &cast_slice::<u8, Points<S>>(&self.gains.vectors)[feed * len..][..len];
-        let (first, pitch) = (first % RUN, Self::pitch(self.channels));
+        let (first, pitch) = (spectra.start % RUN, Self::pitch(self.channels));
         let rows = &mut self.waiting[(feed & (QUAD * self.pols - 1)) * RUN * pitch..];
         simd.enter(
             #[inline(always)]
@@ -117,34 +172,33 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
                     let pairs = points.as_chunks::<2>().0.iter().zip(gains.as_chunks::<2>().0);
                     for (index, (voltages, (x, gains))) in voltages.iter_mut().zip(pairs).enumerate() {
                         draw_in(ahead.wrapping_add(index * size_of_val(gains) / RUN));
-                        let ([a, b], [c, d]) = (product(simd, x[0], gains[0]), product(simd, x[1], gains[1]));
-                        *voltages = match wild {
-                            true => {
-                                simd.quantize([simd.limit(a), simd.limit(b), simd.limit(c), simd.limit(d)])
-                            }
-                            false => simd.quantize([a, b, c, d]),
-                        };
+                        *voltages = correct(simd, wild, *x, *gains);
                     }
                 }
             },
         );
     }
 
-    fn end_run(&mut self, feed: usize, run: usize) {
-        let (simd, pols, channels, order) = (self.simd, self.pols, self.channels, self.filter.fft.channels());
+    fn end_run(&mut self, feed: usize, spectra: Range<usize>) {
+        let Corrector { simd, pols, channels, .. } = *self;
         if feed / pols % QUAD < QUAD - 1 && feed + pols < self.feeds {
             return;
         }
         let (pitch, pol) = (Self::pitch(channels), feed % pols);
         let first = (feed % GROUP / (QUAD * pols) * pols + pol) * (channels + 1);
-        let (waiting, mut records) =
-            (&self.waiting[pol * RUN * pitch..], &mut row_of(&mut self.records, run)[first..]);
+        if is_few::<S>(channels) {
+            return self.store_few(pol, spectra, first);
+        }
+        let (waiting, records) = (
+            &self.waiting[pol * RUN * pitch..],
+            &mut row_of(&mut self.records, spectra.start / RUN)[first..],
+        );
         simd.enter(
             #[inline(always)]
             move || {
                 // The real and imaginary parts of two vectors of channels, with a quad in each word.
                 let mut quads = [[[S::Floats::zeroed(); RUN]; 2]; 2];
-                for (column, order) in order.chunks_exact(2 * S::LANES).enumerate() {
+                for (column, records) in records[..channels].chunks_exact_mut(2 * S::LANES).enumerate() {
                     for spectrum in 0..RUN {
                         let of = |antenna: usize| waiting[(antenna * pols * RUN + spectrum) * pitch + column];
                         let words = simd.transpose_segments(1, [of(0), of(1), of(2), of(3)]);
@@ -152,8 +206,8 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
                             quads[spectrum] = cast(*words);
                         }
                     }
-                    for ([re, im], order) in quads.iter().zip(order.chunks_exact(S::LANES)) {
-                        store(simd, &[transposed(simd, *re), transposed(simd, *im)], order, &mut records);
+                    for ([re, im], records) in quads.iter().zip(records.chunks_exact_mut(S::LANES)) {
+                        store(simd, &[transposed(simd, *re), transposed(simd, *im)], records);
                     }
                 }
             },
@@ -167,16 +221,20 @@ impl<S: Simd> Drop for Corrector<'_, S> {
     }
 }
 
-/// Fills the next record for each of a vector's lanes that has a channel.
+/// The voltages of two vectors of points.
 #[inline(always)]
-fn store<S: Simd>(
-    simd: S,
-    parts: &Complex<[S::Floats; RUN]>,
-    order: &[Option<u32>],
-    records: &mut &mut [Record],
-) {
-    for (lane, channel) in order[..S::LANES].iter().enumerate() {
-        let Some(record) = channel.and_then(|_| records.split_off_first_mut()) else { continue };
+fn correct<S: Simd>(simd: S, wild: bool, x: [Points<S>; 2], gains: [Points<S>; 2]) -> S::Words {
+    let ([a, b], [c, d]) = (product(simd, x[0], gains[0]), product(simd, x[1], gains[1]));
+    match wild {
+        true => simd.quantize([simd.limit(a), simd.limit(b), simd.limit(c), simd.limit(d)]),
+        false => simd.quantize([a, b, c, d]),
+    }
+}
+
+/// Fills a record for each of a vector's lanes.
+#[inline(always)]
+fn store<S: Simd>(simd: S, parts: &Complex<[S::Floats; RUN]>, records: &mut [Record]) {
+    for (lane, record) in records[..S::LANES].iter_mut().enumerate() {
         for (index, words) in cast_slice_mut::<_, S::Words>(record).iter_mut().enumerate() {
             simd.stream(words, cast(parts.as_flattened()[index * S::LANES + lane]));
         }

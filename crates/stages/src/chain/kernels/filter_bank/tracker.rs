@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytemuck::cast_slice;
 
 use super::Points;
-use super::fft::{Fft, by_lane, splat, vectors};
+use super::fft::{Fft, by_lane, is_few, splat, vectors};
 use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
 use crate::chain::kernels::scratch::Scratch;
@@ -31,9 +31,8 @@ impl Tracking {
     pub fn new<S: Simd>(model: DelayModel, fft: &Fft<S>) -> Tracking {
         let patterns = |phasor: fn(usize) -> usize| {
             let (mut known, mut picks) = (BTreeMap::new(), Vec::new());
-            let number = |channels: &[Option<u32>]| {
-                let ranks =
-                    channels.iter().map(|channel| channel.unwrap_or(0) as usize ^ (fft.places().len() / 2));
+            let number = |channels: &[u32]| {
+                let ranks = channels.iter().map(|&channel| channel as usize ^ (fft.places().len() / 2));
                 let mut pick = Vec::from_iter(ranks.map(phasor));
                 if pick.iter().all(|&it| it == pick[0]) {
                     pick.truncate(1);
@@ -56,6 +55,7 @@ impl Tracking {
 pub struct Tracker<'a, S: Simd> {
     simd: S,
     pols: usize,
+    has_few_channels: bool,
     rotations: Vec<Rotation>,
     /// The phasors of runs and of places, with a spectrum in each lane, since each comes from the one before.
     phasors: [&'a mut [Points<S>]; 2],
@@ -68,6 +68,7 @@ impl<'a, S: Simd> Tracker<'a, S> {
         op.tracking.map(|_| Tracker {
             simd,
             pols: op.pols,
+            has_few_channels: is_few::<S>(op.channels),
             rotations: Vec::new(),
             phasors: [scratch.take(op.channels.div_ceil(RUN)), scratch.take(op.channels.min(RUN))],
             picked: [(); 2].map(|()| scratch.take(vectors::<S>(op.channels))),
@@ -85,7 +86,8 @@ impl<'a, S: Simd> Tracker<'a, S> {
         self.rotations.extend(spectra.map(|it| tracking.model.rotation(feed / self.pols, it, offset)));
     }
 
-    pub fn rotate(&mut self, tracking: &Tracking, index: usize, spectrum: &mut [Points<S>]) {
+    /// Rotates the row that begins with spectrum number `index` of those prepared.
+    pub fn rotate(&mut self, tracking: &Tracking, index: usize, row: &mut [Points<S>]) {
         let (simd, lane) = (self.simd, index % S::LANES);
         simd.enter(
             #[inline(always)]
@@ -106,6 +108,7 @@ impl<'a, S: Simd> Tracker<'a, S> {
                     };
                     for (picked, pick) in picked.iter_mut().zip(&patterns.picks) {
                         *picked = match pick[..] {
+                            [number] if self.has_few_channels => phasors[number],
                             [number] => splat(simd, phasor(number)),
                             _ => by_lane::<S>(|lane| phasor(pick[lane])),
                         };
@@ -113,7 +116,7 @@ impl<'a, S: Simd> Tracker<'a, S> {
                 }
                 let ([runs, places], [of_runs, of_places]) = (&tracking.patterns, &self.picked);
                 for (value, (&run, &place)) in
-                    spectrum.iter_mut().zip(runs.of_vectors.iter().zip(&places.of_vectors))
+                    row.iter_mut().zip(runs.of_vectors.iter().zip(&places.of_vectors))
                 {
                     *value = product(simd, *value, product(simd, of_runs[run], of_places[place]));
                 }

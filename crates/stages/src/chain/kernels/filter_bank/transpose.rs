@@ -39,13 +39,27 @@ fn in_squares<S: Simd, const N: usize, const KEPT: usize>(
         move || {
             let (bytes, step, mut done) = (SEGMENT / N, size_of::<S::Words>() / SEGMENT * N, 0);
             let reach = stride.saturating_mul(step - 1).saturating_add(SEGMENT);
-            while done + step <= tokens && done * stride + (feeds - 1) * bytes + reach <= from.len() {
-                if stride >= CACHE_LINE {
-                    for token in done + 2 * step..done + 3 * step {
+            let spread = super::knob(64);
+            let k = super::knob(4);
+            let far = if super::knob(32) { 4 } else { 2 };
+            let last_square = (feeds - 1) / KEPT * KEPT * bytes;
+            // The last step overlaps the one before.
+            while done < tokens
+                && let Some(last) = tokens.checked_sub(step)
+                && done.min(last) * stride + last_square + reach <= from.len()
+            {
+                done = done.min(last);
+                if !spread && stride >= CACHE_LINE {
+                    for token in done + far * step..done + (far + 1) * step {
                         draw_in(from.as_ptr().wrapping_add(token * stride));
                     }
                 }
                 for first in (0..feeds).step_by(KEPT) {
+                    if spread {
+                        for t in 0..KEPT {
+                            draw_in(from.as_ptr().wrapping_add((done + far * step + first + t) * stride));
+                        }
+                    }
                     let (square, mut x) =
                         (&from[done * stride + first * bytes..][..reach], [Zeroable::zeroed(); N]);
                     for (row, x) in x.iter_mut().enumerate() {
@@ -54,6 +68,12 @@ fn in_squares<S: Simd, const N: usize, const KEPT: usize>(
                     }
                     for (index, series) in simd.transpose_segments::<N>(bytes, x)[..KEPT].iter().enumerate() {
                         if first + index < feeds {
+                            if k {
+                                draw_in(
+                                    to.as_ptr()
+                                        .wrapping_add((first + index) * pitch + (done + 3 * step) * bytes),
+                                );
+                            }
                             to[(first + index) * pitch + done * bytes..][..step * bytes]
                                 .copy_from_slice(bytes_of(series));
                         }
