@@ -4,7 +4,6 @@
 //! `programs/kestrel.toml`, a case may set those in [`DEFAULTS`]. The data are the same in every run, so the digest
 //! of the output must be the same for every build and every value of `RETUNE_KERNELS`.
 
-#![allow(unsafe_code)]
 use std::collections::BTreeMap;
 use std::error::Error;
 
@@ -57,13 +56,7 @@ fn time(case: &str) -> Result<(), Box<dyn Error>> {
     let (kernel, mut scratch) = (recipe.build(&tables), Buffer::zeroed(recipe.scratch_bytes(firings)));
     let mut output = Buffer::zeroed(firings as usize * graph[graph.stages[3].writes[0].stream].shape.bytes());
     let mut costs = Vec::new();
-    unsafe extern "Rust" {
-        safe static KNOB: std::sync::atomic::AtomicU32;
-    }
-    let ks: Vec<u32> =
-        std::env::var("K").unwrap_or("0".into()).split(',').map(|k| k.parse().unwrap()).collect();
-    for r in 0..rounds? * ks.len() {
-        KNOB.store(ks[r % ks.len()], std::sync::atomic::Ordering::Relaxed);
+    for _ in 0..rounds? {
         let start = processor_seconds();
         for (batch, both) in (0..).zip(blocks.windows(2)) {
             let parts = &[&both[0].0[..], &both[1].0].concat();
@@ -79,13 +72,6 @@ fn time(case: &str) -> Result<(), Box<dyn Error>> {
             kernel.run(batch).expect("the chain has no faults");
         }
         costs.push((processor_seconds() - start) * 1e9 / ((batches * step) as usize * shape.bytes()) as f64);
-    }
-    for (i, k) in ks.iter().enumerate() {
-        let mut c: Vec<f64> = costs.iter().copied().skip(i).step_by(ks.len()).collect();
-        c.sort_by(f64::total_cmp);
-        if ks.len() > 1 {
-            print!("{k}:{:.3}/{:.3} ", c[0], c[c.len() / 2]);
-        }
     }
     costs.sort_by(f64::total_cmp);
     println!(

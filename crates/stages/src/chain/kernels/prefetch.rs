@@ -88,6 +88,15 @@ pub fn draw_in(byte: *const u8) {
     hint::<false>(byte.addr());
 }
 
+/// The same for all of a slice like `values`, which lies `ahead` times their length further on.
+#[inline(always)]
+pub fn draw_in_later<T>(values: &[T], ahead: usize) {
+    let first = values.as_ptr().cast::<u8>().wrapping_add(ahead * size_of_val(values));
+    for line in 0..size_of_val(values).div_ceil(CACHE_LINE) {
+        draw_in(first.wrapping_add(line * CACHE_LINE));
+    }
+}
+
 /// Moves `value` from the core's large cache to its nearest. It need not exist.
 #[inline(always)]
 pub fn draw_near<T>(value: *const T) {

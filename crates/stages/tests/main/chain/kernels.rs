@@ -26,7 +26,7 @@ fn check_random(stages: Range<usize>) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let sizes = Sizes {
             antennas: rng.random_range(1..=70),
-            channels: 1 << rng.random_range(0..=6),
+            channels: 1 << rng.random_range(0..=7),
             taps: rng.random_range(1..=11),
             beams: rng.random_range(1..=70),
             integrate: *[1, 2, 3, 5, 8, 16, 27, 64, 75].choose(rng).unwrap(),

@@ -49,7 +49,7 @@ fn check_random(stages: Range<usize>) {
     let mut seen = BTreeSet::new();
     for seed in 0..100 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let (text, integrate) = random_program(rng, 6);
+        let (text, integrate) = random_program(rng, 7);
         let first = *[0, 1, 7, 50].choose(rng).unwrap();
         let firings =
             first..first + rng.random_range(1..=if stages.contains(&3) { 150 / integrate } else { 80 });

@@ -10,7 +10,7 @@ use super::fft::{Inputs, is_few, run_len, vectors};
 use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
 use crate::chain::encoding::Encoding;
-use crate::chain::kernels::prefetch::draw_in;
+use crate::chain::kernels::prefetch::{draw_in, draw_in_later};
 use crate::chain::kernels::scratch::{CACHE_LINE, Scratch};
 use crate::chain::kernels::simd::Simd;
 use crate::chain::kernels::voltages::RUN;
@@ -24,7 +24,7 @@ pub const OVERREACH: usize = BLOCK * size_of::<Complex<i16>>();
 
 /// Rows this many bytes apart meet in the same few sets of the second cache, and evict each other's prefetched lines.
 /// So a stretch of each is first copied to where they do not.
-const FAR_ROW_BYTES: usize = 8 << 10;
+const FAR_ROW_BYTES: usize = 32 << 10;
 const STRETCH_BYTES: usize = 4096;
 const STRETCH_PITCH: usize = STRETCH_BYTES + CACHE_LINE;
 
@@ -84,7 +84,6 @@ impl<'a, S: Simd> Fir<'a, S> {
     /// Filters the first `spectra` of a feed's samples.
     pub fn run(&mut self, filter: &[Points<S>], series: &[u8], spectra: usize) {
         let Fir { simd, channels, taps, encoding, .. } = *self;
-        let k = super::knob(16);
         if is_few::<S>(channels) {
             return match (2 * channels).min(S::LANES) {
                 2 => self.run_few::<2>(filter, series, spectra),
@@ -95,14 +94,13 @@ impl<'a, S: Simd> Fir<'a, S> {
         }
         let (stretches, decoded, filtered) = (&mut *self.stretches, &mut *self.decoded, &mut *self.filtered);
         let (height, pair_bytes) = (RUN + taps - 1, encoding.bytes() * encoding.tokens_per_pair());
-        let k2 = super::knob(128);
         simd.enter(
             #[inline(always)]
             move || {
                 for (block, filtered) in filtered.chunks_mut(BLOCK / S::LANES).enumerate() {
                     let start = block * BLOCK * pair_bytes;
                     let (mut from, mut pitch) = (&series[start..], channels * pair_bytes);
-                    if k2 && !stretches.is_empty() {
+                    if !stretches.is_empty() {
                         if start.is_multiple_of(STRETCH_BYTES) {
                             for (row, to) in
                                 stretches.chunks_mut(STRETCH_PITCH).take(spectra + taps - 1).enumerate()
@@ -116,18 +114,10 @@ impl<'a, S: Simd> Fir<'a, S> {
                     decode(simd, pair_bytes, rows, decoded, [height, 1]);
                     for (vector, filtered) in filtered.iter_mut().enumerate() {
                         let filter = &filter[(block * (BLOCK / S::LANES) + vector) * taps..][..taps];
-                        if k {
-                            for l in 0..size_of_val(filtered) / 64 {
-                                draw_in(
-                                    filtered
-                                        .as_ptr()
-                                        .cast::<u8>()
-                                        .wrapping_add(2 * size_of_val(filtered) + l * 64),
-                                );
-                            }
-                            for l in 0..size_of_val(filter) / 64 {
-                                draw_in(filter.as_ptr().cast::<u8>().wrapping_add(4096 + l * 64));
-                            }
+                        if !stretches.is_empty() {
+                            // The taps and the sums of such long rows do not stay in the core's caches either.
+                            draw_in_later(filtered, 2);
+                            draw_in_later(filter, 4);
                         }
                         let rows = &decoded[vector * height..];
                         match S::MANY_REGISTERS {

@@ -36,6 +36,9 @@ pub const GROUP: usize = 32;
 /// Small FFTs are done together, up to this many points, since one alone would keep waiting for its own results.
 const POINTS_TOGETHER: usize = 1024;
 
+/// If a bundle's series take more, they leave the cache. The next feed's is then prefetched, and not the next samples.
+const CACHED_BYTES: usize = 2 << 20;
+
 /// As many points as a vector has lanes.
 type Points<S> = Complex<<S as Simd>::Floats>;
 
@@ -169,19 +172,14 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             let ((run, bundle), (next_run, next_bundle)) = (turn(index), turn(index + 1));
             let of_run = first_of(run)..first_of(run + 1).min(spectra.end);
             let count = (of_run.end - of_run.start) as usize;
-            prefetch.plan(
-                bundle.len() * count.div_ceil(self.spectra_per_row) * filter.fft.bursts(),
-                |prefetch| {
-                    if !knob(1) {
-                        samples.prefetch(next_bundle, &new_in(next_run), prefetch);
-                    }
-                    if next_run > 0 && bundles.len() > 1 {
-                        prefetch.all(
-                            &self.series[kept_by(next_bundle.start).start..kept_by(next_bundle.end).start],
-                        );
-                    }
-                },
-            );
+            let bursts = count.div_ceil(self.spectra_per_row) * filter.fft.bursts();
+            prefetch.plan(bundle.len() * bursts, |prefetch| {
+                samples.prefetch(next_bundle, &new_in(next_run), prefetch);
+                if next_run > 0 && bundles.len() > 1 {
+                    prefetch
+                        .all(&self.series[kept_by(next_bundle.start).start..kept_by(next_bundle.end).start]);
+                }
+            });
             let new = &mut self.series[if run == 0 { 0 } else { shared * bytes }..];
             samples.transpose(simd, bundle, &new_in(run), (new, pitch), self.unpacked);
 
@@ -198,12 +196,8 @@ impl<'a, S: Simd> FilterBank<'a, S> {
                     tracker.prepare(tracking, feeds.start + member, of_run.clone(), offsets[member]);
                 }
                 let within = run * run_len..run * run_len + count;
-                if knob(2) {
-                    prefetch.plan(count.div_ceil(self.spectra_per_row) * filter.fft.bursts(), |p| {
-                        if member + 1 < bundle.end {
-                            p.all(&self.series[start + pitch..][..pitch])
-                        }
-                    });
+                if bundle.len() * pitch > CACHED_BYTES && member + 1 < bundle.end {
+                    prefetch.plan(bursts, |prefetch| prefetch.all(&self.series[start + pitch..][..pitch]));
                 }
                 self.transform(filter, feeds.start + member, within.clone(), sink, &mut prefetch);
                 sink.end_run(feeds.start + member, within);
@@ -226,11 +220,6 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         while first < spectra.len() {
             let end = spectra.len().min(first + self.together);
             let len = ((end - first + self.spectra_per_row - 1) >> shift) * vectors;
-            if knob(8) {
-                prefetch.plan(filter.fft.bursts(), |p| {
-                    p.strided(&input[0][end], size_of::<Points<S>>(), size_of_val(&input[0]), vectors)
-                });
-            }
             let [points, spare] = &mut self.spectra;
             filter.fft.transform(input, first >> shift, &mut points[..len], prefetch);
             if self.encoding.is_real() {
@@ -246,12 +235,4 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             first = end;
         }
     }
-}
-
-#[unsafe(no_mangle)]
-#[allow(unsafe_code)]
-pub static KNOB: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-#[inline(always)]
-pub fn knob(n: u32) -> bool {
-    KNOB.load(std::sync::atomic::Ordering::Relaxed) & n != 0
 }

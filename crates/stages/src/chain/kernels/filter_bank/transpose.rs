@@ -2,12 +2,15 @@
 
 use bytemuck::{Zeroable, bytes_of};
 
-use crate::chain::kernels::prefetch::draw_in;
+use crate::chain::kernels::prefetch::{draw_in, draw_in_later};
 use crate::chain::kernels::scratch::CACHE_LINE;
 use crate::chain::kernels::simd::{SEGMENT, Simd};
 
 /// Tokens are read a segment at a time. The last few go one by one, unless this many bytes follow them.
 pub const OVERREACH: usize = SEGMENT;
+
+/// How far ahead of their use wide tokens are fetched.
+const STEPS_AHEAD: usize = 4;
 
 /// Copies `bytes` for each of `feeds` from each of `tokens`. Each side comes with its stride.
 pub fn transpose<S: Simd>(
@@ -39,9 +42,6 @@ fn in_squares<S: Simd, const N: usize, const KEPT: usize>(
         move || {
             let (bytes, step, mut done) = (SEGMENT / N, size_of::<S::Words>() / SEGMENT * N, 0);
             let reach = stride.saturating_mul(step - 1).saturating_add(SEGMENT);
-            let spread = super::knob(64);
-            let k = super::knob(4);
-            let far = if super::knob(32) { 4 } else { 2 };
             let last_square = (feeds - 1) / KEPT * KEPT * bytes;
             // The last step overlaps the one before.
             while done < tokens
@@ -49,17 +49,12 @@ fn in_squares<S: Simd, const N: usize, const KEPT: usize>(
                 && done.min(last) * stride + last_square + reach <= from.len()
             {
                 done = done.min(last);
-                if !spread && stride >= CACHE_LINE {
-                    for token in done + far * step..done + (far + 1) * step {
+                if stride >= CACHE_LINE {
+                    for token in done + STEPS_AHEAD * step..done + (STEPS_AHEAD + 1) * step {
                         draw_in(from.as_ptr().wrapping_add(token * stride));
                     }
                 }
                 for first in (0..feeds).step_by(KEPT) {
-                    if spread {
-                        for t in 0..KEPT {
-                            draw_in(from.as_ptr().wrapping_add((done + far * step + first + t) * stride));
-                        }
-                    }
                     let (square, mut x) =
                         (&from[done * stride + first * bytes..][..reach], [Zeroable::zeroed(); N]);
                     for (row, x) in x.iter_mut().enumerate() {
@@ -68,14 +63,12 @@ fn in_squares<S: Simd, const N: usize, const KEPT: usize>(
                     }
                     for (index, series) in simd.transpose_segments::<N>(bytes, x)[..KEPT].iter().enumerate() {
                         if first + index < feeds {
-                            if k {
-                                draw_in(
-                                    to.as_ptr()
-                                        .wrapping_add((first + index) * pitch + (done + 3 * step) * bytes),
-                                );
+                            let to = &mut to[(first + index) * pitch + done * bytes..][..step * bytes];
+                            // The processor follows only a few streams of writes by itself.
+                            if feeds > KEPT {
+                                draw_in_later(to, STEPS_AHEAD - 1);
                             }
-                            to[(first + index) * pitch + done * bytes..][..step * bytes]
-                                .copy_from_slice(bytes_of(series));
+                            to.copy_from_slice(bytes_of(series));
                         }
                     }
                 }
