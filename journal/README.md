@@ -18,6 +18,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.
 - [A filter bank along time](lanes-along-time.md): one feed at a time, three products for any weights, and why packing keeps its code.
+- [Few channels, many channels and wide input](few-and-many-channels.md): a spectrum in each lane, and eight changes to the filter bank's fetching.
 - [A cheaper byte on nodes](cheaper-bytes.md): blocks in strips that the filter bank unpacks, and huge pages for a store in memory.
 - [The Python package](python-package.md): flat bytes cross the boundary, and one checker serves files and scripts.
 

@@ -46,6 +46,7 @@ With plain input from one source, and default weights:
 
 **Two things became slower.** With fewer channels than two vectors have lanes, the spare lanes are idle. And on Zen 5 wide plain
 tokens took 0.4 to transpose. Those runs took 16 feeds at a time, and so fetched each line twice. Zen 3's took 32, as we now do.
+[A later entry](few-and-many-channels.md) takes up both.
 
 ## The filter bank
 
