@@ -96,11 +96,14 @@ class ArrayTrial(Trial):
     def read_salvage(self, heaps):
         gateways = self.gateways()
         self.expect([82], eventually(lambda: all(it.poll() == 0 for it in gateways), 30), "the gateways stop")
-        salvage, held = Salvage(self.folder / "salvage"), set()
+        salvage, masks = Salvage(self.folder / "salvage"), {}
         for heap in range(heaps + getattr(self.settings, "skew", 0)):
             samples = voltages(heap)
-            held |= {(heap, it) for it in range(ANTENNAS) if salvage.holds(Sent(heap * HEAP, it, samples[:, it])).all()}
-        self.log("salvage", heaps=heaps, held=held)
+            for antenna in range(ANTENNAS):
+                if (mask := salvage.holds(Sent(heap * HEAP, antenna, samples[:, antenna])).all(1)).any():
+                    masks[heap, antenna] = mask
+        held = {key for key, mask in masks.items() if mask.all()}
+        self.log("salvage", heaps=heaps, held=held, parts={key: masks[key] for key in masks.keys() - held})
 
 
 @scene(wait=[0.2, 1], nodes=4, tune=True, seconds=70)
@@ -255,7 +258,13 @@ class ArrayJudge(Judge):
         # A run that was cut short has no record of its salvage, and is judged by its stream alone.
         salvage = next(iter(self.events["salvage"]), None)
         excused = self.may_be_salvaged()
-        excused &= salvage.held if salvage else excused
+        saved = set(salvage.held) if salvage else set()
+        # Only a part of a heap may have crossed the link. The salvage must then have every sample that the stream lacks.
+        for (heap, antenna), mask in salvage.parts.items() if salvage else []:
+            real = flags[heap * HEAP // STRETCH :][: HEAP // STRETCH, antenna].repeat(STRETCH) == 1
+            if len(real) == HEAP and (real | mask).all():
+                saved.add((heap, antenna))
+        excused &= saved if salvage else excused
         for e in self.events["misstamped"]:
             is_real = flags[e.stamp * HEAP // STRETCH :][: HEAP // STRETCH, e.antenna].any()
             self.rule([80, 102], not is_real, f"heap {e.stamp} came seconds early, and is flagged as real", e)
@@ -271,7 +280,7 @@ class ArrayJudge(Judge):
                 for antenna in range(ANTENNAS)
                 if (e.heap, antenna) not in withheld and (e.heap, antenna) not in excused and not real[:, antenna].all()
             ]
-            unsaved = [antenna for antenna in lost if not salvage or (e.heap, antenna) not in salvage.held]
+            unsaved = [antenna for antenna in lost if (e.heap, antenna) not in saved]
             self.rule([100] * bool(salvage), not unsaved, f"heap {e.heap} of antennas {unsaved} is neither stored nor salvaged", e)
             self.rule(
                 [11, 79, 81],

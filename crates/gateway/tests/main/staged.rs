@@ -509,3 +509,20 @@ fn a_clock_that_repeats_timestamps_while_the_others_are_silent_is_not_taken_for_
     assert_eq!(oracle.fate(&Samples { antenna: 0, label: taken - 8 * HEAP, taken }), "Behind");
     assert_eq!(oracle.believed_wrongly(), []);
 }
+
+/// The antenna's timely packets go on without a gap while the late ones come, so its clock has not slipped.
+#[test]
+#[should_panic(expected = "left out of dumps")] // It stands for `open_bug("F29")`.
+fn a_late_stretch_that_comes_among_timely_packets_is_not_doubted() {
+    let mut world = four_antennas(false);
+    for _ in 0..SECOND {
+        world.digitisers[0].delayed_until = world.around.now + 3 * SECOND;
+        world.run(1);
+    }
+    world.digitisers[0].delayed_until = 0;
+    world.run(5 * SECOND);
+    let salvage = world.finish().salvage;
+    assert!(salvage.len() as Tick >= SECOND);
+    let doubted = salvage.values().filter(|cause| cause.is_doubted()).count();
+    assert!(doubted == 0, "{doubted} right packets are left out of dumps");
+}
