@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It breaks P26, P27 and P46. It takes a control store that has gone back as a whole, which the manual forbids, together with a restart of the nodes and the sources.
+Fixed. It broke P26, P27 and P46. It took a control store that has gone back as a whole, which the manual forbids, together with a restart of the nodes and the sources.
 
 ## How it showed
 
@@ -22,10 +22,30 @@ If the old floor lay inside a sum, the source was refused instead, because a fra
 This is the rest of [A25](A25-store-gone-back-by-a-moment.md). A node frees input as soon as it hears of a higher floor, but saves a view in which only the marks have moved every 5 s.
 After a restart it has neither the blocks nor any memory of having freed them. So it takes the old store for the current one, and tells a new source that it has nothing at those positions.
 
+## Fix
+
+Input that the floor has passed leaves the node's index at once, as before. It leaves the disk only after a memo whose view has that floor (`node/memo.rs`).
+So a restarted node either refuses the old store, or still has all the input that it held above that store's floor. No format has changed.
+
+The kept input may take what blocks, snapshots and spills leave of the first half of the disk, and 1 GiB at most.
+Beyond that, or while the disk is in trouble, the memo is saved at once and the input is freed. So no accounting of room has to know of it.
+
+A switch changes no output, so it needs no memo of its own. A table update and the end of an input are saved at once, as before.
+Snapshots are still freed at once: a store that went back to a freed one has no state to go on from.
+
+A disk that refuses the memo still frees input, since a full file system could otherwise never empty. Such a node has the old gap until a save succeeds.
+
 ## Tests
 
-`test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back` in `tests/storage/test_rolled_back.py`.
+`test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back` in `tests/storage/test_rolled_back.py`, and the second test in `node/memo.rs`.
+
+## Cost
+
+Input stays on a roomy disk up to 5 s longer. On a disk that is over half full, each rise of the floor that frees input costs two syncs. Neither was timed.
 
 ## What was tried and failed
 
-No fix was tried. A node could free input on its disk only below the floor of the view that its saved memo names.
+Nothing else was built. Two designs were rejected on paper:
+
+- A memo before every free costs two syncs several times a second on every node, and the next block waits for them.
+- Keeping only the newest block proves nothing. A source takes a block beyond a gap for a stray, and fills the gap.

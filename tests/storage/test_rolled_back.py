@@ -5,7 +5,6 @@ import signal
 from pathlib import Path
 
 import numpy as np
-import pytest
 import retune
 from durability_kit import blocks, kill, restart, start
 from testbed import Call, Reader, eventually, noise, require
@@ -44,7 +43,6 @@ def test_a_store_that_has_gone_back_by_a_moment_is_refused(bed):
     assert eventually(lambda: all("rolled back" in log.read_text() for log in logs), 20)
 
 
-@pytest.mark.open_bug("A47", timing=True)
 def test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back(bed):
     """Only the marks move after the backup. A node whose periodic save falls in that moment hides the bug."""
     cluster = start(bed, 2)
