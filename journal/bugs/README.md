@@ -20,6 +20,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/control/test_etcd_members.py) | No fix was built: its file weighs three |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | Nothing. A larger reserve would make input crawl on small disks |
+| [C67](C67-many-restarts-on-the-smallest-disks.md) | On the smallest disks, sources that restart often can still stop input |  | [the_smallest_disks_still_do_when_sources_restart](../../crates/sim/tests/main/room.rs) | Nothing |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
