@@ -7,6 +7,7 @@
 use std::array::from_fn;
 use std::f64::consts::SQRT_2;
 
+use multiversion::multiversion;
 use retune_graph::{Elem, Region, Shape};
 use wide::i8x16;
 
@@ -18,6 +19,8 @@ const POOL: usize = 4096;
 const STRETCH: usize = 1024;
 /// Bytes that are summed at a time.
 const VECTOR: usize = 16;
+/// Narrow tokens whose draws are made together.
+const BATCH: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct Gaussian {
@@ -62,9 +65,9 @@ impl Gaussian {
         let (mut at, mut first) = (0, first);
         // A source with a few antennas would spend most of its time setting up the general loop.
         if let [run @ Run { len: ..=VECTOR, .. }] = &runs[..] {
-            while let Some(room) = into[at..].first_chunk_mut() {
-                *room = self.first_vector(run, first);
-                (at, first) = (at + token_bytes, first + 1);
+            while let Some(room) = into.get_mut(at..at + BATCH * token_bytes + VECTOR) {
+                self.sum_batch(run, first, room);
+                (at, first) = (at + BATCH * token_bytes, first + BATCH as u64);
             }
         }
         for token in first..first + ((into.len() - at) / token_bytes) as u64 {
@@ -94,23 +97,44 @@ impl Gaussian {
         }
     }
 
-    #[inline(always)]
-    fn first_vector(&self, run: &Run, token: u64) -> [u8; VECTOR] {
-        let [a, b, c, d] = self.stretches(run, token);
-        add([a[0], b[0], c[0], d[0]])
+    /// Writes a batch of tokens that are one short run each. The last may spoil a vector's worth of what follows.
+    fn sum_batch(&self, run: &Run, first: u64, mut into: &mut [u8]) {
+        let pools: [&[i8; POOL + VECTOR]; 4] =
+            from_fn(|pool| self.pools[pool][run.offset % STRETCH..].first_chunk().expect("a pool goes on"));
+        let mut draws = [0; BATCH];
+        draw_batch(run.key, first, &mut draws);
+        for starts in &draws {
+            let term =
+                |pool: usize| *pools[pool][start(*starts, pool)..].first_chunk().expect("a pool goes on");
+            into[..VECTOR].copy_from_slice(&add([term(0), term(1), term(2), term(3)]));
+            into = &mut into[run.len.min(VECTOR)..];
+        }
     }
 
     /// The four that make up a run of a token.
     #[inline(always)]
     fn stretches(&self, run: &Run, token: u64) -> [&[[i8; VECTOR]]; 4] {
-        // One draw has 16 bits for each pool.
         let starts = draw(run.key, token);
         let stretch = |pool: usize| {
-            let start = (starts >> (16 * pool)) as usize % POOL + run.offset % STRETCH;
+            let start = start(starts, pool) + run.offset % STRETCH;
             self.pools[pool][start..][..STRETCH].as_chunks().0
         };
         [stretch(0), stretch(1), stretch(2), stretch(3)]
     }
+}
+
+/// Drawing is most of a narrow token's cost, unless it is done in vectors.
+#[multiversion(targets("x86_64+avx512dq", "x86_64+avx2"))]
+fn draw_batch(key: u64, first: u64, draws: &mut [u64; BATCH]) {
+    for (index, starts) in draws.iter_mut().enumerate() {
+        *starts = draw(key, first + index as u64);
+    }
+}
+
+/// Where a stretch of a pool starts. One draw has 16 bits for each pool.
+#[inline(always)]
+fn start(starts: u64, pool: usize) -> usize {
+    (starts >> (16 * pool)) as usize % POOL
 }
 
 #[inline(always)]

@@ -120,11 +120,13 @@ fn voltage(count: u16, first_key: u16, second_key: u16) -> u16 {
 }
 
 /// Number `index` of the random sequence named `key`.
+#[inline]
 pub(crate) fn draw(key: u64, index: u64) -> u64 {
     scramble(key ^ scramble(index))
 }
 
 /// One step of SplitMix64.
+#[inline]
 fn scramble(x: u64) -> u64 {
     let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
