@@ -62,6 +62,18 @@ pub fn unpack(packed: &[u8], width: u8, plain: &mut [Group]) {
     })
 }
 
+/// How many bytes of a group do not fit some width.
+#[multiversion(targets("x86_64+avx512bw+popcnt", "x86_64+avx2+popcnt"))]
+pub fn count_misfits(plain: &Group, width: u8) -> usize {
+    misfits(plain, width)
+        .0
+        .as_chunks()
+        .0
+        .iter()
+        .map(|&word| u64::from_le_bytes(word).count_ones() as usize)
+        .sum()
+}
+
 /// The bytes of a group that do not fit some width: a byte for each lane, with a bit for each row.
 pub struct Misfits(Row);
 
@@ -79,10 +91,6 @@ pub fn misfits(plain: &Group, width: u8) -> Misfits {
 }
 
 impl Misfits {
-    pub fn count(&self) -> usize {
-        self.0.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word).count_ones() as usize).sum()
-    }
-
     /// Calls `visit` with the place of each in the group, lane by lane.
     pub fn for_each(&self, mut visit: impl FnMut(usize)) {
         // Misfits are few, and a branch for each lane would often be mispredicted.

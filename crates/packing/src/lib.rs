@@ -33,6 +33,9 @@ pub use strips::{Strip, Strips};
 /// Unpacking takes time, which a smaller part saved than one in this many would not repay.
 const LEAST_SAVING: usize = 12;
 
+/// How many pages ahead the samples by which pages are judged are fetched from memory.
+const SAMPLES_AHEAD: usize = 2;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Packing {
     Never,
@@ -88,6 +91,9 @@ impl Packing {
         let (cells, row_bytes, header) = (|| layout.pages(plain.len()), layout.row_bytes(), layout.header());
         let mut room = Buffer::new(PAGE);
         let judge = |cell: Cell| {
+            // Each sample is the first touch of its page. Those of a narrow source are evenly spaced.
+            let later = (cell.rows.start + SAMPLES_AHEAD * cell.rows.len()) * row_bytes;
+            hint::draw_near(plain, later..later + GROUP);
             let rows =
                 cell.rows.start..cell.rows.end.min(cell.rows.start + GROUP.div_ceil(cell.columns.len()));
             page::judge(Cell { rows, ..cell.clone() }.gather(plain, row_bytes, &mut room), cell.len())

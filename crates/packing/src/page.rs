@@ -4,7 +4,7 @@
 //! byte that did not fit. In a Rice code, the groups are followed by half the length of each one's tail, in a byte,
 //! and by those tails. Other numbers have two bytes, the low one first. A short last group is filled up with zeros.
 
-use crate::groups::{self, GROUP, Group, misfits, packed_bytes};
+use crate::groups::{self, GROUP, Group, count_misfits, misfits, packed_bytes};
 use crate::hint::{CACHE_LINE, draw_near};
 use crate::{bits, rice};
 
@@ -128,7 +128,7 @@ pub fn judge(plain: &[u8], len: usize) -> (Code, usize) {
     let (mut spare, mut too_large) = ([0; GROUP], [GROUP; 9]);
     let sample = padded(&plain[..plain.len().min(GROUP)], &mut spare);
     for width in (1..=8).rev() {
-        let count = misfits(sample, width).count();
+        let count = count_misfits(sample, width);
         too_large[usize::from(width)] = count;
         // Narrower ones could only be worse.
         if count > GROUP / 4 {
