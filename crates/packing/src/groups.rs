@@ -90,20 +90,43 @@ pub fn misfits(plain: &Group, width: u8) -> Misfits {
     Misfits(flags)
 }
 
-impl Misfits {
-    /// Calls `visit` with the place of each in the group, lane by lane.
-    pub fn for_each(&self, mut visit: impl FnMut(usize)) {
-        // Misfits are few, and a branch for each lane would often be mispredicted.
-        let mut lanes = u128::MAX;
-        for (index, &flags) in self.0.as_chunks().0.iter().enumerate() {
-            lanes ^=
-                u128::from(u8x16::from_array(flags).simd_eq(u8x16::splat(0)).to_bitmask()) << (16 * index);
+/// The misfits of a page, which are listed together. Most groups have none or one, so a branch for each group
+/// would often be mispredicted.
+pub struct MisfitList {
+    /// The stretches of lanes that have some: their flags, and the place of their first byte.
+    stretches: Vec<([u8; STRETCH], usize)>,
+    len: usize,
+}
+
+const STRETCH: usize = u64::BITS as usize;
+
+impl MisfitList {
+    pub fn new(groups: usize) -> MisfitList {
+        MisfitList { stretches: vec![([0; STRETCH], 0); groups * LANES / STRETCH], len: 0 }
+    }
+
+    /// Adds those of group number `index`.
+    #[inline(always)]
+    pub fn add(&mut self, index: usize, misfits: &Misfits) {
+        for (stretch, flags) in misfits.0.as_chunks().0.iter().enumerate() {
+            self.stretches[self.len] = (*flags, index * GROUP + stretch * STRETCH);
+            self.len += usize::from(flags.iter().fold(0, |any, flag| any | flag) != 0);
         }
-        while lanes != 0 {
-            let lane = lanes.trailing_zeros() as usize;
-            places(self.0[lane].into()).for_each(|row| visit(row as usize * LANES + lane));
-            lanes &= lanes - 1;
+    }
+
+    /// Calls `visit` with the place of each, group by group and lane by lane, until it gives `None`.
+    pub fn try_for_each(&self, mut visit: impl FnMut(usize) -> Option<()>) -> Option<()> {
+        for (flags, first) in &self.stretches[..self.len] {
+            let mut lanes = u64::MAX;
+            for (index, &flags) in flags.as_chunks().0.iter().enumerate() {
+                lanes ^=
+                    u64::from(u8x16::from_array(flags).simd_eq(u8x16::splat(0)).to_bitmask()) << (16 * index);
+            }
+            for lane in places(lanes).map(|lane| lane as usize) {
+                places(flags[lane].into()).try_for_each(|row| visit(first + row as usize * LANES + lane))?;
+            }
         }
+        Some(())
     }
 }
 

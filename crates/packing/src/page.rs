@@ -4,7 +4,7 @@
 //! byte that did not fit. In a Rice code, the groups are followed by half the length of each one's tail, in a byte,
 //! and by those tails. Other numbers have two bytes, the low one first. A short last group is filled up with zeros.
 
-use crate::groups::{self, GROUP, Group, count_misfits, misfits, packed_bytes};
+use crate::groups::{self, GROUP, Group, MisfitList, count_misfits, misfits, packed_bytes};
 use crate::hint::{CACHE_LINE, draw_near};
 use crate::{bits, rice};
 
@@ -160,7 +160,7 @@ fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
     let (head, rest) = body.split_at_mut(HEAD);
     let (packed, rest) = rest.split_at_mut(count * group_bytes);
     let (half_lengths, mut rest) = rest.split_at_mut(count * length_bytes);
-    let (mut patches, mut spare, mut tail) = (Vec::with_capacity(GROUP), [0; GROUP], bits::Tail::EMPTY);
+    let (mut patches, mut spare, mut tail) = (MisfitList::new(count), [0; GROUP], bits::Tail::EMPTY);
     for (index, (group, packed)) in plain.chunks(GROUP).zip(packed.chunks_exact_mut(group_bytes)).enumerate()
     {
         // A narrow source's next page follows this one.
@@ -175,14 +175,14 @@ fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
                 rest.split_off_mut(..tail.bytes().len())?.copy_from_slice(tail.bytes());
             }
         }
-        misfits(group, code.width()).for_each(|place| {
-            let [low, high] = ((index * GROUP + place) as u16).to_le_bytes();
-            patches.push([low, high, group[place]]);
-        });
-        rest.get(..patches.len() * PATCH)?;
+        patches.add(index, &misfits(group, code.width()));
     }
-    rest.split_off_mut(..patches.len() * PATCH)?.copy_from_slice(patches.as_flattened());
-    let [low, high] = (patches.len() as u16).to_le_bytes();
+    let room = rest.len();
+    patches.try_for_each(|place| {
+        let [low, high] = (place as u16).to_le_bytes();
+        rest.split_off_mut(..PATCH).map(|patch| patch.copy_from_slice(&[low, high, plain[place]]))
+    })?;
+    let [low, high] = (((room - rest.len()) / PATCH) as u16).to_le_bytes();
     head.copy_from_slice(&[code.byte(), low, high]);
     Some(capacity - rest.len())
 }
