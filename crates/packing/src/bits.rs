@@ -7,13 +7,24 @@ const MAX_TAIL_BYTES: usize = 2 * size_of::<Plane>();
 /// All that reading one tail can touch, so that no read needs a check.
 type Window = [u8; MAX_TAIL_BYTES + size_of::<u128>()];
 
-/// Room for up to two planes of bits, end to end.
-pub type Tail = [u8; MAX_TAIL_BYTES + size_of::<u64>()];
+/// Up to two planes of bits, end to end.
+pub struct Tail {
+    words: [[u8; 8]; 2 * WORDS + 1],
+    bits: usize,
+}
+
+impl Tail {
+    pub const EMPTY: Tail = Tail { words: [[0; 8]; 2 * WORDS + 1], bits: 0 };
+
+    /// Filled up to an even number, so that half of it fits a byte.
+    pub fn bytes(&self) -> &[u8] {
+        &self.words.as_flattened()[..2 * self.bits.div_ceil(16)]
+    }
+}
 
 /// Makes `tail` the bits of `second` where `first` is set, and then those of `third` where `second` is.
-/// Returns its length in bytes, which is filled up to an even number so that half of it fits a byte.
 #[allow(unsafe_code)]
-pub fn gather(first: &Plane, second: &Plane, third: &Plane, tail: &mut Tail) -> usize {
+pub fn gather(first: &Plane, second: &Plane, third: &Plane, tail: &mut Tail) {
     #[cfg(target_arch = "x86_64")]
     if *x86::IS_FAST {
         // SAFETY: the processor has these instructions.
@@ -40,8 +51,8 @@ fn gather_by(
     second: &Plane,
     third: &Plane,
     tail: &mut Tail,
-) -> usize {
-    let (words, mut bits, mut open) = (tail.as_chunks_mut().0, 0usize, 0u64);
+) {
+    let (words, mut bits, mut open) = (&mut tail.words, 0usize, 0u64);
     let mut append = |new: u64, count: u32| {
         let (both, end) =
             (u128::from(open) | u128::from(new) << (bits % 64), bits.wrapping_add(count as usize));
@@ -52,7 +63,7 @@ fn gather_by(
     gather_plane::<2>(&extract, first, second, &mut append);
     gather_plane::<4>(&extract, second, third, &mut append);
     words[bits / 64] = open.to_le_bytes();
-    2 * bits.div_ceil(16)
+    tail.bits = bits;
 }
 
 /// The bits of `N` words usually fit one, and are then appended together.
@@ -137,7 +148,7 @@ mod x86 {
         LazyLock::new(|| has!("bmi2") && has!("popcnt") && (!has!("sse4a") || has!("vaes")));
 
     #[target_feature(enable = "bmi2,popcnt")]
-    pub fn gather(first: &Plane, second: &Plane, third: &Plane, tail: &mut Tail) -> usize {
+    pub fn gather(first: &Plane, second: &Plane, third: &Plane, tail: &mut Tail) {
         super::gather_by(|value, mask| _pext_u64(value, mask), first, second, third, tail)
     }
 
@@ -162,13 +173,13 @@ mod tests {
         fn every_processor_writes_and_reads_the_same(first in plane(), second in plane(), third in plane()) {
             let second: Plane = std::array::from_fn(|word| first[word] & second[word]);
             let third: Plane = std::array::from_fn(|word| second[word] & third[word]);
-            let [mut tail, mut slow_tail]: [Tail; 2] = [[0; _]; 2];
-            let len = gather(&first, &second, &third, &mut tail);
-            let slow_len = gather_by(extract, &first, &second, &third, &mut slow_tail);
-            prop_assert_eq!(&tail[..len], &slow_tail[..slow_len]);
+            let (mut tail, mut slow_tail) = (Tail::EMPTY, Tail::EMPTY);
+            gather(&first, &second, &third, &mut tail);
+            gather_by(extract, &first, &second, &third, &mut slow_tail);
+            prop_assert_eq!(tail.bytes(), slow_tail.bytes());
             let [mut later, mut slow_later] = [[[0; WORDS]; 2]; 2];
-            scatter(&first, &tail[..len], &mut later);
-            scatter_by(deposit, &first, &tail[..len], &mut slow_later);
+            scatter(&first, tail.bytes(), &mut later);
+            scatter_by(deposit, &first, tail.bytes(), &mut slow_later);
             prop_assert_eq!([later, slow_later], [[second, third]; 2]);
         }
     }

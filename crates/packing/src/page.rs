@@ -6,7 +6,7 @@
 
 use crate::groups::{self, GROUP, Group, MisfitList, count_misfits, misfits, packed_bytes};
 use crate::hint::{CACHE_LINE, draw_near};
-use crate::rice;
+use crate::{bits, rice};
 
 pub const PAGE: usize = 1 << 16;
 const HEAD: usize = 3;
@@ -160,7 +160,7 @@ fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
     let (head, rest) = body.split_at_mut(HEAD);
     let (packed, rest) = rest.split_at_mut(count * group_bytes);
     let (half_lengths, mut rest) = rest.split_at_mut(count * length_bytes);
-    let (mut patches, mut spare, mut tail) = (MisfitList::new(count), [0; GROUP], [0; _]);
+    let (mut patches, mut spare, mut tail) = (MisfitList::new(count), [0; GROUP], bits::Tail::EMPTY);
     for (index, (group, packed)) in plain.chunks(GROUP).zip(packed.chunks_exact_mut(group_bytes)).enumerate()
     {
         // A narrow source's next page follows this one.
@@ -170,16 +170,9 @@ fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
         match code {
             Code::Fixed(width) => groups::pack(group, width, packed),
             Code::Rice(width) => {
-                // Packing needs more room than it fills, which the end of a page may lack.
-                let len = match rest.first_chunk_mut() {
-                    Some(room) => rice::pack(group, width, packed, room),
-                    None => {
-                        let len = rice::pack(group, width, packed, &mut tail);
-                        rest.get_mut(..len)?.copy_from_slice(&tail[..len]);
-                        len
-                    }
-                };
-                (half_lengths[index], rest) = ((len / 2) as u8, &mut rest[len..]);
+                rice::pack(group, width, packed, &mut tail);
+                half_lengths[index] = (tail.bytes().len() / 2) as u8;
+                rest.split_off_mut(..tail.bytes().len())?.copy_from_slice(tail.bytes());
             }
         }
         patches.add(index, &misfits(group, code.width()));

@@ -20,9 +20,9 @@ pub const fn fixed_bytes(width: u8) -> usize {
     packed_bytes(width - 1)
 }
 
-/// Returns the length of the tail. Bytes that do not fit lose their high bits.
+/// Bytes that do not fit lose their high bits.
 #[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
-pub fn pack(plain: &Group, width: u8, fixed: &mut [u8], tail: &mut Tail) -> usize {
+pub fn pack(plain: &Group, width: u8, fixed: &mut [u8], tail: &mut Tail) {
     let mut planes = [Plane::default(); 3];
     let [firsts, twos, ones] = cast_mut::<_, [[Row; 1]; 3]>(&mut planes);
     let (low, first_row) = fixed.split_last_chunk_mut().expect("room for a group");
@@ -37,7 +37,7 @@ pub fn pack(plain: &Group, width: u8, fixed: &mut [u8], tail: &mut Tail) -> usiz
         }
     });
     *first_row = firsts[0];
-    bits::gather(&planes[0], &planes[1], &planes[2], tail)
+    bits::gather(&planes[0], &planes[1], &planes[2], tail);
 }
 
 /// `tail` may go on beyond this group's.
