@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::groups::GROUP;
+use crate::groups::{GROUP, with_constant};
 use crate::page::{PAGE, Page, most_bytes};
 
 /// The most bytes of a row in one strip: 16 antennas, which fill the widest vectors.
@@ -143,7 +143,7 @@ impl Cell {
     }
 }
 
-/// Copies `width` bytes of each row. Each side comes with its stride.
+/// Copies a strip's `width` bytes of each row. Each side comes with its stride.
 pub(crate) fn copy_rows(rows: usize, width: usize, from: (&[u8], usize), to: (&mut [u8], usize)) {
     #[inline(always)]
     fn copy(rows: usize, width: usize, from: (&[u8], usize), to: (&mut [u8], usize)) {
@@ -157,13 +157,7 @@ pub(crate) fn copy_rows(rows: usize, width: usize, from: (&[u8], usize), to: (&m
         to_last[..width].copy_from_slice(&from_last[..width]);
     }
     // A copy whose length the compiler knows is a move or two, not a call.
-    match width {
-        32 => copy(rows, 32, from, to),
-        24 => copy(rows, 24, from, to),
-        16 => copy(rows, 16, from, to),
-        8 => copy(rows, 8, from, to),
-        _ => copy(rows, width, from, to),
-    }
+    with_constant!(WIDTH = width, [2 4 6 8 10 12 14 16 18 20 22 24 26 28 30 32], copy(rows, WIDTH, from, to))
 }
 
 /// One strip of a body.
