@@ -108,7 +108,12 @@ impl Packing {
         see(&header);
         for (cell, code) in cells().zip(codes) {
             approach(cell.rows.end * row_bytes);
-            let written = page::write(cell.gather(plain, row_bytes, &mut room), code, &mut body[len..]);
+            // Each page fetches its share of the next run of rows.
+            let ahead = plain
+                .get(cell.rows.end * row_bytes + cell.columns.start * cell.rows.len()..)
+                .unwrap_or(&plain[plain.len()..]);
+            let written =
+                page::write(cell.gather(plain, row_bytes, &mut room), ahead, code, &mut body[len..]);
             see(&body[len..][..written]);
             len += written;
         }

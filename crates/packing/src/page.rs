@@ -147,14 +147,15 @@ pub fn judge(plain: &[u8], len: usize) -> (Code, usize) {
 }
 
 /// Returns how much of `body` it took, which is never over [`most_bytes`].
-pub fn write(plain: &[u8], code: Code, body: &mut [u8]) -> usize {
+/// Meanwhile it fetches as many bytes of `ahead` from memory.
+pub fn write(plain: &[u8], ahead: &[u8], code: Code, body: &mut [u8]) -> usize {
     let body = &mut body[..most_bytes(plain.len())];
     let mut codes = [code].into_iter().chain((code.width() + 1..8).chain([8]).map(Code::Fixed));
-    codes.find_map(|code| write_in(plain, code, body)).expect("eight bits need no patches")
+    codes.find_map(|code| write_in(plain, ahead, code, body)).expect("eight bits need no patches")
 }
 
 /// Gives up once the tails and the patches take more than the code saves.
-fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
+fn write_in(plain: &[u8], ahead: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
     let (capacity, count, (group_bytes, length_bytes)) =
         (body.len(), plain.len().div_ceil(GROUP), code.sizes());
     let (head, rest) = body.split_at_mut(HEAD);
@@ -163,8 +164,7 @@ fn write_in(plain: &[u8], code: Code, body: &mut [u8]) -> Option<usize> {
     let (mut patches, mut spare, mut tail) = (MisfitList::new(count), [0; GROUP], bits::Tail::EMPTY);
     for (index, (group, packed)) in plain.chunks(GROUP).zip(packed.chunks_exact_mut(group_bytes)).enumerate()
     {
-        // A narrow source's next page follows this one.
-        draw_near(group, plain.len()..plain.len() + GROUP);
+        draw_near(ahead, index * GROUP..(index + 1) * GROUP);
         draw_near(packed, BYTES_AHEAD..BYTES_AHEAD + group_bytes);
         let group = padded(group, &mut spare);
         match code {
