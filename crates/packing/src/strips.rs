@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use multiversion::multiversion;
+
 use crate::groups::{GROUP, with_constant};
 use crate::page::{PAGE, Page, most_bytes};
 
@@ -138,9 +140,43 @@ impl Cell {
         if width == row_bytes {
             return &from[..self.len()];
         }
-        copy_rows(self.rows.len(), width, (from, row_bytes), (room, width));
+        let rows = &plain[self.rows.start * row_bytes..self.rows.end * row_bytes];
+        if !part_short_rows(rows, row_bytes, &self.columns, room) {
+            copy_rows(self.rows.len(), width, (from, row_bytes), (room, width));
+        }
         &room[..self.len()]
     }
+}
+
+/// Copies `columns` of `rows` end to end with vector shuffles, if the rows have at most four antennas.
+#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
+fn part_short_rows(rows: &[u8], row_bytes: usize, columns: &Range<usize>, to: &mut [u8]) -> bool {
+    /// The compiler makes shuffles of this only if it knows all three numbers. They count pairs of bytes.
+    #[inline(always)]
+    fn part<const ROW: usize, const FIRST: usize, const WIDTH: usize>(rows: &[u8], to: &mut [u8]) {
+        let (rows, to) = (rows.as_chunks::<2>().0.as_chunks::<ROW>().0, to.as_chunks_mut::<2>().0);
+        for (to, row) in to.as_chunks_mut::<WIDTH>().0.iter_mut().zip(rows) {
+            for pair in 0..WIDTH {
+                to[pair] = u16::from_ne_bytes(row[FIRST + pair]).to_ne_bytes();
+            }
+        }
+    }
+    match [row_bytes / 2, columns.start / 2, columns.len() / 2] {
+        [2, 0, 1] => part::<2, 0, 1>(rows, to),
+        [2, 1, 1] => part::<2, 1, 1>(rows, to),
+        [3, 0, 1] => part::<3, 0, 1>(rows, to),
+        [3, 1, 2] => part::<3, 1, 2>(rows, to),
+        [3, 0, 2] => part::<3, 0, 2>(rows, to),
+        [3, 2, 1] => part::<3, 2, 1>(rows, to),
+        [4, 0, 1] => part::<4, 0, 1>(rows, to),
+        [4, 1, 3] => part::<4, 1, 3>(rows, to),
+        [4, 0, 2] => part::<4, 0, 2>(rows, to),
+        [4, 2, 2] => part::<4, 2, 2>(rows, to),
+        [4, 0, 3] => part::<4, 0, 3>(rows, to),
+        [4, 3, 1] => part::<4, 3, 1>(rows, to),
+        _ => return false,
+    }
+    true
 }
 
 /// Copies a strip's `width` bytes of each row. Each side comes with its stride.
