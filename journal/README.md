@@ -42,6 +42,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Narrow blocks](narrow-blocks.md): idle grants, standing credit, and votes in rounds.
 - [What a byte costs on the wire](network.md): no copies, few wake-ups, and the price of encryption.
 - [What a narrow block costs outside the state machines](block-path-io.md): shared memory to the home, group commit, and a change to TLS that gained little.
+- [A narrow source's packing](narrow-source-passes.md): sources across the edge of a strip, and cheaper Gaussian samples.
 - [Granted answers](granted-answers.md): links get the same order as cores, so a bad plan cannot hold up input.
 - [Gathering a late frame](gathering.md): with homes a takeover costs a crossing, so it has a wider margin and a budget.
 - [Limits on callers](limits.md): each right has its own share of every process, and the view always fits the control store.

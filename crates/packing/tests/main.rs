@@ -119,6 +119,16 @@ proptest! {
 }
 
 #[test]
+fn a_narrow_source_may_lie_across_the_edge_of_a_strip() {
+    for (row, before) in (2..=5).flat_map(|antennas| (1..antennas).map(move |it| (2 * antennas, 2 * it))) {
+        let (plain, start) = (quiet(4199 * row, 1), 32 - before);
+        let body = Packing::InStrips(Strips::of(start..start + row)).pack(&plain);
+        assert_eq!(Strip::all(&body, plain.len(), 1, 0..row).map(|strips| strips.len()), Some(2));
+        assert!(unpack(&body, plain.len(), 0..plain.len()) == plain, "{before} of {row} bytes");
+    }
+}
+
+#[test]
 fn the_ends_of_each_width_fit_and_their_neighbours_are_patched() {
     for width in 1..8 {
         let high = (1i8 << (width - 1)) - 1;

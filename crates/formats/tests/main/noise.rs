@@ -48,6 +48,27 @@ fn voltages_are_white_and_do_not_repeat() {
 }
 
 #[test]
+fn a_narrow_source_makes_the_same_gaussian_voltages_as_a_wide_one() {
+    let (shape, gaussian) = (Shape::new(Elem::Ci8, &[("antenna", 520)]), Gaussian::new(18.0));
+    let make = |antennas: std::ops::Range<usize>| {
+        let mut bytes = vec![0; 2 * antennas.len() * 300];
+        gaussian.fill(
+            Noise::new(1, 0),
+            &shape,
+            1 << 40,
+            &Region([antennas].into_iter().collect()),
+            &mut bytes,
+        );
+        bytes
+    };
+    let whole = make(0..520);
+    for antennas in [0..1, 15..18, 100..108, 504..512, 510..513, 512..515] {
+        let expected = whole.chunks(2 * 520).flat_map(|token| &token[2 * antennas.start..2 * antennas.end]);
+        assert!(expected.eq(&make(antennas.clone())), "{antennas:?}");
+    }
+}
+
+#[test]
 fn gaussian_voltages_have_their_tails_and_do_not_repeat() {
     let shape = Shape::new(Elem::Ci8, &[("antenna", 16)]);
     let mut bytes = vec![0; 32 << 18];
