@@ -250,7 +250,8 @@ impl<T: Copy + Ord> Puller<T> {
                     Some(request) => {
                         let urgency = request.urgency(agent).unwrap_or(Urgency::Live);
                         let position = request.position(agent).unwrap_or_default();
-                        self.transfers.offer(from, offer, Rank { urgency, position });
+                        let yields = urgency != Urgency::Live || !request.is_for_own_frame(agent);
+                        self.transfers.offer(from, offer, Rank { urgency, position, yields });
                     }
                     // A request that was sent again may have crossed its answer, and then was never cancelled.
                     None => agent.send(Link::Node(from), Message::Cancel { id: offer.id }),

@@ -133,6 +133,12 @@ impl<T> PendingRequest<T> {
         matches!(self.route.via, Some(Via::Block(Key::Input { .. })))
     }
 
+    /// Whether it is for input of a frame that this node is a runner of, as the look-ahead of its tasks is.
+    pub fn is_for_own_frame(&self, agent: &Agent) -> bool {
+        let Some(Via::Block(Key::Input { frame, .. })) = self.route.via else { return false };
+        agent.me.is_some_and(|me| agent.resolved.runners(frame).contains(&me))
+    }
+
     /// Asks these nodes too, and all that come before them, from the next [`PendingRequest::send`] on.
     pub fn include(&mut self, others: impl Iterator<Item = NodeId>) {
         for node in others {

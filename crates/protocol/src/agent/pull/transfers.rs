@@ -3,6 +3,7 @@
 //! Sent unasked, large answers would share the link evenly with each other and with input, however urgent each is. So
 //! only a window of parts is on its way at any time, and those are granted in the order in which cores run tasks: the
 //! oldest live position first. Input never waits for this window, which shrinks while input is behind.
+//! It does not shrink for what a runner lacks of its own frames. That is input too, and older than any on offer.
 //!
 //! Several nodes may offer the same bytes. Each part is then granted to one of them, and to a second only if the first
 //! has fallen silent. So work that is done twice still crosses the link once.
@@ -34,6 +35,8 @@ const REPLAY_TURN: u64 = 4;
 pub(super) struct Rank {
     pub urgency: Urgency,
     pub position: Position,
+    /// Whether it gives way while input is behind.
+    pub yields: bool,
 }
 
 /// A request's id, and the checksum and parts of its answer. One holder may have packed a block that another has not.
@@ -213,12 +216,14 @@ impl Transfers {
         }
         let moving = self.owed.iter().filter(|&(&node, _)| !agent.peers.is_silent(node));
         let mut in_flight: usize = moving.map(|(_, bytes)| bytes).sum();
-        while in_flight < if self.is_yielding { YIELDING_WINDOW } else { WINDOW } {
+        while in_flight < WINDOW {
+            let must_yield = self.is_yielding && in_flight >= YIELDING_WINDOW;
             let first = if self.grants.is_multiple_of(REPLAY_TURN) { Urgency::Replay } else { Urgency::Live };
-            let from = (Rank { urgency: first, position: Position(0) }, TransferId::default());
+            let from = (Rank { urgency: first, position: Position(0), yields: false }, TransferId::default());
             let preferred = self.queue.range(from..).take_while(|((rank, _), _)| rank.urgency == first);
-            let mut in_turn =
-                preferred.chain(self.queue.iter().filter(|((rank, _), _)| rank.urgency != first));
+            let mut in_turn = preferred
+                .chain(self.queue.iter().filter(|((rank, _), _)| rank.urgency != first))
+                .filter(|((rank, _), _)| !(must_yield && rank.yields));
             let next = in_turn.find_map(|(&key, it)| Some((key, it.next_grant(agent, &self.owed)?)));
             let Some((key, (part, sender))) = next else { return };
             let transfer = self.queue.get_mut(&key).expect("it was just found");
@@ -243,7 +248,7 @@ mod tests {
 
     fn offer(transfers: &mut Transfers, from: u32, id: u64, parts: usize, urgency: Urgency) {
         let offer = AnswerOffer { id, len: parts * ANSWER_PART_BYTES, parts, crc: 0, epoch: None };
-        transfers.offer(NodeId(from), offer, Rank { urgency, position: Position(id) });
+        transfers.offer(NodeId(from), offer, Rank { urgency, position: Position(id), yields: true });
     }
 
     /// Each as its sender, request and part.
@@ -273,6 +278,20 @@ mod tests {
     }
 
     #[test]
+    fn what_a_runner_lacks_of_its_frames_does_not_give_way_to_newer_input() {
+        let (mut transfers, mut agent) = (Transfers::default(), Agent::new(build, 1));
+        offer(&mut transfers, 0, 0, 3, Urgency::Live);
+        let block = AnswerOffer { id: 1, len: 2 * ANSWER_PART_BYTES, parts: 2, crc: 0, epoch: None };
+        transfers.offer(
+            NodeId(1),
+            block,
+            Rank { urgency: Urgency::Live, position: Position(1), yields: false },
+        );
+        transfers.yield_to_input(true);
+        assert_eq!(grants(&mut transfers, &mut agent), [(0, 0, 0), (1, 1, 0), (1, 1, 1)]);
+    }
+
+    #[test]
     fn senders_that_stall_leave_the_window_once_they_are_silent() {
         let (mut transfers, mut agent) = (Transfers::default(), Agent::new(build, 1));
         (0..4).for_each(|node| offer(&mut transfers, node, node.into(), 10, Urgency::Live));
@@ -288,7 +307,7 @@ mod tests {
         let (mut transfers, mut agent) = (Transfers::default(), Agent::new(build, 1));
         let value = Bytes::from_iter(0..100);
         let offer = AnswerOffer { id: 7, len: 100, parts: 3, crc: checksum(&value), epoch: None };
-        let rank = Rank { urgency: Urgency::Live, position: Position(0) };
+        let rank = Rank { urgency: Urgency::Live, position: Position(0), yields: true };
         (0..2).for_each(|node| transfers.offer(NodeId(node), offer, rank));
         assert_eq!(grants(&mut transfers, &mut agent), [(0, 7, 0), (1, 7, 1), (0, 7, 2)]);
         let send = |transfers: &mut Transfers, node, part| {

@@ -474,14 +474,17 @@ impl Copies {
         let (view, possible) = (agent.view(), holders_unless(&|node| is_gone(agent, node)));
         let expected = holders_unless(&|node| agent.peers.is_silent(node));
         let under_way = view.count_copies(&possible);
-        // A copy beyond the candidates must later be moved by repair, so it is waited for longer.
         let has_spare = under_way < CANDIDATES;
         let home = home_of(agent, block.label.key).filter(|home| possible.contains(home));
         let usual = self.lateness.timeout().max(home.map_or(Duration::ZERO, |_| HOME_TIMEOUT));
-        let timeout = usual + if has_spare { Duration::ZERO } else { STUCK_TIMEOUT };
+        // A copy that must be moved again is put off for longer. Repair moves one from beyond the candidates. A worker
+        // must fetch one that only its spare and the home have, over the very link that made it late.
+        let stored = holders_unless(&|_| true);
+        let would_be_moved = !has_spare || home.is_some_and(|home| stored.contains(&home));
+        let timeout = usual + if would_be_moved { STUCK_TIMEOUT } else { Duration::ZERO };
         let is_late = block.overtaken.is_some_and(|since| now >= since.max(block.offered) + timeout);
         if let Some(home) = home.filter(|_| is_late) {
-            self.chooser.home.was_late(now, home, &holders_unless(&|_| true));
+            self.chooser.home.was_late(now, home, &stored);
         }
         let needs_spare = is_late || (has_spare && view.count_copies(&expected) < 2);
         let wanted = if under_way < 2 { 2 - under_way } else { usize::from(needs_spare) };
@@ -491,7 +494,7 @@ impl Copies {
 
         // Until the rule of two hosts is waived, every offer goes to the other hosts, and they may use up the limit. The
         // waiver would then have no effect, so the host with the only stored copy may always be offered a second.
-        let (stored, is_at_limit) = (holders_unless(&|_| true), under_way >= MAX_COPIES);
+        let is_at_limit = under_way >= MAX_COPIES;
         let copies_beside =
             |holder| possible.iter().filter(|&&it| view.roster.share_a_host(it, holder)).count();
         let lone_holder = stored.first().copied().filter(|&holder| is_at_limit && copies_beside(holder) == 1);

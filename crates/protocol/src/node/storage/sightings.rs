@@ -2,6 +2,7 @@
 //!
 //! A block that its holders had no room for, or that was placed by an old view, lies where no reader looks. But repair
 //! has its node compare it with the holders again and again. So they know where it is, and can point readers to it.
+//! A holder that was merely late learns the same from the source's receipts.
 
 use std::collections::BTreeMap;
 

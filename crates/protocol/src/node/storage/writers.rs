@@ -162,6 +162,16 @@ impl Storage {
             && holders.iter().all(|&it| roster.vouches_for(it) && roster.serves(it.node))
         {
             self.replicated(cx, label, holders);
+            // It went to a spare in our place. Whoever waits for it here need not first find that it is overdue.
+            // Without a home that would be wasted, since another runner has the whole frame.
+            let has_home = |frame, source| cx.agent.resolved.home(frame, source).is_some();
+            if self.is_wanted(cx, label)
+                && self.block_index.latest(label.key).is_none()
+                && matches!(label.key, Key::Input { frame, source } if has_home(frame, source))
+            {
+                let news = holders.iter().filter(|it| self.sightings.note(label.key, it.node));
+                self.dirty.extend(news.map(|_| label.key));
+            }
         } else if self.block_index.has(label) {
             cx.agent.need_view(from, newest);
             self.repair.schedule(label.key, cx.agent.now);

@@ -42,6 +42,9 @@ const NEIGHBOURHOOD: usize = 24;
 const MAX_TRAIL: Duration = ms(250);
 /// The nodes beside such a source count as this much slower, so they get frames only if all others have queues.
 const TRAIL_PENALTY: Duration = ms(1000);
+/// A node that would store a frame late is still chosen if the others' queues are longer, but only up to this lateness.
+/// A link seems slow whenever its senders are, so such nodes would otherwise stand idle beside any backlog.
+const MAX_STORE_LATENESS: Duration = ms(1000);
 /// In rounds.
 const LAG_MEMORY: f64 = 8.0;
 
@@ -397,7 +400,9 @@ impl Dealer {
         // Input must be acknowledged in time whatever the backlog, so a node that would store it late comes last.
         let is_fit = |it: &&Bidder| !it.is_excluded && !it.is_full;
         let soonest = bidders.iter().filter(is_fit).map(|it| it.stored).fold(f64::INFINITY, f64::min);
-        let timely = soonest + 2.0 * SLACK.as_secs_f64();
+        let prompt = soonest + 2.0 * SLACK.as_secs_f64();
+        let finishes = bidders.iter().filter(is_fit).filter(|it| it.stored <= prompt).map(|it| it.finished);
+        let timely = finishes.fold(prompt + MAX_STORE_LATENESS.as_secs_f64(), f64::min).max(prompt);
         let key = |it: &Bidder| (it.is_excluded, it.is_full, (it.stored - timely).max(0.0), it.finished);
         bidders.sort_by(|a, b| key(a).partial_cmp(&key(b)).expect("times are numbers"));
 

@@ -16,6 +16,8 @@ struct Cluster {
     silent: Option<NodeId>,
     probing: Option<NodeId>,
     trailing: BTreeMap<NodeId, u64>,
+    /// The time for a frame that some nodes report for their links.
+    links: BTreeMap<NodeId, Duration>,
     next_frame: u64,
     limit: u64,
     /// The worst time from a frame's arrival to its result.
@@ -36,6 +38,7 @@ impl Cluster {
             silent: None,
             probing: None,
             trailing: BTreeMap::new(),
+            links: BTreeMap::new(),
             next_frame: 0,
             limit: 1 << 20,
             delay: Duration::ZERO,
@@ -62,7 +65,11 @@ impl Cluster {
         for (node, &(each, free)) in (0..).map(NodeId).zip(&self.nodes).filter(|it| Some(it.0) != self.silent)
         {
             let processor = Station { queued: free.saturating_sub(now), per_frame: Some(each) };
-            let (dealt, (link, disk)) = (self.dealer.log.cursor(), Default::default());
+            let link = Station {
+                queued: Duration::ZERO,
+                per_frame: Some(self.links.get(&node).copied().unwrap_or_default()),
+            };
+            let (dealt, disk) = (self.dealer.log.cursor(), Station::default());
             let is_probing = self.probing == Some(node);
             self.dealer.hear(
                 now,
@@ -99,6 +106,14 @@ fn the_home_of_a_source_that_trails_gets_no_frames_until_that_has_caught_up() {
     assert!(counts[0] == 0 && counts[1] > 300, "{counts:?}");
     cluster.trailing.clear();
     assert!(cluster.run(600)[0] > 60);
+}
+
+#[test]
+fn a_node_whose_link_seems_slow_shares_a_backlog_unless_it_would_store_far_too_late() {
+    // With no homes, each is sent two frames for the one that it computes.
+    let links = [(NodeId(0), ms(400)), (NodeId(1), ms(2000))].into();
+    let counts = Cluster { links, ..Cluster::new(&[200; 6]) }.run(300);
+    assert!(counts[0] >= 5 && counts[1] == 0, "{counts:?}");
 }
 
 #[test]

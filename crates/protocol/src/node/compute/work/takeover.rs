@@ -170,10 +170,13 @@ impl Work {
         let is_asked = rank(Some(by)).is_some_and(|theirs| !is_first || Some(theirs) > rank(agent.me));
         // Bids can be wrong, so a core that has nothing else to do goes on until somebody has the result.
         // Giving way drops what has been gathered. Were that done again and again, then with input that is slow to come
-        // the candidates would take the task from each other for ever.
+        // the candidates would take the task from each other for ever. A first runner lacks less than a bidder that
+        // gathers from the homes, and so will have the frame sooner.
         let goes_on = match entry.phase {
             Phase::Running { .. } => self.ready.is_empty(),
-            Phase::Gathering => speculation.has_yielded,
+            Phase::Gathering => {
+                speculation.has_yielded || (rank(agent.me) == Some(0) && has_homes(agent, speculation.frame))
+            }
             _ => false,
         };
         if is_asked && speculation.hear(agent.now, by, left) && !(goes_on && left.is_some()) {
@@ -267,9 +270,10 @@ impl Work {
                 Some(rival) => rival.left(now),
                 None if hedging
                     && speculation.is_runnable()
+                    && (!is_gathered || input.has_most_of(agent, speculation.frame))
                     && input.was_passed_over(agent, speculation.frame) =>
                 {
-                    // The first runner may lack far less of the frame than we do, so it gets time to bid.
+                    // The first runner may have been sent the same blocks, so it gets time to bid.
                     if is_gathered { speculation.age(now) * SILENCE_FACTOR } else { Duration::MAX }
                 }
                 None => continue,
@@ -371,9 +375,16 @@ impl Input<'_> {
             tokens.end.min(run.bounds.ends[input]).saturating_sub(tokens.start) as usize
                 * run.graph[endpoint.stream].shape.bytes()
         });
-        bytes
-            .sum::<usize>()
-            .saturating_sub(self.block_index.frame(frame).map(|held| held.item.replicated).sum())
+        bytes.sum::<usize>().saturating_sub(self.replicated_bytes(frame))
+    }
+
+    fn replicated_bytes(&self, frame: u64) -> usize {
+        self.block_index.frame(frame).map(|held| held.item.replicated).sum()
+    }
+
+    /// Among many sources there is often one that passes the first runner over. That is no reason to gather the rest.
+    fn has_most_of(&self, agent: &Agent, frame: u64) -> bool {
+        self.replicated_bytes(frame) > self.missing_bytes(agent, frame)
     }
 
     /// The time to fetch what is missing of the frame. A link that has never been timed is taken to be slow.
