@@ -203,6 +203,12 @@ impl ResolvedView {
         (placements.takes_input(roster, frame, home) && !roster.share_a_host(home, worker)).then_some(home)
     }
 
+    /// The home of a block, if it is input.
+    pub(crate) fn home_of(&self, key: Key) -> Option<NodeId> {
+        let Key::Input { frame, source } = key else { return None };
+        self.home(frame, source)
+    }
+
     /// The nodes on which a block may rest, best first: the frame's worker, the source's home, and the other runners.
     pub fn holders(&self, frame: u64, source: SourceId) -> Nodes {
         self.holders_among(self.runners(frame), frame, source)

@@ -134,9 +134,11 @@ impl<T> PendingRequest<T> {
     }
 
     /// Whether it is for input of a frame that this node is a runner of, as the look-ahead of its tasks is.
+    /// A block with no home does not count, since two runners are sent it.
     pub fn is_for_own_frame(&self, agent: &Agent) -> bool {
-        let Some(Via::Block(Key::Input { frame, .. })) = self.route.via else { return false };
-        agent.me.is_some_and(|me| agent.resolved.runners(frame).contains(&me))
+        let Some(Via::Block(key @ Key::Input { frame, .. })) = self.route.via else { return false };
+        agent.resolved.home_of(key).is_some()
+            && agent.me.is_some_and(|me| agent.resolved.runners(frame).contains(&me))
     }
 
     /// Asks these nodes too, and all that come before them, from the next [`PendingRequest::send`] on.

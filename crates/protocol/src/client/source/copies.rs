@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use super::ballots::Ballots;
 use super::choice::{Chooser, STUCK_TIMEOUT, Vacancy, is_gone};
 use super::credit::Credit;
-use super::home_use::{HOME_TIMEOUT, crosses_twice, home_of};
+use super::home_use::{HOME_TIMEOUT, crosses_twice};
 use crate::agent::Agent;
 use crate::estimate::Lateness;
 use crate::machine::ms;
@@ -475,7 +475,7 @@ impl Copies {
         let expected = holders_unless(&|node| agent.peers.is_silent(node));
         let under_way = view.count_copies(&possible);
         let has_spare = under_way < CANDIDATES;
-        let home = home_of(agent, block.label.key).filter(|home| possible.contains(home));
+        let home = agent.resolved.home_of(block.label.key).filter(|home| possible.contains(home));
         let usual = self.lateness.timeout().max(home.map_or(Duration::ZERO, |_| HOME_TIMEOUT));
         // A copy that must be moved again is put off for longer. Repair moves one from beyond the candidates. A worker
         // must fetch one that only its spare and the home have, over the very link that made it late.

@@ -11,7 +11,7 @@ use retune_compiler::NodeId;
 
 use crate::agent::Agent;
 use crate::machine::ms;
-use crate::model::block::{Key, SourceId};
+use crate::model::block::SourceId;
 use crate::model::homes::max_backlog;
 use crate::model::resolved_view::ResolvedView;
 use crate::{Nodes, Time};
@@ -30,11 +30,6 @@ pub(super) struct HomeUse {
     overflowed: VecDeque<u64>,
     /// The frame after the last for which that has been decided.
     next_frame: u64,
-}
-
-pub(super) fn home_of(agent: &Agent, key: Key) -> Option<NodeId> {
-    let Key::Input { frame, source } = key else { return None };
-    agent.resolved.home(frame, source)
 }
 
 /// Whether a source that has a home has chosen two nodes on other machines. Its link may be made for one crossing.

@@ -63,7 +63,10 @@ impl Demand {
     pub fn point_elsewhere(&mut self, cx: &mut Context, storage: &Storage, key: Key, only: Option<Asker>) {
         let (nodes @ [_, ..], Some(all)) = (storage.seen_on(key), self.by_block.get(&key)) else { return };
         let all = || self.reviews.affordable(cx.agent.now, &mut cx.clients, all);
-        for (link, id) in only.map_or_else(all, |asker| vec![asker]) {
+        // Without a home another runner has the whole frame, so our own tasks are in no hurry to fetch it.
+        let has_home = cx.agent.resolved.home_of(key).is_some();
+        let askers = only.map_or_else(all, |asker| vec![asker]);
+        for (link, id) in askers.into_iter().filter(|&(link, _)| has_home || link != MYSELF) {
             nodes.iter().for_each(|&node| cx.agent.send(link, Message::Elsewhere { id, node }));
         }
     }

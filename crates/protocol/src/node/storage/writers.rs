@@ -164,10 +164,9 @@ impl Storage {
             self.replicated(cx, label, holders);
             // It went to a spare in our place. Whoever waits for it here need not first find that it is overdue.
             // Without a home that would be wasted, since another runner has the whole frame.
-            let has_home = |frame, source| cx.agent.resolved.home(frame, source).is_some();
             if self.is_wanted(cx, label)
                 && self.block_index.latest(label.key).is_none()
-                && matches!(label.key, Key::Input { frame, source } if has_home(frame, source))
+                && cx.agent.resolved.home_of(label.key).is_some()
             {
                 let news = holders.iter().filter(|it| self.sightings.note(label.key, it.node));
                 self.dirty.extend(news.map(|_| label.key));

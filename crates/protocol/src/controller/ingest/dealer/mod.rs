@@ -402,7 +402,9 @@ impl Dealer {
         let soonest = bidders.iter().filter(is_fit).map(|it| it.stored).fold(f64::INFINITY, f64::min);
         let prompt = soonest + 2.0 * SLACK.as_secs_f64();
         let finishes = bidders.iter().filter(is_fit).filter(|it| it.stored <= prompt).map(|it| it.finished);
-        let timely = finishes.fold(prompt + MAX_STORE_LATENESS.as_secs_f64(), f64::min).max(prompt);
+        // A source with no home would not wait so long, and would turn to the spare.
+        let lateness = MAX_STORE_LATENESS.as_secs_f64() * (1.0 - table.homeless);
+        let timely = finishes.fold(prompt + lateness, f64::min).max(prompt);
         let key = |it: &Bidder| (it.is_excluded, it.is_full, (it.stored - timely).max(0.0), it.finished);
         bidders.sort_by(|a, b| key(a).partial_cmp(&key(b)).expect("times are numbers"));
 

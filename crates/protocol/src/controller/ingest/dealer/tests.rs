@@ -18,6 +18,7 @@ struct Cluster {
     trailing: BTreeMap<NodeId, u64>,
     /// The time for a frame that some nodes report for their links.
     links: BTreeMap<NodeId, Duration>,
+    homeless: f64,
     next_frame: u64,
     limit: u64,
     /// The worst time from a frame's arrival to its result.
@@ -39,6 +40,7 @@ impl Cluster {
             probing: None,
             trailing: BTreeMap::new(),
             links: BTreeMap::new(),
+            homeless: 1.0,
             next_frame: 0,
             limit: 1 << 20,
             delay: Duration::ZERO,
@@ -81,7 +83,7 @@ impl Cluster {
             roster: &self.roster,
             shares: &Vec::from_iter(self.roster.serving().map(|node| (node, 1))),
             homes: &BTreeMap::new(),
-            homeless: 1.0,
+            homeless: self.homeless,
             trailing: &self.trailing,
             circuit: None,
             first_frame: 0,
@@ -110,9 +112,8 @@ fn the_home_of_a_source_that_trails_gets_no_frames_until_that_has_caught_up() {
 
 #[test]
 fn a_node_whose_link_seems_slow_shares_a_backlog_unless_it_would_store_far_too_late() {
-    // With no homes, each is sent two frames for the one that it computes.
-    let links = [(NodeId(0), ms(400)), (NodeId(1), ms(2000))].into();
-    let counts = Cluster { links, ..Cluster::new(&[200; 6]) }.run(300);
+    let links = [(NodeId(0), ms(800)), (NodeId(1), ms(2000))].into();
+    let counts = Cluster { links, homeless: 0.0, ..Cluster::new(&[200; 6]) }.run(300);
     assert!(counts[0] >= 5 && counts[1] == 0, "{counts:?}");
 }
 
