@@ -158,8 +158,10 @@ fn a_damaged_block_is_passed_over_if_the_only_dead_node_shares_its_machine() {
     // Only node 1 can store anything, so its new blocks are not acknowledged, and only such blocks can rot.
     let mut faults = Vec::from_iter((2..6).map(|node| (1.0, Fault::FullDisk(node, seconds(0.9)))));
     faults.extend([(1.0, crash(0, true, 60.0)), (1.7, crash(1, true, 0.2))]);
-    faults.extend([(1.71, Fault::FlipBits(1)); 6]);
-    faults.push((1.72, RESTART_SOURCE));
+    // So many that none is missed among the older blocks, which wait on the disk for a memo.
+    faults.extend([(1.71, Fault::FlipBits(1)); 100]);
+    // The new source starts once node 1 is back, or it would do without the whole machine. The old one mends nothing.
+    faults.extend([(1.72, Fault::Pause(Target::Source(0), seconds(1.0))), (2.5, RESTART_SOURCE)]);
     // It takes ten seconds of failed reads before a block counts as damaged.
     let took = run((6, 2), 8, &faults).longest_takeover;
     assert!((seconds(10.0)..seconds(40.0)).contains(&took), "the slowest source waited {took:?}");
