@@ -754,3 +754,53 @@ In 758448 (`rack_feed`) the takeover took 0.54 s, but the beams again had a gap 
 Trials by hand found [A43](bugs/A43-clock-ahead-on-a-delayed-path.md), [A44](bugs/A44-refusal-by-antenna-ends-at-a-restart.md) and [F27](bugs/F27-stray-descriptor-refuses-for-good.md).
 In the gateway's simulated world, 200 random runs mixed delayed paths, a clock that slips back by 0.4 to 1.4 s, outages, small buffers and stops. None lost a packet or broke an invariant.
 But four had 2 to 40 wrongly stamped packets in the stream, against seven runs before f1fd73d5. They were not traced. The likely cause is the documented limit that a packet is believed if a later one of its antenna had come in time.
+
+## After homes, credit, granted answers and the cache for absent readers
+
+2027-01-08, by an independent tester, who added P112 to P124 and eighteen scenes. These were debug builds, up to eleven runs at a time on eight cores of a machine under a load of up to 360.
+The last row had more cores. **Of 154 runs, 148 kept every promise that they exercised. None had a wrong bit or lost a sample.**
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| 1aaa16c2 | 202608 to 202623; 293690, 293691 | the eighteen new ones | none |
+| | 595679 to 595712 | the 34 old ones with no gateway and no timed switch | none |
+| | 626282 to 626309 | 28 of those, with `homes=2` | none |
+| b3eec471 | 974963 to 974969 | the seven with gateways | **974965 (`salvage`): P88, P105** ([F29](bugs/F29-late-stretch-left-out-of-dumps.md)) |
+| | 299514 to 299545 | the new ones twice, without `away` and `home_gateway` | **299522 and 299538 (`relay`): P113** ([F30](bugs/F30-relay-falls-behind.md)) |
+| bd01ceac | 119207 to 119209 | `relay` | **119209: P113** (F30) |
+| | 720678 to 720684 | the seven with gateways | **720678 (`salvage`)** (F29); **720680 (`pooling`)**, by a mistake of the judge |
+| | 162483 to 162486 | `calm overload guests burst`, one at a time | none; the longest stall was 0.23 s |
+| 75beb95e | 881042 to 881056 | fifteen, chiefly of disks, power cuts and homes | none |
+| a937c217 | 768087 to 768092 | `home_gateway rack_feed lost_home bad_home home_machine full_home` | none |
+
+Seven takeovers under a live leader took 0.33 to 0.78 s. Where the leader died too, they took about 3 s.
+
+In 720680 the judge called a heap lost. Its first 1,984 samples were in the stream, and the other 64 were in the salvage file with the exact bytes. The judge knew only whole heaps.
+It now demands each sample in one or the other. That record then passes, and fails if one salvaged sample is taken out.
+
+No scene runs at 90% load (P120), or measures throughput under overload (P118) or the bytes between hosts (P112).
+
+### By hand
+
+- **A control store that has gone back,** with all nodes restarted. In fifteen runs no output was wrong. Six more, from a rest at the edge of a frame, all found [A47](bugs/A47-freed-input-and-a-store-gone-back.md).
+  After its fix, none of six had a second content. `status` still shows the restored store's old epoch or floor, which K24 covers.
+- **A source or its home cut off from some nodes or readers for good,** in four runs. Output flowed and was exact.
+- **A reader away until the stream had ended,** through about twelve switches and ten guests, in three runs. Another slept for a minute with answers of 4 MiB. All were exact.
+- **Eleven trials of wrong clocks and held packets** on b3eec471, with the script that found A46. No wrong packet was believed. The later fix of its sibling was not tried that way.
+
+### Tests that were changed
+
+These are the changes from 8ea98fef to a937c217 that do more than follow a rename or add a case.
+
+| test | ruling |
+|---|---|
+| `the_smallest_disks_still_do_when_sources_restart` | **Weaker.** One of its 32 seeds may now stall, as the open bug C67. The mark would excuse a stall of any seed, with any cause. |
+| F27's test of a stray descriptor | **Weaker, rightly:** no receiver could pass the old one without misreading a digitiser. It is stricter about flags, salvage and the message. |
+| The spill's share of the disk, and the number of senders with grants | As exact as before, about limits that were raised on purpose. The scene `crowded_out` shows that input still gets the room. |
+| `the_backlog_stays_where_it_is_when_a_source_moves` | Stricter. A seed whose plan leaves a node out counts its home copies on all nodes. |
+| `an_abandoned_batch_stops_at_once`, and the kernels' random shapes | Larger sizes, and the same demands. |
+| `test_deaf_member.py`, and C47's test of repair's memory | As strict, through grants. |
+| The test of `ReadAhead` | Removed with that type. |
+| Those of A43, A47, C38 and C64, and `a_clock_that_is_put_right…` | Stricter: their marks, or an allowed fate, have gone. |
+
+The manual had raised the bound on a gateway's queues beyond P103. 372a06b0 restored it.
