@@ -87,3 +87,16 @@ The standard chain, flat out on four nodes, gave 403 and 557 MB/s before, and 43
 - That the remaining stalls came from decoding large plans. Small plans stalled as long.
 - That links explained C46. They add to it, but a calm node with 240 links was already over.
 - That handshakes made recovery from a partition slow. They were a small part of it.
+
+## The least window of a small cluster
+
+Two simulated cases pull opposite ways. One switches to frames that take a second, and must not stall. In the other the links cannot carry the plan, and acknowledgements must take under 2 s.
+
+| units | slow frames | scarce links |
+|--:|---|---|
+| 8 | stalled for 574 and 635 ms, on two earlier builds | passed |
+| 16 | passed | passed, at 1.82 s |
+| 24 | passed | failed |
+| 256 | passed on one build and failed on a later one | failed, at 2.04 s |
+
+We took 16. It was chosen by those two tests, and both are near their limits, so it shows no margin. The cause of the late acknowledgements has not been traced.

@@ -27,8 +27,9 @@ const LULL: Duration = ms(1000);
 const ROOM_TO_WAIT: u64 = 4;
 /// So many units are asked for however slow the input is, so that a stream at rest starts without waiting for a commit.
 const IDLE_UNITS: u64 = 8;
-/// The same in a small cluster, where a switch has few requests to make again.
-const SMALL_CLUSTER_IDLE_UNITS: u64 = 256;
+/// The same in a small cluster, where a switch has few requests to make again. Fewer leave slow frames waiting for the
+/// window, and more let a plan that the links cannot carry crowd out input. See journal/waiting.md.
+const SMALL_CLUSTER_IDLE_UNITS: u64 = 16;
 
 /// Where the oldest firing that anything above `floor` needs takes its tables from.
 pub fn oldest_table_use(graph: &Graph, floor: Position) -> Position {
