@@ -50,6 +50,9 @@ The other parts were not switched off one by one.
 - Recalls first had their own ids, timeouts and checks of answers. They are now ordinary requests of the node's `Puller`, so large ones wait for grants.
 - The first test of unreadable copies read none. A node drops all its copies at the first block of input that it cannot read, which happened before the reader was back.
 - It seemed to cure the case of [E11](bugs/E11-overload-with-state.md) with unread state: under 600 tasks ran again, where 3,220 had. Beside other changes, among them a shorter window for readers, 1,417 do. So that case stays open.
+- Each part of a task's carry asked whether a snapshot may lie there, and the answer visits every stream. With 5,000 states that took 64 to 76% of a node's event loop. It is now worked out once for each view.
+- Recall defined a whole task for each request, before it saw that there was nothing to recall. That took 30% of the event loop in a replay of 50 states. It now looks at the positions first.
+- A search of the spill ran on into the next stream, so once there were copies each miss looked at 64 of them. With 50 states and an absent reader that took 26 to 30% of the event loop. It now stops at the stream's end, as does a search of the results, and takes 4%.
 
 ## What is left
 

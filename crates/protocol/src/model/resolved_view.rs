@@ -1,7 +1,7 @@
 //! A view, together with what each process works out from it for itself.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use retune_compiler::{Bounds, Compiled, NodeId};
 use retune_graph::{Front, Graph, Name, Position, Program, StreamId};
@@ -10,7 +10,8 @@ use crate::limits::MAX_TOKEN;
 use crate::model::block::{Item, Key, SourceId};
 use crate::model::deals::DealLog;
 use crate::model::frames::{
-    frame_tokens, least_lead, snapshot_names, source_token_bytes, span_to_hold, standing_bytes,
+    frame_tokens, least_lead, snapshot_interval, snapshot_names, source_token_bytes, span_to_hold,
+    standing_bytes,
 };
 use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
@@ -53,6 +54,8 @@ pub struct ResolvedRun {
     pub(crate) snapshot: Vec<Name>,
     /// All there will ever be, once any input has ended.
     end: Option<Front>,
+    /// On disks that are not nearly full. To find it visits every stream.
+    snapshot_interval: OnceLock<u64>,
 }
 
 impl ResolvedView {
@@ -309,6 +312,7 @@ impl ResolvedRun {
         let ends: Vec<u64> = (0..graph.inputs.len()).map(|input| view.input_end(input)).collect();
         let floor = view.marks.floor;
         Ok(ResolvedRun {
+            snapshot_interval: OnceLock::new(),
             id: run.id,
             revision: log.len(),
             revisions,
@@ -329,6 +333,13 @@ impl ResolvedRun {
     /// Keeps the graph that a background job has made for a guest, so that committing it does not check it again.
     pub(crate) fn propose_guest(&mut self, guest: &GuestEntry, graph: Arc<Graph>) {
         self.revisions.propose(self.revision, guest, Ok(graph));
+    }
+
+    /// Whether a snapshot may come to lie at `position`, on disks that are not nearly full.
+    pub(crate) fn is_place_for_snapshot(&self, position: Position) -> bool {
+        position
+            .0
+            .is_multiple_of(*self.snapshot_interval.get_or_init(|| snapshot_interval(&self.graph, u64::MAX)))
     }
 
     /// How many tokens an output's stream can give at most, going by the ends and removals that are known.

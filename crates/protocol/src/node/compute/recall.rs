@@ -13,7 +13,6 @@ use retune_compiler::{Compiled, NodeId, TaskId};
 use retune_graph::{Name, Part, Position, assemble, overlap};
 
 use super::serve::Asker;
-use super::trailing::is_place_for_snapshot;
 use super::work::{Tag, task_of};
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
@@ -110,14 +109,19 @@ impl Recall {
     /// Where the parts of an old output or carry were made, unless that was all under the plan of `job`.
     fn leads(&self, agent: &Agent, request: &ValueRequest, job: Job) -> Option<Vec<Lead>> {
         let (name, run) = (&request.name, agent.resolved.run.as_ref().filter(|_| self.plans.len() > 1)?);
-        let (_, task) = task_of(agent, job)?;
-        let (start, end) = (task.positions.start, task.positions.end);
+        let positions = run.plans.get(&job.epoch)?.positions(job.task.piece, job.task.unit)?;
+        let (start, end) = (positions.start, positions.end);
         let (&first, _) = self.plans.iter().rfind(|(_, (cut, _))| *cut <= start)?;
         let (&last, (_, last_plan)) = self.plans.iter().rfind(|(_, (cut, _))| *cut < end)?;
         let is_known = name.stream.0 < self.plans[&first].1.graph.streams.len();
         if (first, last) == (job.epoch, job.epoch) || end > agent.view().marks.delivered || !is_known {
             return None;
         }
+        // A replay asks for each state of each unit, and to define a task visits every stream.
+        if request.urgency.is_some() && !run.is_place_for_snapshot(end) {
+            return None;
+        }
+        let (_, task) = task_of(agent, job)?;
         let lead = |plan: &Compiled, (task, name): (TaskId, Name)| {
             let runners = || agent.resolved.runners(plan.home_frame(task));
             (name, plan.nodes(task).map_or_else(runners, Nodes::from))
@@ -134,7 +138,7 @@ impl Recall {
                 }
                 until = until.min(from);
             }
-        } else if is_among(&task.carry_out) && is_place_for_snapshot(&run.graph, end) {
+        } else if is_among(&task.carry_out) && run.is_place_for_snapshot(end) {
             leads.extend(last_plan.carriers(name, end)?.into_iter().map(|carrier| lead(last_plan, carrier)));
         }
         (leads.iter().map(|(part, _)| part.elements()).sum::<usize>() == name.elements()).then_some(leads)

@@ -11,7 +11,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use retune_graph::{Name, Part, Position, StreamId};
 
@@ -25,6 +25,11 @@ pub(super) const NEIGHBOURS: usize = 64;
 
 /// A stream, an end and a number of its own.
 pub(super) type Place = (StreamId, u64, u64);
+
+/// The places at which a value that contains `name` may lie.
+pub(super) fn places_for(name: &Name) -> RangeInclusive<Place> {
+    (name.stream, name.tokens.end, 0)..=(name.stream, u64::MAX, u64::MAX)
+}
 
 #[derive(Default)]
 pub(super) struct Results {
@@ -227,9 +232,8 @@ impl Results {
 
     /// A result that contains `name`. One that is exactly that comes first, since it need not be cut.
     fn find(&self, name: &Name) -> Option<Place> {
-        let mut near = self.by_name.range((name.stream, name.tokens.end, 0)..).take(NEIGHBOURS);
-        let mut alike =
-            near.clone().take_while(|(place, _)| (place.0, place.1) == (name.stream, name.tokens.end));
+        let mut near = self.by_name.range(places_for(name)).take(NEIGHBOURS);
+        let mut alike = near.clone().take_while(|(place, _)| place.1 == name.tokens.end);
         let exact = alike.find(|(_, kept)| kept.part.name == *name);
         exact.or_else(|| near.find(|(_, kept)| kept.part.name.contains(name))).map(|(&place, _)| place)
     }

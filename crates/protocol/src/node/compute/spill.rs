@@ -16,7 +16,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use retune_graph::{Name, Part, StreamId};
 
-use super::results::{NEIGHBOURS, Place};
+use super::results::{NEIGHBOURS, Place, places_for};
 use super::serve::Asker;
 use crate::machine::ms;
 use crate::model::block::{Key, Label};
@@ -209,7 +209,7 @@ impl Spill {
     }
 
     fn find(&self, name: &Name) -> Option<u64> {
-        let near = self.by_name.range((name.stream, name.tokens.end, 0)..).take(NEIGHBOURS);
+        let near = self.by_name.range(places_for(name)).take(NEIGHBOURS);
         near.map(|&(.., number)| number).find(|number| self.values[number].name.contains(name))
     }
 

@@ -11,13 +11,12 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use retune_graph::{Graph, Name, Position, overlap};
+use retune_graph::{Name, Position, overlap};
 
 use super::results::Role;
 use super::work::Tag;
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
-use crate::model::frames::snapshot_interval;
 use crate::model::resolved_view::{ResolvedRun, ResolvedView};
 use crate::model::route::{Origin, Router};
 use crate::model::view::Subscription;
@@ -121,14 +120,9 @@ fn unconfirmed(run: &ResolvedRun, subscription: &Subscription) -> Option<Name> {
 pub(super) fn owed_elements(resolved: &ResolvedView, name: &Name, role: Role, end: Position) -> usize {
     let Some(run) = &resolved.run else { return 0 };
     if role == Role::Carry {
-        return if is_place_for_snapshot(&run.graph, end) { name.elements() } else { 0 };
+        return if run.is_place_for_snapshot(end) { name.elements() } else { 0 };
     }
     let is_reader = |it: &&Subscription| run.graph.outputs[it.output].stream == name.stream;
     let readers = resolved.view.holding_subscriptions().filter(is_reader);
     readers.filter_map(|it| Some(unconfirmed(run, it)?.overlap(name)?.elements())).sum()
-}
-
-/// Whether a snapshot may come to lie at `position`, on disks that are not nearly full.
-pub(super) fn is_place_for_snapshot(graph: &Graph, position: Position) -> bool {
-    position.0.is_multiple_of(snapshot_interval(graph, u64::MAX))
 }
