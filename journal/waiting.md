@@ -100,3 +100,7 @@ Two simulated cases pull opposite ways. One switches to frames that take a secon
 | 256 | passed on one build and failed on a later one | failed, at 2.04 s |
 
 We took 16. It was chosen by those two tests, and both are near their limits, so it shows no margin. The cause of the late acknowledgements has not been traced.
+
+On the final build 8, 12, 14, 18 and 20 pass those two as well, so they decide little. The whole suite at 16 met [C68](bugs/C68-reader-refused-beyond-an-empty-output.md), [F31](bugs/F31-reply-without-its-view.md)
+and [C25](bugs/C25-chain-starts-again.md). A part of it at 20 met F31, and a stall of 537 ms in seed 105 of `the_long_units_of_a_first_plan_stall_no_switch`, which was not traced.
+Each value only moves the seeds, so we stopped looking for one that passes, and filed what 16 showed.

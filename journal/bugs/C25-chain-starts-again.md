@@ -110,3 +110,6 @@ The spill and the announced snapshots were attacked last. No wrong answer, loss 
 - Only read: amendments, guests, tables, other slices and input that is replaced, for all of which a copy is exactly as valid as a result in memory; `forget`; and that the store's journal,
   which never shrinks, can grow by some 4% of a small disk through many tiny copies, within the 7% that blocks leave free.
 - The two tests of this bug that were changed are stricter than before.
+
+With a least window of 16 units, `a_chain_does_not_start_again_and_again_in_the_least_memory_that_is_accepted` runs 940 tasks again, where it allows 600. It is marked as this bug, and still fails at 1,000.
+It passes with windows of 8, 12, 14, 18, 20 and 256, so the timing decides.

@@ -139,3 +139,5 @@ Spills leave no line in a trace, but that node's core was never idle. The causes
 - Let a reader mark the request that it is waiting for, and let the tasks that this needs inherit the mark, as they do `Urgency`. Marked tasks would go first in `awaited_by_the_foremost`, within the same half of a core.
   That needs no news from the controller, and covers what an output peeks back into, so it bears on all three. It changes the protocol, and a lying reader must gain no more by it than now.
 - For seed 1 alone, a smaller change: `is_ahead` in that function could also accept tasks that end within the graph's longest peek before `delivered`, if their outputs are on the way to the foremost reader's.
+
+With a least window of 16 units, the two tests of readers that are apart no longer show this bug, and have lost their marks. Their remaining gaps are not put down to a switch. No cause was mended.
