@@ -248,7 +248,8 @@ fn the_burst_search_matches_the_reference_under_every_layout() {
 fn match_under_every_layout(graph: Graph, seed: u64) {
     let (graph, mut rng) = (Arc::new(graph), ChaCha8Rng::seed_from_u64(seed));
     let positions = rng.random_range(40..60) + if graph.original.is_some() { 136 } else { 0 };
-    let inputs = vec![noise(&mut rng, &graph[graph.inputs[0].stream].shape, positions, seed % 5 == 0)];
+    let inputs =
+        vec![noise(&mut rng, &graph[graph.inputs[0].stream].shape, positions, seed.is_multiple_of(5))];
     let tables = graph.tables.iter().map(|table| noise(&mut rng, &table.shape, 1, false));
     let tables: Vec<_> = tables.map(|bytes| vec![TableVersion::new(Position(0), bytes)]).collect();
     let expected = retune_reference::run(&graph, &tables, &inputs).unwrap();
