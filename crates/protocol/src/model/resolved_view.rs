@@ -154,7 +154,7 @@ impl ResolvedView {
 
     /// Where the work of an epoch begins. To a plan that took over at a cut, the carry there is like a snapshot.
     pub(crate) fn base(&self, epoch: Epoch) -> Position {
-        let entry = self.view.plans.log.iter().skip(1).find(|entry| entry.epoch == epoch);
+        let entry = self.view.plans.running().skip(1).find(|entry| entry.epoch == epoch);
         entry.map_or(Position(0), |entry| entry.cut).max(self.view.marks.floor)
     }
 

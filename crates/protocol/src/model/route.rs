@@ -198,11 +198,11 @@ impl Router<'_> {
         if position <= self.run.bounds.floor {
             return self.snapshot(name).filter(|_| position == self.run.bounds.floor);
         }
-        let log = &self.resolved.view.plans.log;
+        let plans = &self.resolved.view.plans;
         // Never from a later plan than the asker's: that one may be waiting for the asker's own carry at the cut.
-        let ran_before =
-            |entry: &&PlanEntry| entry.cut < position && own.is_none_or(|own| entry.epoch <= own);
-        let epoch = log.iter().rfind(ran_before).or(log.first())?.epoch;
+        let latest = own.unwrap_or(plans.log.last()?.epoch);
+        let ran_before = |entry: &&PlanEntry| entry.cut < position && entry.epoch <= latest;
+        let epoch = plans.running().rfind(ran_before).or(plans.log.first())?.epoch;
         let mut routes = self.jobs(epoch, self.run.plans.get(&epoch)?.carriers(name, position)?);
         if own == Some(epoch) {
             // Whoever is asked for a unit also does the ones before it: a stand-in catches up by itself.

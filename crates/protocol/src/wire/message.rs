@@ -77,6 +77,8 @@ pub enum Urgency {
     Live,
     /// A snapshot, or a subscriber that trails.
     Replay,
+    /// Nobody yet. It repeats live work, under a plan that is being rehearsed.
+    Shadow,
     /// Nobody but callers that only look.
     Watch,
 }

@@ -59,6 +59,31 @@ pub struct NodeReport {
     pub disk_trouble: Option<String>,
     pub disk: DiskCondition,
     pub usage: Usage,
+    pub rehearsal: Option<RehearsalReport>,
+}
+
+/// What a node has measured of a proposed plan.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RehearsalReport {
+    pub epoch: Epoch,
+    pub proposed: FrameTime,
+    pub present: FrameTime,
+    /// How long ago live output passed its oldest shadow task, and its oldest live task.
+    pub lag: Duration,
+    pub live_lag: Duration,
+    /// The share of the recent time in which shadow work waited for other work, on the cores or on the link.
+    pub crowded_out: f64,
+    /// The share in which it waited for answers to cross a link, and for nothing else.
+    pub link_bound: f64,
+}
+
+/// How long a node's cores take for one frame under some plan. A time is `None` until such tasks have run there.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct FrameTime {
+    /// For the shards that the plan gives it.
+    pub shards: Option<Duration>,
+    /// For the pieces that go to holders, if it is the frame's worker.
+    pub held: Option<Duration>,
 }
 
 /// A node's verdict on its own disk.

@@ -3,6 +3,7 @@
 //! Stragglers, crashes and switches all come down to asking someone else for the same name.
 
 mod pending_request;
+mod promotion;
 mod transfers;
 
 use std::cmp::Reverse;
@@ -71,11 +72,12 @@ pub(crate) struct Puller<T> {
 }
 
 /// A stream, and whether the asks are for its snapshot or a node's cache. Those have a queue of their own, since a
-/// task that is asked for earlier tokens may be waiting for them.
-type QueueId = (StreamId, bool);
+/// task that is asked for earlier tokens may be waiting for them. Last, whether they are shadows, which may trail.
+type QueueId = (StreamId, bool, bool);
 
-fn queue_of(route: &Route) -> QueueId {
-    (route.name.stream, matches!(route.via, Some(Via::Block(Key::Snapshot { .. }) | Via::Cache)))
+fn queue_of<T>(request @ PendingRequest { route, .. }: &PendingRequest<T>) -> QueueId {
+    let is_stored = matches!(route.via, Some(Via::Block(Key::Snapshot { .. }) | Via::Cache));
+    (route.name.stream, is_stored, request.is_shadow())
 }
 
 /// The asks for one stream, which are each other's peers.
@@ -168,7 +170,7 @@ impl<T: Copy + Ord> Puller<T> {
         }
         request.send(agent);
         self.queues
-            .entry(queue_of(&request.route))
+            .entry(queue_of(&request))
             .or_default()
             .order
             .insert((request.route.name.tokens.start, request.id));
@@ -184,7 +186,7 @@ impl<T: Copy + Ord> Puller<T> {
         self.transfers.close(id);
         request.route.undealt.map(|frame| self.undealt.remove(&(frame, id)));
         self.queues
-            .entry(queue_of(&request.route))
+            .entry(queue_of(&request))
             .or_default()
             .order
             .remove(&(request.route.name.tokens.start, id));
@@ -278,7 +280,7 @@ impl<T: Copy + Ord> Puller<T> {
             self.found_overflow(agent, from);
         }
         let (first, queue) =
-            (request.route.name.tokens.start, self.queues.entry(queue_of(&request.route)).or_default());
+            (request.route.name.tokens.start, self.queues.entry(queue_of(&request)).or_default());
         queue.newest = queue.newest.max(first);
         queue.just_answered = queue.just_answered.max(Some(first));
         queue.lateness.record(request.overtaken.map_or(Duration::ZERO, |since| agent.now - since));
@@ -407,6 +409,7 @@ impl<T: Copy + Ord> Puller<T> {
                 } else if is_late
                     && !is_costly
                     && run.hedging
+                    && !request.is_shadow()
                     && self.hedge_budget.has_credit(self.answer_clock)
                     && request.give_up(agent)
                 {
@@ -454,7 +457,9 @@ impl<T: Copy + Ord> Puller<T> {
     pub fn waiting(&self, agent: &Agent) -> Option<Waiting> {
         let run = agent.resolved.run.as_ref()?;
         let heads = self.queues.values().filter_map(|queue| Some(&self.requests[&queue.order.first()?.1]));
-        let heads = heads.filter_map(|request| Some((request, request.awaited?)));
+        let heads = heads
+            .filter(|request| !request.is_shadow())
+            .filter_map(|request| Some((request, request.awaited?)));
         let is_block = |request: &PendingRequest<T>| matches!(request.route.via, Some(Via::Block(_)));
         let (request, since) = heads.min_by_key(|&(request, since)| (!is_block(request), since))?;
         let (Name { stream, tokens, region }, stream_name) =

@@ -70,7 +70,12 @@ impl<T> PendingRequest<T> {
     }
 
     pub fn urgency(&self, agent: &Agent) -> Option<Urgency> {
-        if agent.is_viewer { Some(Urgency::Watch) } else { agent.me.and(self.origin.urgency()) }
+        let stated = self.origin.urgency().filter(|_| agent.me.is_some() || self.is_shadow());
+        if agent.is_viewer { Some(Urgency::Watch) } else { stated }
+    }
+
+    pub fn is_shadow(&self) -> bool {
+        self.origin.urgency() == Some(Urgency::Shadow)
     }
 
     /// Whoever stands in for a task with state must first do all since the snapshot, and so must those that it asks.
@@ -213,16 +218,10 @@ impl<T> PendingRequest<T> {
             self.sent.push(told);
             let urgency = self.urgency(agent);
             let name = self.route.name.clone();
-            let want = ValueRequest {
-                id: self.id,
-                run,
-                routing: agent.routing,
-                name,
-                via,
-                ahead,
-                urgency,
-                is_repeat,
-            };
+            // A shadow's node must have heard of the rehearsal, which changes no other route.
+            let routing =
+                agent.routing.max(if self.is_shadow() { agent.view().plans.changed } else { agent.routing });
+            let want = ValueRequest { id: self.id, run, routing, name, via, ahead, urgency, is_repeat };
             agent.send(Link::Node(node), Message::ValueRequest(want));
         }
     }
@@ -234,6 +233,10 @@ impl<T> PendingRequest<T> {
     /// Has every node drop what it has offered, and answer anew.
     pub fn restart(&mut self, agent: &mut Agent) {
         self.cancel(agent);
+        self.resend(agent);
+    }
+
+    pub fn resend(&mut self, agent: &mut Agent) {
         self.sent.clear();
         self.send(agent);
     }

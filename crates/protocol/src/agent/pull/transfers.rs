@@ -27,6 +27,8 @@ const WINDOW: usize = 8 * ANSWER_PART_BYTES;
 const SENDER_WINDOW: usize = 3 * ANSWER_PART_BYTES;
 /// The window while input is behind. It is not shut, since input is freed only once its output has been made.
 const YIELDING_WINDOW: usize = ANSWER_PART_BYTES;
+/// A shadow is granted nothing while this much is on its way, so a live answer never queues behind much more.
+const SHADOW_WINDOW: usize = ANSWER_PART_BYTES;
 /// One of so many grants goes to replay before live output, so that neither can starve the other.
 const REPLAY_TURN: u64 = 4;
 
@@ -48,6 +50,11 @@ fn transfer_id(offer: &AnswerOffer) -> TransferId {
 
 fn of_request(id: u64) -> RangeInclusive<TransferId> {
     (id, 0, 0, 0)..=(id, u32::MAX, usize::MAX, usize::MAX)
+}
+
+/// No transfer of this urgency comes before this place in the queue.
+fn first_of(urgency: Urgency) -> (Rank, TransferId) {
+    (Rank { urgency, position: Position(0), yields: false }, TransferId::default())
 }
 
 #[derive(Default)]
@@ -158,6 +165,19 @@ impl Transfers {
         self.queue.get_mut(&key)?.store(part, body, checksum)
     }
 
+    pub fn promote(&mut self, id: u64, urgency: Urgency) {
+        for (&transfer_id, rank) in self.ranks.range_mut(of_request(id)) {
+            let transfer = self.queue.remove(&(*rank, transfer_id)).expect("it has a rank");
+            rank.urgency = urgency;
+            self.queue.insert((*rank, transfer_id), transfer);
+            self.has_news = true;
+        }
+    }
+
+    pub fn has(&self, urgency: Urgency) -> bool {
+        self.queue.range(first_of(urgency)..).next().is_some_and(|((rank, _), _)| rank.urgency == urgency)
+    }
+
     /// The request has been answered or cancelled.
     pub fn close(&mut self, id: u64) {
         for (transfer, rank) in Vec::from_iter(self.ranks.extract_if(of_request(id), |_, _| true)) {
@@ -219,11 +239,12 @@ impl Transfers {
         while in_flight < WINDOW {
             let must_yield = self.is_yielding && in_flight >= YIELDING_WINDOW;
             let first = if self.grants.is_multiple_of(REPLAY_TURN) { Urgency::Replay } else { Urgency::Live };
-            let from = (Rank { urgency: first, position: Position(0), yields: false }, TransferId::default());
-            let preferred = self.queue.range(from..).take_while(|((rank, _), _)| rank.urgency == first);
+            let preferred =
+                self.queue.range(first_of(first)..).take_while(|((rank, _), _)| rank.urgency == first);
             let mut in_turn = preferred
                 .chain(self.queue.iter().filter(|((rank, _), _)| rank.urgency != first))
-                .filter(|((rank, _), _)| !(must_yield && rank.yields));
+                .filter(|((rank, _), _)| !(must_yield && rank.yields))
+                .filter(|((rank, _), _)| rank.urgency != Urgency::Shadow || in_flight < SHADOW_WINDOW);
             let next = in_turn.find_map(|(&key, it)| Some((key, it.next_grant(agent, &self.owed)?)));
             let Some((key, (part, sender))) = next else { return };
             let transfer = self.queue.get_mut(&key).expect("it was just found");

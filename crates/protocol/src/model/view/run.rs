@@ -91,7 +91,7 @@ impl Run {
 pub struct Plans {
     /// By rising epoch and cut. The first also covers all before its cut.
     pub log: Vec<PlanEntry>,
-    /// What nodes are to prepare.
+    /// What nodes are to prepare. Its cut is zero until its rehearsal begins.
     pub proposed: Option<PlanEntry>,
     pub last_epoch: Epoch,
     pub tune: bool,
@@ -103,6 +103,18 @@ pub struct Plans {
     pub last_ordered: Epoch,
     /// The nodes that the newest plan and placement were made for, in order.
     pub basis: Vec<NodeId>,
+}
+
+impl Plans {
+    /// The proposed plan, once it runs as a shadow from its cut on.
+    pub fn rehearsed(&self) -> Option<&PlanEntry> {
+        self.proposed.as_ref().filter(|entry| entry.cut > Position(0))
+    }
+
+    /// The plans that have a cut: those in the log, and then the one that is rehearsed.
+    pub fn running(&self) -> impl DoubleEndedIterator<Item = &PlanEntry> + Clone {
+        self.log.iter().chain(self.rehearsed())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -47,16 +47,16 @@ impl Pins {
     /// Returns whether other carry is pinned from now on.
     pub fn follow(&mut self, resolved: &ResolvedView, are_names_new: bool) -> bool {
         let Some(run) = &resolved.run else { return false };
-        let (graph, marks, log) = (&run.graph, &resolved.view.marks, &resolved.view.plans.log);
+        let (graph, marks, plans) = (&run.graph, &resolved.view.marks, resolved.view.plans.running());
         self.delivered = marks.delivered_from_state;
         if !graph.is_sequential() {
             return false;
         }
         // A task without state may be run again for a reader that is anywhere in its unit.
-        let spans = log.iter().flat_map(|entry| &entry.plan.pieces).map(|piece| piece.span);
+        let spans = plans.clone().flat_map(|entry| &entry.plan.pieces).map(|piece| piece.span);
         let from = marks.trailing_from_state.0.saturating_sub(spans.max().unwrap_or(0));
         self.first_needed = graph.first_needed(&graph.front(Position(from), &run.bounds.ends));
-        let cuts = log.iter().skip(1).map(|entry| entry.cut).filter(|&cut| cut > marks.floor);
+        let cuts = plans.clone().skip(1).map(|entry| entry.cut).filter(|&cut| cut > marks.floor);
         let handovers: Vec<_> = cuts.chain([marks.next_snapshot]).collect();
         if handovers == self.handovers && !are_names_new {
             return false;
@@ -64,7 +64,7 @@ impl Pins {
         let names = handovers.iter().flat_map(|&at| graph.carry(&graph.front(at, &run.bounds.ends)));
         self.carry = names.map(|name| (name.stream, name.tokens.end)).collect();
         self.handovers = handovers;
-        self.epochs = log.iter().map(|entry| entry.epoch).collect();
+        self.epochs = plans.map(|entry| entry.epoch).collect();
         self.foremost.retain(|chain, _| self.epochs.contains(&chain.epoch));
         true
     }

@@ -15,7 +15,7 @@ use super::answers::{cut_out, detached};
 use super::results::Role;
 use super::reviews::Reviews;
 use super::trailing::owed_elements;
-use super::work::Made;
+use super::work::{Made, Work};
 use crate::agent::MYSELF;
 use crate::limits::MAX_MEMBER_REQUESTS;
 use crate::model::block::{Item, Key, Label, checksum};
@@ -83,8 +83,10 @@ impl Compute {
         // A client may lower its urgency, but not raise it.
         if cx.clients.contains(link) {
             let is_watcher = cx.clients.is_watcher(link) || request.urgency == Some(Urgency::Watch);
-            request.urgency = is_watcher.then_some(Urgency::Watch);
+            let lowered = request.urgency.filter(|&urgency| urgency == Urgency::Shadow);
+            request.urgency = is_watcher.then_some(Urgency::Watch).or(lowered);
         }
+        update_urgency(cx, &self.work, link, &mut request);
         let asker = (link, request.id);
         if self.offers.contains(asker) {
             return;
@@ -225,6 +227,7 @@ impl Compute {
                 }
                 let request = &self.demand.requests[&asker];
                 if !is_watcher
+                    && urgency != Some(Urgency::Shadow)
                     && self.trailing.is_any()
                     && self.recall.take_on(&cx.agent, asker, request, job)
                 {
@@ -526,6 +529,13 @@ impl Compute {
             cx.agent.send_with(link, Message::Answer { id, crc, epoch }, body);
             self.cancel(cx, asker);
         }
+    }
+}
+
+/// Makes a shadow request live if its plan has been committed since it was sent.
+pub(super) fn update_urgency(cx: &Context, work: &Work, link: Link, request: &mut ValueRequest) {
+    if request.urgency == Some(Urgency::Shadow) && !work.is_still_shadow(request.routing) {
+        request.urgency = Some(Urgency::Live).filter(|_| !cx.clients.contains(link));
     }
 }
 

@@ -4,9 +4,10 @@
 //! cluster therefore always has memory, which is why pulling cannot deadlock.
 
 use retune_compiler::Compiled;
+use retune_graph::Position;
 
 use super::watching::WATCHERS_FRACTION;
-use super::{Class, Lane, Phase, Track, Work};
+use super::{Class, Lane, LaneId, Phase, Track, Work};
 use crate::agent::Agent;
 use crate::estimate::SLACK;
 use crate::settings::{REQUESTS_IN_FLIGHT, RETIRE_TIMEOUT};
@@ -78,6 +79,33 @@ impl Work {
                     _ => break,
                 }
             }
+        }
+    }
+
+    /// Moves the tasks that the foremost reader has just passed to [`Track::Behind`].
+    pub fn follow_reader(&mut self, delivered: Position) {
+        let begun = self.by_start.iter().take_while(|&&(start, _)| start < delivered);
+        for job in Vec::from_iter(begun.map(|&(_, job)| job)) {
+            self.change_lane(job, self.entries[&job].lane(job), delivered);
+        }
+    }
+
+    /// Moves a task from the lane `old` to the one that it belongs in now.
+    pub(super) fn change_lane(&mut self, job: Job, old: LaneId, delivered: Position) {
+        let entry = self.entries.get_mut(&job).expect("only tasks that exist are listed");
+        entry.track = Track::of(&entry.plan, &entry.task, entry.priority.class, delivered);
+        let Some(from) = self.lanes.get_mut(&old).filter(|_| old != entry.lane(job)) else { return };
+        let (is_waiting, is_admitted) = (from.waiting.remove(&job.task), from.admitted.remove(&job.task));
+        let (bytes, carry_bytes) =
+            if is_admitted { (entry.admitted_bytes(), from.carry_bytes) } else { (0, 0) };
+        from.bytes -= bytes;
+        if from.is_empty() {
+            self.lanes.remove(&old);
+        }
+        if is_waiting || is_admitted {
+            let to = self.lanes.entry(entry.lane(job)).or_default();
+            if is_admitted { &mut to.admitted } else { &mut to.waiting }.insert(job.task);
+            (to.bytes, to.carry_bytes) = (to.bytes + bytes, to.carry_bytes.max(carry_bytes));
         }
     }
 

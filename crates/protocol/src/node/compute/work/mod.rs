@@ -9,6 +9,7 @@ mod guests;
 mod priority;
 mod replay;
 mod running;
+mod shadow;
 mod takeover;
 mod watching;
 
@@ -16,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use retune_compiler::{Bounds, Compiled, Task, TaskId};
-use retune_graph::{Name, Position};
+use retune_compiler::{Bounds, Compiled, Piece, Task, TaskId};
+use retune_graph::{Name, Position, Slice};
 
 use self::gather_budget::GatherBudget;
 pub use self::priority::Priority;
@@ -25,6 +26,7 @@ use self::priority::{Class, Deficit};
 pub(super) use self::replay::Chain;
 use self::replay::Chains;
 pub(super) use self::running::{Made, Tally};
+use self::shadow::Shadows;
 pub(super) use self::takeover::Input;
 use self::takeover::Speculation;
 use self::watching::Watching;
@@ -75,6 +77,8 @@ struct Entry {
     askers: BTreeSet<Asker>,
     phase: Phase,
     since: Time,
+    /// When live output was first seen to have passed it, during a rehearsal.
+    passed: Option<Time>,
     /// Of all that it needs and makes, each value in whole pages.
     bytes: usize,
     needs: Vec<PackedValue>,
@@ -212,6 +216,7 @@ pub(super) struct Work {
     gather_budget: GatherBudget,
     deficit: Deficit,
     watching: Watching,
+    shadows: Shadows,
     /// The carry that tasks have been given before they were admitted. A chain that starts again finds some in the cache.
     early_carry_bytes: usize,
 }
@@ -237,6 +242,7 @@ impl Work {
             gather_budget: GatherBudget::new(),
             deficit: Deficit::default(),
             watching: Watching::default(),
+            shadows: Shadows::default(),
             early_carry_bytes: 0,
         }
     }
@@ -289,7 +295,7 @@ impl Work {
     pub fn queue(&self) -> u64 {
         let entries = self.speculative.iter().map(|(_, job)| &self.entries[job]);
         let is_runnable = |entry: &&Entry| entry.speculation.as_ref().is_some_and(Speculation::is_runnable);
-        let ready = self.ready.iter().take_while(|(priority, _)| priority.class != Class::Watch);
+        let ready = self.ready.iter().take_while(|(priority, _)| !priority.class.yields());
         (ready.count() + entries.filter(|entry| entry.phase == Phase::Waiting).filter(is_runnable).count())
             as u64
     }
@@ -322,6 +328,7 @@ impl Work {
 
     pub fn tick(&mut self, agent: &mut Agent, demand: &Demand, input: &Input) {
         self.puller.tick(agent);
+        self.sample_shadows(agent);
         self.speculate(agent, demand, input);
     }
 
@@ -353,6 +360,11 @@ impl Work {
             Some(entry) if entry.is_watched() && urgency != Some(Urgency::Watch) => {
                 self.remove(agent, job).askers
             }
+            Some(entry) if entry.is_shadow() && urgency < Some(Urgency::Shadow) => {
+                self.promote(agent, job, urgency);
+                [Tag::Needs(job), Tag::Carry(job)].into_iter().for_each(|tag| self.puller.resend(agent, tag));
+                return true;
+            }
             Some(_) => return true,
             None => BTreeSet::new(),
         };
@@ -365,8 +377,7 @@ impl Work {
         let Some((plan, task)) = task_of(agent, job) else { return false };
         let names = task.needs.iter().chain(&task.makes);
         let (piece, positions) = (&plan.plan.pieces[job.task.piece], &task.positions);
-        let shape = &plan.graph[plan.graph[piece.stages[0]].writes[0].stream].shape;
-        let fraction = shape.region(&task.slice).elements() as f64 / shape.elements() as f64;
+        let fraction = share_of_piece(&plan, piece, &task.slice);
         let (kind, work) = (Kind::of(piece), (positions.end.0 - positions.start.0) as f64 * fraction);
         let time = self.processor.cost(kind, work).map(|cost| self.processor.time_for(cost));
         let priority = Priority::new(agent.view(), job.epoch, positions, time, urgency);
@@ -381,6 +392,7 @@ impl Work {
             askers: BTreeSet::new(),
             phase: Phase::StandingBy,
             since: agent.now,
+            passed: None,
             needs: Vec::new(),
             unasked: task.needs.clone(),
             carry: Vec::new(),
@@ -397,7 +409,7 @@ impl Work {
         match frame {
             Some(frame) => {
                 self.by_frame.insert((frame, job));
-                self.speculative.extend((priority.class != Class::Watch).then_some((priority, job)));
+                self.speculative.extend((!priority.class.yields()).then_some((priority, job)));
             }
             None => self.enter(agent, job, Phase::Waiting),
         }
@@ -518,28 +530,6 @@ impl Work {
         self.check_gathered(agent, job);
     }
 
-    /// Moves the tasks that the foremost reader has just passed to [`Track::Behind`].
-    pub fn follow_reader(&mut self, delivered: Position) {
-        let begun = self.by_start.iter().take_while(|&&(start, _)| start < delivered);
-        for &(_, job) in begun {
-            let entry = self.entries.get_mut(&job).expect("only tasks that exist are listed");
-            let old = entry.lane(job);
-            entry.track = Track::of(&entry.plan, &entry.task, entry.priority.class, delivered);
-            let Some(from) = self.lanes.get_mut(&old).filter(|_| old != entry.lane(job)) else { continue };
-            let (is_waiting, is_admitted) = (from.waiting.remove(&job.task), from.admitted.remove(&job.task));
-            let bytes = if is_admitted { entry.admitted_bytes() } else { 0 };
-            from.bytes -= bytes;
-            if from.is_empty() {
-                self.lanes.remove(&old);
-            }
-            if is_waiting || is_admitted {
-                let to = self.lanes.entry(entry.lane(job)).or_default();
-                if is_admitted { &mut to.admitted } else { &mut to.waiting }.insert(job.task);
-                to.bytes += bytes;
-            }
-        }
-    }
-
     /// Drops the tasks that the view has changed or retired, and returns who wanted them.
     /// Unless `all`, only the floor has moved, which can change only tasks that start before it.
     pub fn revise(&mut self, agent: &mut Agent, all: bool, tables: &TableIndex) -> Vec<Asker> {
@@ -576,6 +566,12 @@ impl Work {
         self.tally.state_reached = Position(0);
         self.tally.fault = None;
     }
+}
+
+/// The part of a piece's work that lies in `slice`.
+fn share_of_piece(plan: &Compiled, piece: &Piece, slice: &Slice) -> f64 {
+    let shape = &plan.graph[plan.graph[piece.stages[0]].writes[0].stream].shape;
+    shape.region(slice).elements() as f64 / shape.elements() as f64
 }
 
 pub(super) fn task_of(agent: &Agent, job: Job) -> Option<(Arc<Compiled>, Task)> {

@@ -4,7 +4,8 @@
 //! a minute of work ahead of the punctual ones. Its tasks are *replay*, and take what live tasks leave.
 //! Nor must a reader that is ahead stand still while another catches up. So a part of each core goes, out of turn, to
 //! whichever lane has been passed over for longest. What only a snapshot needs comes after replay, and has such turns too.
-//! Tasks that only watchers want come after all of these. For a guest's tasks, see [`super::guests`].
+//! Shadows, and then tasks that only watchers want, come after all of these.
+//! For a guest's tasks, see [`super::guests`].
 
 use std::ops::Range;
 use std::time::Duration;
@@ -51,6 +52,8 @@ pub(super) enum Class {
     /// Every reader that holds the floor has passed it, so none waits for it, although it is older than all their tasks.
     /// It is for the snapshot that is being stored, or for the next.
     Snapshot,
+    /// See [`super::shadow`].
+    Shadow,
     /// See [`super::watching`].
     Watch,
 }
@@ -61,8 +64,14 @@ impl Class {
         match self {
             Class::Overdue | Class::Live | Class::Guest(_) => Urgency::Live,
             Class::Replay | Class::Snapshot => Urgency::Replay,
+            Class::Shadow => Urgency::Shadow,
             Class::Watch => Urgency::Watch,
         }
+    }
+
+    /// Whether no subscriber waits for such a task, so that it gives its core to any that one does wait for.
+    pub fn yields(self) -> bool {
+        self >= Class::Shadow
     }
 
     /// Whether tasks of this class leave a part of the core to a lane of `other` that they have passed over.
@@ -72,6 +81,10 @@ impl Class {
 }
 
 impl Priority {
+    pub fn is_shadow(self) -> bool {
+        self.class == Class::Shadow
+    }
+
     /// For a task of `epoch` that is expected to take `time`. One that a node asks for inherits `urgency`.
     pub(super) fn new(
         view: &View,
@@ -86,6 +99,7 @@ impl Priority {
             || view.marks.saving.as_ref().is_some_and(|&(position, _)| positions.end <= position);
         let class = match urgency {
             Some(Urgency::Watch) => Class::Watch,
+            Some(Urgency::Shadow) => Class::Shadow,
             Some(Urgency::Live) => Class::Live,
             None if is_punctual => Class::Live,
             Some(Urgency::Replay) | None if is_being_saved => Class::Snapshot,
@@ -119,7 +133,7 @@ pub(super) struct Deficit {
 impl Deficit {
     /// A task of `class` has run for `time`. `passed_over` is the class of the lane that has waited longest, if any has.
     pub fn book(&mut self, class: Class, time: Duration, passed_over: Option<Class>) {
-        if class == Class::Watch {
+        if class.yields() {
             return;
         }
         self.lead = if class == Class::Overdue { self.lead + time } else { self.lead.saturating_sub(time) };

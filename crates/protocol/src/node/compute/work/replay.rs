@@ -172,8 +172,10 @@ impl Work {
                     .deferred
                     .within(chain, unit..end)
                     .map(|it| self.entries[&chain.job(it)].priority.class);
-                let mut others = classes.filter(|&class| class != Class::Watch);
-                others.next().into_iter().chain(others.next_back()).min().unwrap_or(Class::Watch)
+                let mut yielding = Class::Watch;
+                let mut others =
+                    classes.inspect(|&class| yielding = yielding.min(class)).filter(|class| !class.yields());
+                others.next().into_iter().chain(others.next_back()).min().unwrap_or(yielding)
             };
 
             let (job, goal) = (chain.job(unit), chain.job(self.reach(agent, results, chain.job(unit))));

@@ -20,7 +20,7 @@ use crate::{Epoch, Job, Time, timeline};
 
 pub(super) struct Started {
     pub job: Job,
-    priority: Priority,
+    pub priority: Priority,
     pub precedence: Precedence,
 }
 
@@ -50,7 +50,10 @@ impl Work {
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
         self.give_turn_to_overtaken(agent);
-        while let Some((priority, job)) = self.next_to_start(agent, known_until, &tables.index, room) {
+        let is_shadows_turn = self.is_shadows_turn(agent);
+        while let Some((priority, job)) =
+            self.next_to_start(agent, known_until, &tables.index, room, is_shadows_turn)
+        {
             if self.running.len() > self.cores {
                 return self.free_a_place(agent, job);
             }
@@ -77,13 +80,15 @@ impl Work {
         }
     }
 
-    /// Frees the one place beyond the cores for `job`. A watchers' task may have kept it since it was overtaken.
+    /// Frees the one place beyond the cores for `job`. A task that yields may have kept it since it was overtaken.
     /// Otherwise guests are in its way, and one of their tasks may have to begin again.
     fn free_a_place(&mut self, agent: &mut Agent, job: Job) {
         let wanted = || self.wanted_and_running();
         let watched = wanted().find(|(_, entry)| entry.is_watched()).map(|(job, _)| job);
         let is_one_leaving = wanted().count() < self.running.len();
-        if let Some(job) = watched.or(self.guest_to_abandon(agent.now, job).filter(|_| !is_one_leaving)) {
+        let shadow = wanted().filter(|(_, entry)| entry.is_shadow()).last().map(|(job, _)| job);
+        let other = shadow.or(self.guest_to_abandon(agent.now, job));
+        if let Some(job) = watched.or(other.filter(|_| !is_one_leaving)) {
             self.enter(agent, job, Phase::Ready);
         }
     }
@@ -102,6 +107,7 @@ impl Work {
         known_until: Position,
         tables: &TableIndex,
         room: usize,
+        is_shadows_turn: bool,
     ) -> Option<(Priority, Job)> {
         let room_for_carry = self.room_for_carry(room);
         let can_run = |(_, job): &&(Priority, Job)| {
@@ -109,13 +115,14 @@ impl Work {
             task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
                 && room_for_carry.is_none_or(|room| entry.carry_out_bytes() <= room)
                 && tables.reaches_back_to(plan, task)
+                && (entry.is_shadow() || !is_shadows_turn)
+                && !self.would_displace_promoted(entry.priority)
         };
         if let Some(&held_up) = self.held_up_by_guests(agent.now).find(can_run) {
             return Some(held_up);
         }
         let all_running = || self.running.values().map(|started| started.priority);
-        // A watchers' task gives its core to any other.
-        let running = || all_running().filter(|priority| priority.class != Class::Watch);
+        let running = || all_running().filter(|priority| !priority.class.yields());
         let may_go = |it: &(Priority, Job)| {
             can_run(&it) && running().all(|other| other.class.gives_turns_to(it.0.class))
         };
@@ -132,12 +139,15 @@ impl Work {
         let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
         let count = running().count();
         let is_passed = |other: &Started| {
-            other.priority.class != Class::Watch
+            !other.priority.class.yields()
                 && priority < other.priority
                 && self.can_pass(job, priority, &other.precedence)
         };
         let overtakes = count == self.cores && self.running.values().any(is_passed);
-        let is_barred = priority.class == Class::Watch && all_running().count() > count;
+        let is_barred = match priority.class {
+            Class::Shadow => all_running().filter(|other| other.class != Class::Watch).count() >= self.cores,
+            class => class == Class::Watch && all_running().count() > count,
+        };
         ((count < self.cores || overtakes) && !is_barred).then_some((priority, job))
     }
 
@@ -162,7 +172,7 @@ impl Work {
     /// So a replay and the live chain take turns if they do not fit together.
     fn room_for_carry(&self, room: usize) -> Option<usize> {
         let mut running = self.running.values().filter_map(|started| self.entries.get(&started.job));
-        let has_carry = running.any(|entry| !entry.task.carry_out.is_empty() && !entry.is_watched());
+        let has_carry = running.any(|entry| !entry.task.carry_out.is_empty() && !entry.yields());
         has_carry.then(|| room.saturating_sub(self.held_bytes()))
     }
 
@@ -176,7 +186,7 @@ impl Work {
             let entry = &self.entries[&job];
             let since = lane.served.max(entry.since);
             let is_due = entry.priority.class > Class::Live || (is_catching_up && self.is_short(job));
-            (is_due && !entry.is_watched()).then_some((since, entry.priority, job))
+            (is_due && !entry.yields()).then_some((since, entry.priority, job))
         });
         heads.min().map(|(_, priority, job)| (priority, job))
     }
@@ -240,12 +250,12 @@ impl Work {
     /// that are ahead of this priority: in a switch, the new plan's pile up behind the old plan's last. Running ones
     /// always count, or a holder would expect to be quick, take a task over, bid slow, and lose it again.
     fn cost_in_hand(&self, priority: Option<Priority>) -> f64 {
-        let is_ahead =
-            |other: Priority| priority.map_or(other.class != Class::Watch, |priority| other <= priority);
-        let running = self.running.values().map(|started| self.cost(started.job)).sum();
+        let is_ahead = |other: Priority| priority.map_or(!other.class.yields(), |priority| other <= priority);
+        let running = self.running.values().filter(|started| started.priority.class != Class::Shadow);
+        let running = running.map(|started| self.cost(started.job)).reduce(|a, b| a + b);
         let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
         let ready = ready.filter(|(_, job)| self.entries[job].speculation.is_none());
-        let left = if self.running.is_empty() { 0.0 } else { self.processor.left_of(running) };
+        let left = running.map_or(0.0, |cost| self.processor.left_of(cost));
         left + ready.map(|&(_, job)| self.cost(job)).sum::<f64>()
     }
 
@@ -287,7 +297,7 @@ impl Work {
 
     /// The wanted task that has been running for longest.
     pub fn longest_task(&self, now: Time) -> Option<RunningTask> {
-        let (job, entry) = self.wanted_and_running().find(|(_, entry)| !entry.is_watched())?;
+        let (job, entry) = self.wanted_and_running().find(|(_, entry)| !entry.yields())?;
         let (position, elapsed) = (entry.task.positions.start, now.saturating_sub(entry.since));
         Some(RunningTask { epoch: job.epoch, piece: job.task.piece, position, elapsed })
     }
@@ -333,9 +343,10 @@ impl Work {
         self.processor.finished(processor, done, self.running.is_empty());
         let passed_over = self.passed_over(agent).map(|(priority, _)| priority.class);
         self.deficit.book(priority.class, processor, passed_over);
-        self.tally.busy += processor;
+        let counted = if priority.class == Class::Shadow { Duration::ZERO } else { processor };
+        self.tally.busy += counted;
         let Some((kind, work)) = entry.map(|entry| (entry.kind, entry.work)) else {
-            self.tally.wasted += processor;
+            self.tally.wasted += counted;
             return None;
         };
         match outcome {

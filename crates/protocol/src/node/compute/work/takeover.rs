@@ -159,7 +159,7 @@ impl Work {
         }
         let is_first = self.is_first(demand, job);
         let Some(entry) =
-            self.entries.get_mut(&job).filter(|entry| entry.phase != Phase::Failed && !entry.is_watched())
+            self.entries.get_mut(&job).filter(|entry| entry.phase != Phase::Failed && !entry.yields())
         else {
             return;
         };
@@ -312,7 +312,7 @@ impl Work {
         let left = self.finishes([job].into_iter(), 0)[0];
         let is_worth_a_message =
             left >= BID_INTERVALS.0 && agent.resolved.run.as_ref().is_some_and(|run| run.hedging);
-        let entry = self.entries.get_mut(&job).filter(|entry| !entry.is_watched());
+        let entry = self.entries.get_mut(&job).filter(|entry| !entry.yields());
         let speculation = entry.and_then(|entry| entry.speculation.as_mut());
         if let Some(speculation) =
             speculation.filter(|speculation| is_worth_a_message && !speculation.has_bid)
@@ -337,7 +337,7 @@ impl Work {
     /// We have the result. The other holder need not hear of that if it has never had reason to think of the task.
     pub(super) fn announce(&self, agent: &mut Agent, job: Job) {
         if let Some(speculation) = &self.entries[&job].speculation
-            && !self.entries[&job].is_watched()
+            && !self.entries[&job].yields()
             && (speculation.has_bid || agent.resolved.runners(speculation.frame).first().copied() != agent.me)
         {
             tell_others(agent, speculation.frame, job, None);

@@ -43,9 +43,13 @@ impl Entry {
         self.priority.class == Class::Watch
     }
 
+    pub(super) fn yields(&self) -> bool {
+        self.priority.class.yields()
+    }
+
     /// Whether an asker has a say in where the task runs. A watcher could have a subscriber's task run three times.
     pub(super) fn heeds(&self, urgency: Option<Urgency>) -> bool {
-        self.is_watched() || urgency != Some(Urgency::Watch)
+        urgency.is_none_or(|urgency| urgency < Urgency::Shadow || urgency <= self.priority.class.urgency())
     }
 
     fn watched_names(&self) -> usize {
