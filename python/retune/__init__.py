@@ -4,6 +4,7 @@ Build or load a `Program`. Run it on arrays with `Program.run`, or submit it to 
 own are functions marked with `stage`; `retune.language` has what they may use.
 """
 
+from retune.band import Band
 from retune.calibration import calibrate, solve_gains
 from retune.cluster import Cluster, Guest, LocalCluster
 from retune.errors import Blocked, ClusterError, Error, OutcomeUnknown, ProgramError, StageFault, Unreachable
@@ -16,6 +17,7 @@ from retune.tokens import Token
 from retune.written import Stage
 
 __all__ = [
+    "Band",
     "Blocked",
     "Burst",
     "Cluster",

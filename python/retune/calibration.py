@@ -26,6 +26,7 @@ def calibrate(
     name: str = "calibration",
     input: str = "antennas",
     table: str = "gains",
+    unpack: dict[str, Any] | None = None,
     **channelize: Any,
 ) -> tuple[Array, int]:
     """Correlates a running array's input in a guest, solves for its gains, and sets its live table of gains.
@@ -37,12 +38,19 @@ def calibrate(
         integrate: As for the stage `correlate`, and so is `every`.
         response: As for `solve_gains`.
         name: The guest's name. A run has each name once.
-        channelize: The arguments of the running program's `channelize`, such as `channels` and `taps`.
+        unpack: The arguments of the running program's `unpack`, if it has one.
+        channelize: The arguments of its `channelize`, such as `channels` and `taps`, if it has one.
     """
     # With a filter bank of its own, the guest does not depend on the gains in force, and leaves the host's
     # stages fused.
     guest = Program()
-    voltages = guest.stage("correct", guest.stage("channelize", guest.input(input, token), **channelize))
+    samples = guest.input(input, token)
+    samples = guest.stage("unpack", samples, **unpack) if unpack else samples
+    if channelize:
+        spectra = guest.stage("channelize", samples, **channelize)
+    else:
+        spectra = guest.stage("transpose", samples, axes=["antenna", "channel"])
+    voltages = guest.stage("correct", spectra)
     every = integrate if every is None else every
     guest.output("visibilities", guest.stage("correlate", voltages, integrate=integrate, every=every))
     response = _for_each_channel(response, guest.tables["correct.gains"].shape)

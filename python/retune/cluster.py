@@ -126,13 +126,14 @@ class Cluster:
         """
         return self._client.remove(name, at, discard_unread)
 
-    def source(self, input: str, part: range | None = None, *, host: str | None = None) -> Source:
+    def source(self, input: str, part: range | None = None, *, host: str | None = None, **axes: range) -> Source:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it.
 
+        `axes` choose a part of any axes by name, as in `pol=range(1), channel=range(256, 512)`.
         A node on this machine keeps the first copy of each block. If it was given a `--host`, pass that as `host`.
         """
         ends = None if part is None else _ends(part)
-        return Source(input, self._client.source(input, ends, host), self._client)
+        return Source(input, self._client.source(input, ends, _ranges(axes), host), self._client)
 
     # When to use `close`: see crates/cli/src/commands/feed.rs.
     def feed(self, input: str, tokens: ArrayLike, *, close: bool = False) -> None:
@@ -145,12 +146,12 @@ class Cluster:
             if close:
                 source.close()
 
-    def fill(self, input: str, part: range | None = None) -> None:
+    def fill(self, input: str, part: range | None = None, **axes: range) -> None:
         """Records zeros in place of an absent source, until it is opened again and rejoins at the live position.
 
         Nothing that was acknowledged changes. `status()["run"]["filled"]` lists the zeros.
         """
-        self._client.fill(input, None if part is None else _ends(part))
+        self._client.fill(input, None if part is None else _ends(part), _ranges(axes))
 
     # When to use `best_effort`: see crates/cli/src/commands/read.rs.
     def read(
@@ -171,8 +172,7 @@ class Cluster:
             best_effort: The subscription holds no input back, and `Consumer.missed` lists what it skipped.
             axes: Only a part of each token, as in `beam=range(4, 8)`.
         """
-        ranges = {axis: _ends(part) for axis, part in axes.items()}
-        return Consumer(self._client.consumer(output, subscription, start, ranges, best_effort))
+        return Consumer(self._client.consumer(output, subscription, start, _ranges(axes), best_effort))
 
     def dump(
         self,
@@ -340,6 +340,10 @@ def _moment(when: object) -> str:
 
 def _listed(names: str | Sequence[str]) -> list[str]:
     return [names] if isinstance(names, str) else list(names)
+
+
+def _ranges(axes: dict[str, range]) -> dict[str, tuple[int, int]]:
+    return {axis: _ends(part) for axis, part in axes.items()}
 
 
 def _ends(part: range) -> tuple[int, int]:

@@ -18,6 +18,7 @@ import tomli_w
 from numpy.typing import ArrayLike
 
 from retune import _native
+from retune.band import Band, in_hertz
 from retune.errors import ProgramError
 from retune.labels import Labels, from_native, time_text
 from retune.tokens import Array, Token, as_bytes, as_stream, conform, find, tokens_by_name
@@ -88,7 +89,7 @@ class Program:
         program._file, program._text = os.path.abspath(path), Path(path).read_text("utf-8-sig")
         for name, value in defines.items():
             if name in ("sample_rate", "frequency") and hasattr(value, "to_value"):
-                program._defines[name] = _in_hertz(name, value)
+                program._defines[name] = in_hertz(name, value)
             elif getattr(value, "isscalar", False) and getattr(value, "unit", "") != "":
                 raise ProgramError(f"cannot use the parameter `{name}`: give a plain number, not {value}")
             elif isinstance(value, np.ndarray):
@@ -99,9 +100,12 @@ class Program:
         program._document = tomllib.loads(program._text)
         return program
 
-    def input(self, name: str, token: Token | str) -> Stream:
-        """Adds an input, whose token is written as in "ci8[antenna=512]"."""
-        if self._section("inputs").setdefault(name, str(token)) != str(token):
+    def input(self, name: str, token: Token | str, *, band: Band | None = None) -> Stream:
+        """Adds an input, whose token is written as in "ci8[antenna=512]". A `band` gives it frequencies."""
+        entry: Any = str(token)
+        if band is not None:
+            entry = {"token": entry, "band": {key: _plain(it) for key, it in vars(band).items() if it is not None}}
+        if self._section("inputs").setdefault(name, entry) != entry:
             raise ProgramError(f"the program already has another input called {name!r}")
         return self.stream(name)
 
@@ -160,6 +164,11 @@ class Program:
     def inputs(self) -> dict[str, Token]:
         """The token of each input."""
         return tokens_by_name(self._check().inputs())
+
+    @property
+    def bands(self) -> dict[str, Band]:
+        """Of each input that declares one."""
+        return {name: Band(*band) for name, band in self._check().bands()}
 
     @property
     def outputs(self) -> dict[str, Token]:
@@ -291,12 +300,6 @@ def _toml(document: dict[str, Any]) -> str:
 
 def _stem(kind: str) -> str:
     return Path(kind.rpartition(":")[2]).stem
-
-
-def _in_hertz(name: str, quantity: Any) -> float:
-    if not quantity.isscalar or not hasattr(quantity, "unit") or not quantity.unit.is_equivalent("Hz"):
-        raise ProgramError(f"cannot use the parameter `{name}`: {quantity} is not one frequency")
-    return float(quantity.to_value("Hz"))
 
 
 def _plain(value: Any) -> Any:

@@ -18,6 +18,7 @@ from astropy.utils import iers
 from numpy.typing import ArrayLike, NDArray
 
 from retune import _native
+from retune.band import Band
 
 SPEED_OF_LIGHT = 299_792_458.0
 DEGREE = 5
@@ -42,6 +43,8 @@ class Tracker:
         start: When sample 0 was taken, such as "2027-01-04T10:00:00Z", in any form that a program's `start` takes.
         sample_rate: Tokens of the input in a second.
         frequency: In the middle of the band, in hertz. The band is an upper sideband.
+        band: The input's declared band, in place of `frequency`.
+        samples_per_token: How many tokens an `unpack` makes of each of the input's.
         samples: "complex"; "real"; or "i4", which has two real samples in each token.
         cables: For each antenna, the seconds by which its signal is delayed on its way to being sampled.
     """
@@ -54,7 +57,9 @@ class Tracker:
         *,
         start: str | Time,
         sample_rate: float,
-        frequency: float,
+        frequency: float | None = None,
+        band: Band | None = None,
+        samples_per_token: int = 1,
         samples: str = "complex",
         cables: ArrayLike = 0.0,
     ) -> None:
@@ -69,11 +74,21 @@ class Tracker:
         start = start if isinstance(start, Time) else _native.utc_text(str(start))
         self._centre, self._start = _in_degrees(ra, dec), Time(start, scale="utc")
         self._cables = _in_unit(cables, units.s)
-        sample_rate, frequency = float(_in_unit(sample_rate, units.Hz)), float(_in_unit(frequency, units.Hz))
-        self._sample_rate, self._frequency = sample_rate, frequency
-        self._bandwidth = sample_rate / 2 if samples == "real" else sample_rate
-        # The frequency of the sky that became zero before sampling.
-        self._oscillator = frequency if samples == "complex" else frequency - self._bandwidth / 2
+        self._samples_per_token = samples_per_token
+        self._sample_rate = float(_in_unit(sample_rate, units.Hz)) * samples_per_token
+        width = self._sample_rate / 2 if samples == "real" else self._sample_rate
+        if (frequency is None) == (band is None):
+            raise ValueError("give either `frequency` or `band`")
+        self._band = band = band or Band(float(_in_unit(frequency, units.Hz)), width)
+        if band.order is None and not math.isclose(band.width, width, rel_tol=1e-6):
+            raise ValueError(
+                f"the band is {band.width:g} Hz wide, but `sample_rate`, `samples` and `samples_per_token` give {width:g}"
+            )
+        if band.sideband not in ("upper", "lower"):
+            raise ValueError(f'the sideband must be "upper" or "lower", not {band.sideband!r}')
+        self._sign = 1 if band.sideband == "upper" else -1
+        # The frequency of the sky that became zero before sampling. A lower sideband comes from its negative.
+        self._oscillator = self._sign * band.middle - (0 if samples == "complex" else band.width / 2)
 
     @property
     def max_delay(self) -> int:
@@ -83,13 +98,15 @@ class Tracker:
 
     def delays(self, at: int = 0, seconds: float = 3600.0) -> NDArray[np.float64]:
         """The table `delays`, float64 [antennas, 13], good for so many seconds from position `at`."""
-        position, seconds = float(_in_unit(at, units.one)), float(_in_unit(seconds, units.s))
+        if self._band.order is not None:
+            raise ValueError("an input that is already channelised has no table of delays; use `gains`")
+        position, seconds = self._sample(at), float(_in_unit(seconds, units.s))
         half = seconds * self._sample_rate / 2
         nodes = np.polynomial.chebyshev.chebpts2(4 * DEGREE + 1)
         lags = self._lags(*self._centre, position + half * (1 + nodes)) + self._cables
         fit = np.polynomial.polynomial.polyfit(nodes, lags, DEGREE)
         error = np.abs(np.polynomial.polynomial.polyval(nodes, fit) - lags.T).max()
-        if error * (self._frequency + self._bandwidth / 2) > MAX_PHASE_ERROR:
+        if error * (self._band.middle + self._band.width / 2) > MAX_PHASE_ERROR:
             raise ValueError(f"no polynomial follows the sky for {seconds:g} s; make several shorter tables")
         terms = fit.T / half ** np.arange(DEGREE + 1)
         epoch = np.full((len(terms), 1), position + half)
@@ -100,14 +117,26 @@ class Tracker:
 
         A beam at the phase centre stays there. Any other is exact at position `at`, and drifts from then on.
         """
-        position = np.array([float(_in_unit(at, units.one))])
+        position = np.array([self._sample(at)])
         ras, decs = np.broadcast_arrays(*np.atleast_1d(*_in_degrees(ra, dec)))
         lags = self._lags(ras, decs, position) - self._lags(*self._centre, position)
         weights = np.empty((channels, *lags.shape, 2), np.int8)
-        for channel, offset in enumerate(np.fft.fftfreq(channels) * self._bandwidth):
-            angles = 2 * np.pi * (self._frequency + offset) * lags
+        for channel, frequency in enumerate(self._sign * self._band.frequencies(channels)):
+            angles = 2 * np.pi * frequency * lags
             weights[channel] = np.rint(MODULUS * np.stack([np.cos(angles), np.sin(angles)], axis=-1))
         return weights
+
+    def gains(self, channels: int, at: int = 0) -> NDArray[np.complex64]:
+        """Phases for the table `gains`, complex64 [antennas, channels], that take the place of `delays`.
+
+        They are for an input that is already channelised, and point it at the phase centre at position `at`.
+        """
+        lags = self._lags(*self._centre, np.array([self._sample(at)]))[0] + self._cables
+        turns = np.outer(lags, self._sign * self._band.frequencies(channels))
+        return np.asarray(np.exp(2j * np.pi * turns), np.complex64)
+
+    def _sample(self, position: int) -> float:
+        return float(_in_unit(position, units.one)) * self._samples_per_token
 
     def _lags(self, ra: ArrayLike, dec: ArrayLike, positions: NDArray[np.float64]) -> NDArray[np.float64]:
         """The seconds by which a wave reaches each antenna after the middle, [directions or positions, antennas]."""

@@ -82,10 +82,10 @@ impl Client {
         py: Python<'_>,
         input: &str,
         range: Option<(usize, usize)>,
+        ranges: Ranges,
         host: Option<String>,
     ) -> PyResult<Source> {
-        let options =
-            SourceOptions { range: range.map(|(start, end)| start..end), host, ..SourceOptions::default() };
+        let options = SourceOptions { host, ..part_options(range, ranges) };
         wait(py, self.0.source(input, options)).map(Source::new)
     }
 
@@ -95,10 +95,10 @@ impl Client {
         output: &str,
         subscription: String,
         from: Option<u64>,
-        ranges: BTreeMap<String, (usize, usize)>,
+        ranges: Ranges,
         best_effort: bool,
     ) -> PyResult<Consumer> {
-        let slice = Slice(ranges.into_iter().map(|(axis, (start, end))| (axis, start..end)).collect());
+        let slice = slice_of(ranges);
         let options =
             ConsumerOptions { subscription, slice, from, best_effort, ..ConsumerOptions::default() };
         wait(py, self.0.consumer(output, options)).map(Consumer::new)
@@ -132,8 +132,19 @@ impl Client {
         wait(py, self.0.switch(Switch { force, ..switch_to(layout, without) })).map(|(epoch, _)| epoch.0)
     }
 
-    fn fill(&self, py: Python<'_>, input: &str, range: Option<(usize, usize)>) -> PyResult<()> {
-        wait(py, self.0.declare_absent(input, range.map(|(start, end)| start..end)))
+    fn fill(
+        &self,
+        py: Python<'_>,
+        input: &str,
+        range: Option<(usize, usize)>,
+        ranges: Ranges,
+    ) -> PyResult<()> {
+        wait(py, async {
+            let graph = self.0.graph().await?;
+            let part =
+                part_options(range, ranges).rectangle(input, retune_client::find_input(&graph, input)?.1)?;
+            self.0.declare_absent(input, Some(part)).await
+        })
     }
 
     fn tune(&self, py: Python<'_>, on: bool) -> PyResult<()> {
@@ -166,5 +177,20 @@ impl Client {
             run.map(RunId::from_str).transpose().map_err(|error| PyValueError::new_err(error.to_string()))?;
         let client = run.map_or_else(|| self.0.clone(), |run| self.0.for_run(run));
         if discard_unread { wait(py, client.stop_discarding_unread()) } else { wait(py, client.stop()) }
+    }
+}
+
+/// The start and end of a range, for each axis by name.
+type Ranges = BTreeMap<String, (usize, usize)>;
+
+fn slice_of(ranges: Ranges) -> Slice {
+    Slice(ranges.into_iter().map(|(axis, (start, end))| (axis, start..end)).collect())
+}
+
+fn part_options(first: Option<(usize, usize)>, ranges: Ranges) -> SourceOptions {
+    SourceOptions {
+        range: first.map(|(start, end)| start..end),
+        slice: slice_of(ranges),
+        ..SourceOptions::default()
     }
 }

@@ -36,6 +36,9 @@ mod _native {
             .to_string())
     }
 
+    #[pymodule_export]
+    use crate::labels::frequencies;
+
     /// The samples, and the direction of the pulse. `band` is the sample rate and the middle frequency.
     #[pyfunction]
     fn sky(

@@ -55,6 +55,15 @@ impl Loaded {
         labels(&self.0.graph, Stated::of(&self.0.program).map_err(errors::program)?, output, start)
     }
 
+    fn bands(&self) -> Vec<(String, crate::labels::Band)> {
+        let (graph, convert) = (&self.0.graph, crate::labels::band);
+        graph
+            .inputs
+            .iter()
+            .filter_map(|input| Some((input.name.clone(), convert(graph[input.stream].band?))))
+            .collect()
+    }
+
     fn includes(&self) -> BTreeMap<String, String> {
         self.0.program.includes.clone()
     }

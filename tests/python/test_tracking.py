@@ -128,3 +128,31 @@ def test_real_samples_behind_unequal_cables_are_followed_too():
 def test_a_table_that_would_be_wrong_is_refused():
     with pytest.raises(ValueError, match="several shorter tables"):
         tracker(39.0625e6).delays(seconds=86400)
+
+
+@pytest.mark.parametrize("sideband", ["upper", "lower"])
+def test_gains_point_a_channelised_input_at_the_source(sideband):
+    band, channels = retune.Band(FREQUENCY, 40e6, sideband, "rising"), 16
+    array = Tracker(PLACES, RA, DEC, start=START, sample_rate=2.5e6, band=band)
+    place, at = (RA + 0.3, DEC - 0.2), int(1800 * 2.5e6)
+    voltages = np.exp(-2j * np.pi * np.linspace(281.25e6, 318.75e6, channels) * lags(1800, *place).T)
+    voltages = voltages if sideband == "upper" else voltages.conj()
+    weights = (array.weights(*place, channels, at)[:, 0] @ [1, 1j]).T
+    assert np.abs((voltages * array.gains(channels, at) * weights / np.abs(weights)).mean(axis=0)).min() > 0.99
+    with pytest.raises(ValueError, match="use `gains`"):
+        array.delays()
+
+
+def test_delays_follow_packed_real_samples_of_a_lower_sideband():
+    rate, band, wave = 400e6, retune.Band(FREQUENCY, 200e6, "lower"), noise(1 << 16).real
+    array = Tracker(PLACES, RA, DEC, start=START, sample_rate=rate / 2, band=band, samples="real", samples_per_token=2)
+    # In the second Nyquist zone, the samples show the sky's negative frequencies.
+    turns = (np.fft.rfftfreq(len(wave), 1 / rate) - rate)[:, None] * lags(0)
+    voltages = np.fft.irfft(np.fft.rfft(wave)[:, None] * np.exp(-2j * np.pi * turns), axis=0)
+    codes = (voltages / 7).round().clip(-8, 7).astype(np.int8).view(np.uint8) & 15
+    program = retune.Program()
+    samples = program.stage("unpack", program.input("x", f"u8[antenna={ANTENNAS}]"), bits=4)
+    tracking = dict(max_delay=array.max_delay, delays=array.delays(seconds=600))
+    program.output("y", program.stage("channelize", samples, channels=CHANNELS, taps=4, **tracking))
+    spectra = program.run(x=codes[::2] << 4 | codes[1::2])["y"]
+    assert np.mean(np.abs(spectra.mean(axis=1)) ** 2) / np.mean(np.abs(spectra) ** 2) > 0.97

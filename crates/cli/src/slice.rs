@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use miette::{Result, bail};
-use retune_graph::{Shape, Slice};
+use retune_graph::{Rectangle, Shape, Slice};
 
 #[derive(clap::Args)]
 pub struct SliceArgs {
@@ -32,7 +32,13 @@ impl SliceArgs {
         Ok(slice)
     }
 
-    /// Sources share an input along its first axis only.
+    pub fn rectangle(&self, shape: &Shape) -> Result<Rectangle> {
+        let slice = self.slice()?;
+        shape.check_slice(&slice).map_err(miette::Report::msg)?;
+        Ok(Rectangle::of(shape, &slice))
+    }
+
+    /// Gateways share an input along its first axis only.
     pub fn first_axis(&self, input: &str, shape: &Shape) -> Result<Option<Range<usize>>> {
         if let Some((axis, _)) = self.slice.iter().find(|(axis, _)| shape.axis(axis) != Some(0)) {
             bail!("`{input}` is {shape}, and is fed in slices of its first axis, not of `{axis}`");

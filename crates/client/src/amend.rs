@@ -67,9 +67,10 @@ impl Client {
             graph.map_err(|diagnostic| Error::Program(Box::new(guest.program.locate(diagnostic))))
         };
         // The controller would find the same mistakes, but only after the upload, and could not show their lines.
-        join(at.unwrap_or(host.last_arrival()))?;
+        let joined = join(at.unwrap_or(host.last_arrival()))?;
         let (own, read, tap_rate) = self.for_run(run).statements()?.of_guest(&guest.program, &taps)?;
         own.check_guest_of(&read, tap_rate).map_err(Box::new)?;
+        retune_stages::check_bands(&joined, &own.as_guest_of(&read, tap_rate), Some(id)).map_err(Box::new)?;
         let frequencies = own.frequency.zip(read.frequency).filter(|(own, read)| own != read);
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;
 

@@ -1,10 +1,9 @@
 //! Zeros for sources that are absent. Each controller runs this beside it, and the leader's does the work.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::time::Duration;
 
-use retune_protocol::frames::input_width;
+use retune_graph::Rectangle;
 use retune_protocol::request::Request;
 use retune_protocol::status::Status;
 use retune_protocol::view::RunId;
@@ -26,10 +25,10 @@ const MAX_UNACKNOWLEDGED_BYTES: usize = 1 << 30;
 impl Client {
     /// Has zeros recorded in place of the sources of `range`, or of the whole input, until each is opened again.
     /// Nothing that was acknowledged changes.
-    pub async fn declare_absent(&self, input: &str, range: Option<Range<usize>>) -> Result<()> {
+    pub async fn declare_absent(&self, input: &str, range: Option<Rectangle>) -> Result<()> {
         let (run, graph) = self.run().await?;
-        let input = find_input(&graph, input)?.0;
-        let range = range.unwrap_or(0..input_width(&graph, input));
+        let (input, shape) = find_input(&graph, input)?;
+        let range = range.unwrap_or_else(|| Rectangle::whole(shape));
         self.for_run(run).order(Request::DeclareAbsent { input, range }).await
     }
 
@@ -55,11 +54,11 @@ impl Client {
                 {
                     let sources = wanted.into_iter().filter_map(|id| Some((id, status.sources.get(id)?)));
                     for (id, source) in sources.filter(|(_, source)| source.absent) {
-                        let (start, end) = source.range;
+                        let range = view.sources[id].range.clone();
                         fillers.push((
                             run,
                             id,
-                            tokio::spawn(self.clone().fill(run, source.input.clone(), start..end)),
+                            tokio::spawn(self.clone().fill(run, source.input.clone(), range)),
                         ));
                     }
                 }
@@ -68,7 +67,7 @@ impl Client {
         }
     }
 
-    async fn fill(self, run: RunId, input: String, range: Range<usize>) {
+    async fn fill(self, run: RunId, input: String, range: Rectangle) {
         let fill = async {
             complete_flags(&self.for_run(run), &input, &range).await?;
             let filler = StateMachine::filler(
@@ -95,7 +94,7 @@ impl Client {
                     sleep(RETRY_DELAY).await;
                 }
             }
-            failure => tracing::warn!(input, ?range, %failure, "cannot fill an absent source"),
+            failure => tracing::warn!(input, %range, %failure, "cannot fill an absent source"),
         }
         sleep(RETRY_DELAY).await;
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use retune_graph::{Graph, Name, Region};
+use retune_graph::{Graph, Name, Rectangle, Region};
 use retune_protocol::Retriever as StateMachine;
 use retune_protocol::block::Hash;
 use retune_protocol::frames::{frame_of, frame_tokens};
@@ -44,10 +44,10 @@ impl Client {
         Ok(Retriever { driver, graph })
     }
 
-    /// How many tokens there are of `range`, along the input's first axis. That covers all that was acknowledged before
+    /// How many tokens there are of a part of an input. That covers all that was acknowledged before
     /// this call, since the nodes are asked.
-    pub async fn stored(&self, input: usize, range: Range<usize>) -> Result<u64> {
-        match self.request(Request::Stored { input, range }).await? {
+    pub async fn stored(&self, input: usize, range: impl Into<Rectangle>) -> Result<u64> {
+        match self.request(Request::Stored { input, range: range.into() }).await? {
             Reply::Stored { tokens } => Ok(tokens),
             other => Err(unexpected(other)),
         }

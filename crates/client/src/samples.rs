@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use retune_buffer::Buffer;
 use retune_formats::{Burst, BurstError, Noise, Reader, Sky, Stated};
-use retune_graph::{Elem, Region, Shape, Slice};
+use retune_graph::{Elem, Name, Part, Region, Shape, Slice, StreamId};
 
 use crate::endpoint::check_slice;
 use crate::{Error, Result};
@@ -22,7 +22,7 @@ const SKY_TOKENS: usize = 4096;
 /// So much is still in a cache when it is packed.
 const READ_BYTES: usize = 2 << 20;
 
-/// Tokens of one slice of an input's first axis.
+/// Tokens of one slice of an input.
 pub struct Samples {
     origin: Origin,
     whole: Shape,
@@ -158,12 +158,9 @@ impl Samples {
             Origin::File { reader, holds_more: true } => {
                 let mut all = Buffer::new(count * self.whole.bytes());
                 reader.read_into(tokens.start, &mut all)?;
-                let skipped = self.region.0[0].start * (self.whole.bytes() / self.whole.axes[0].len);
-                for (token, whole) in
-                    buffer.chunks_exact_mut(token_bytes).zip(all.chunks_exact(self.whole.bytes()))
-                {
-                    token.copy_from_slice(&whole[skipped..][..token_bytes]);
-                }
+                let name = |region| Name { stream: StreamId(0), tokens: tokens.clone(), region };
+                let all = Part { name: name(self.whole.whole()), bytes: all.freeze() };
+                all.copy_into(&name(self.region.clone()), &mut buffer);
             }
             Origin::Sky { sky, .. } => {
                 buffer.par_chunks_mut(SKY_TOKENS * token_bytes).enumerate().for_each(|(index, chunk)| {

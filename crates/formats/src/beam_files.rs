@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use retune_graph::{Elem, Shape, Slice};
+use retune_graph::{Elem, Shape, Sideband, Slice};
 
 use crate::durable::sync_folder;
 use crate::error::on_file;
@@ -20,7 +20,7 @@ pub const BEAM: &str = "{beam}";
 pub enum Kind {
     /// `[time][product][channel]`, from the highest frequency down.
     Filterbank,
-    /// `[time][channel][product]`, from the lowest frequency up.
+    /// `[time][channel][product]`, from the lowest frequency up, unless they are voltages of a lower sideband.
     Dada,
 }
 
@@ -87,14 +87,14 @@ impl FileSet {
         else {
             let elems = Vec::from_iter(elems.iter().map(|elem| elem.name())).join(" or ");
             return Err(unfit(format!(
-                "{name} holds {elems}, with all the channels of a `channelize` in their own order, of a band that no earlier \
-                 stage can have moved, and perhaps the axes `beam` and `pol` or `stokes` before them, and this output is {shape}; write a .npy file"
+                "{name} holds {elems}, with all the channels of a `channelize` or of a declared `band` in their own order, of a \
+                 band that no earlier stage can have moved, and perhaps the axes `beam` and `pol` or `stokes` before them, and this output is {shape}; write a .npy file"
             )));
         };
         let taken = &region[region.len() - 1];
         let mut channels: Vec<usize> = taken.clone().collect();
-        channels.sort_by_key(|&channel| band.offset(channel));
-        if channels.windows(2).any(|pair| band.offset(pair[1]) - band.offset(pair[0]) != 1) {
+        channels.sort_by(|&a, &b| band.offset(a).total_cmp(&band.offset(b)));
+        if channels.windows(2).any(|pair| band.offset(pair[1]) - band.offset(pair[0]) != 1.0) {
             let half = band.channels.div_ceil(2);
             return Err(unfit(format!(
                 "channels {taken:?} are not side by side in frequency; take all, or keep to one side of {half}"
@@ -106,7 +106,10 @@ impl FileSet {
                 "{name} holds one beam; put {BEAM} in its name, or choose one with --slice"
             )));
         }
-        if kind == Kind::Filterbank {
+        // Readers of DADA take the sideband of voltages from the direction of the channels.
+        let is_falling =
+            kind == Kind::Filterbank || (shape.elem.is_complex() && band.sideband == Sideband::Lower);
+        if is_falling {
             channels.reverse();
         }
         let place = |at: usize| {
@@ -124,7 +127,7 @@ impl FileSet {
             is_stokes: axes.contains(&"stokes"),
             channels: channels.len(),
             frequency: band.frequency(channels[0]),
-            frequency_step: if kind == Kind::Filterbank { -band.width } else { band.width },
+            frequency_step: if is_falling { -band.width } else { band.width },
         };
         Ok(FileSet {
             kind,

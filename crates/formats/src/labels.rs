@@ -1,13 +1,11 @@
 //! When each token of a stream was, and at what frequency each of its channels is.
 
-use std::collections::BTreeSet;
-
 use jiff::Timestamp;
 use retune_graph::{Graph, Lineage, Read, Stage, StreamId, Stride};
 
-use crate::Observation;
+use crate::{Band, Observation};
 
-pub(crate) const CHANNEL: &str = "channel";
+pub(crate) use retune_graph::CHANNEL;
 
 /// The one source of the times and frequencies that files, packets, Python and the dashboard give for an output.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,15 +23,6 @@ pub struct Timing {
     pub step: f64,
 }
 
-/// The channels that a channelizer makes, which are in FFT order: the middle of the band comes first.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Band {
-    pub channels: usize,
-    /// Of one channel, in hertz.
-    pub width: f64,
-    middle: f64,
-}
-
 impl Timing {
     pub fn of(graph: &Graph, stream: StreamId) -> Timing {
         let Reach { start, end, .. } =
@@ -49,11 +38,7 @@ impl Timing {
 
 impl Labels {
     pub fn new(graph: &Graph, stream: StreamId, observation: Observation) -> Labels {
-        let band = channelized(graph, stream).map(|(channels, positions)| Band {
-            channels,
-            width: observation.sample_rate / positions as f64,
-            middle: observation.frequency,
-        });
+        let band = Band::of(graph, stream, &observation);
         Labels { observation, timing: Timing::of(graph, stream), band }
     }
 
@@ -67,26 +52,10 @@ impl Labels {
         self.timing.step / self.observation.sample_rate
     }
 
-    /// `None` unless the stream has all the channels of a channelizer, in their own order, and nothing before
-    /// that can have moved the band.
+    /// `None` unless the stream has all the channels of a channelizer or of a declared band, in their own order,
+    /// and nothing before that can have moved the band.
     pub fn band(&self) -> Option<Band> {
         self.band
-    }
-}
-
-impl Band {
-    /// How many channels from the middle of the band a channel lies.
-    pub fn offset(&self, channel: usize) -> i64 {
-        channel as i64 - if 2 * channel < self.channels { 0 } else { self.channels as i64 }
-    }
-
-    /// In the middle of a channel, in hertz.
-    pub fn frequency(&self, channel: usize) -> f64 {
-        self.middle + self.offset(channel) as f64 * self.width
-    }
-
-    pub fn frequencies(&self) -> Vec<f64> {
-        (0..self.channels).map(|channel| self.frequency(channel)).collect()
     }
 }
 
@@ -163,50 +132,4 @@ fn reaches(graph: &Graph) -> Vec<Option<Reach>> {
         }
     }
     known
-}
-
-/// Follows a stream's channels back to where they are made, and returns their number and the positions in a spectrum.
-/// That is one position for each channel if the samples are complex, and two if they are real.
-fn channelized(graph: &Graph, stream: StreamId) -> Option<(usize, u64)> {
-    let channels = |stream: StreamId| Some(graph[stream].shape.axes[graph[stream].shape.axis(CHANNEL)?].len);
-    let count = channels(stream)?;
-    let (mut seen, mut unvisited, mut rates) = (BTreeSet::from([stream]), vec![stream], Vec::new());
-    while let Some(stream) = unvisited.pop() {
-        // An input with channels, such as a mask, has no frequencies of its own.
-        let Some(stage) = graph.writer(stream).map(|stage| &graph[stage]) else { continue };
-        if stage.op.is_channelizer() {
-            if !has_the_inputs_band(graph, stage.reads.first()?.stream) {
-                return None;
-            }
-            rates.push(graph[stream].rate);
-        } else if stage.independent.iter().any(|axis| axis == CHANNEL) {
-            let reads = stage.reads.iter().map(|read| read.stream);
-            unvisited.extend(reads.filter(|&read| channels(read).is_some() && seen.insert(read)));
-        } else {
-            // It may have put one channel in another's place.
-            return None;
-        }
-    }
-    let rate = *rates.first().filter(|&first| rates.iter().all(|rate| rate == first))?;
-    let is_whole_band = rate.count == 1 && [1, 2].map(|each| each * count as u64).contains(&rate.per);
-    is_whole_band.then_some((count, rate.per))
-}
-
-/// Whether no stage between the inputs and these samples can have shifted or mirrored their band.
-fn has_the_inputs_band(graph: &Graph, samples: StreamId) -> bool {
-    let (is_complex, rate) = (graph[samples].shape.elem.is_complex(), graph[samples].rate);
-    let (mut seen, mut unvisited) = (BTreeSet::from([samples]), vec![samples]);
-    while let Some(stream) = unvisited.pop() {
-        // The middle of a complex band is at zero, but that of a real one is at a quarter of its rate.
-        if graph[stream].shape.elem.is_complex() != is_complex || (!is_complex && graph[stream].rate != rate)
-        {
-            return false;
-        }
-        let Some(stage) = graph.writer(stream).map(|stage| &graph[stage]) else { continue };
-        if !stage.writes.iter().all(|write| write.lineage.keeps_frequencies) {
-            return false;
-        }
-        unvisited.extend(stage.reads.iter().map(|read| read.stream).filter(|&read| seen.insert(read)));
-    }
-    true
 }

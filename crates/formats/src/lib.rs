@@ -1,6 +1,7 @@
 //! Files of tokens, telescopes' formats, and synthetic input. Nothing here knows of plans or nodes.
 
 pub mod array;
+mod band;
 pub mod beam_files;
 mod burst;
 pub mod dada;
@@ -20,11 +21,12 @@ pub mod spead;
 mod strided;
 mod time;
 
+pub use band::Band;
 pub use burst::{Burst, BurstError, DISPERSION_CONSTANT};
 pub use error::{Error, Problem};
 pub use gaussian::Gaussian;
 pub use jiff::Timestamp;
-pub use labels::{Band, Labels, Timing};
+pub use labels::{Labels, Timing};
 pub use noise::Noise;
 pub use observation::{Observation, Stated};
 pub use reader::{Reader, has_extension};

@@ -8,7 +8,8 @@ use crate::parse_time;
 /// The value of `start` in a program that does not know it.
 const UNKNOWN: &str = "unknown";
 
-/// Samples of an upper sideband. The band is as wide as the sample rate if they are complex, and half that if real.
+/// Unless an input declares its band, that is an upper sideband,
+/// as wide as the sample rate if they are complex, and half that if real.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Observation {
     /// Positions a second.
@@ -47,7 +48,8 @@ impl Stated {
         let parameters = program.parameters()?;
         let start = parameters.text("start").and_then(|it| it.parse().ok().or_else(|| parse_time(it).ok()));
         let sample_rate = parameters.real("sample_rate").filter(|&rate| rate > 0.0);
-        Ok(Stated { sample_rate, frequency: parameters.real("frequency"), start })
+        let frequency = program.band()?.map(|band| band.middle).or(parameters.real("frequency"));
+        Ok(Stated { sample_rate, frequency, start })
     }
 
     /// Refuses a `start`, `sample_rate` or `frequency` that could not label the program's outputs.
@@ -66,6 +68,11 @@ impl Stated {
         }
         if parameters.real("sample_rate").is_some_and(|rate| rate <= 0.0) {
             return refuse("sample_rate", "it must be more than zero".into());
+        }
+        if let Some((band, frequency)) = program.band()?.zip(parameters.real("frequency"))
+            && differs(band.middle, frequency)
+        {
+            return refuse("frequency", format!("the first input's band has its middle at {}", band.middle));
         }
         let start = parameters.text("start").filter(|start| !start.eq_ignore_ascii_case(UNKNOWN));
         let Some(Err(error)) = start.map(parse_time) else { return Ok(()) };

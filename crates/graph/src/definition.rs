@@ -48,7 +48,7 @@ pub struct WritePort {
     pub lineage: Lineage,
 }
 
-/// How a written stream is related to what its stage reads. Only the times and frequencies in labels depend on it.
+/// How a written stream is related to what its stage reads. Labels and fused kernels depend on it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lineage {
     /// The start and end of the part of each read that a firing's tokens are made from, if the stage says so. They count
@@ -56,6 +56,9 @@ pub struct Lineage {
     pub made_from: Option<(f64, f64)>,
     /// Whether a tone in a read is sure to have the same frequency here.
     pub keeps_frequencies: bool,
+    /// Whether each element is the one that has the same place on the read's axes of the same names, converted to this
+    /// stream's type. If this stream lacks the read's first axis, that has become time.
+    pub keeps_values: bool,
 }
 
 /// Makes a table's contents. It is called only where they are needed, since they may be large.
@@ -118,6 +121,12 @@ impl Definition {
     /// See [`Lineage::keeps_frequencies`].
     pub fn keeping_frequencies(mut self) -> Definition {
         self.writes.iter_mut().for_each(|write| write.lineage.keeps_frequencies = true);
+        self
+    }
+
+    /// See [`Lineage::keeps_values`].
+    pub fn keeping_values(mut self) -> Definition {
+        self.writes.iter_mut().for_each(|write| write.lineage.keeps_values = true);
         self
     }
 

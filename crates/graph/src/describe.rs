@@ -9,6 +9,7 @@ impl fmt::Display for Graph {
         for input in &self.inputs {
             let stream = &self[input.stream];
             writeln!(f, "input {}: {}, rate {}", input.name, stream.shape, stream.rate)?;
+            stream.band.iter().try_for_each(|band| writeln!(f, "    band  {band}"))?;
         }
         self.planned_stages().try_for_each(|stage| self.describe(&self[stage], f))?;
         for output in self.planned_outputs() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Builder, Expense, Life, Lineage, Name, Op, Parts, Shape};
+use crate::{Builder, DeclaredBand, Expense, Life, Lineage, Name, Op, Parts, Shape};
 
 macro_rules! index {
     ($id:ident, $item:ident, $field:ident) => {
@@ -64,6 +64,8 @@ pub struct Stream {
     pub rate: Rate,
     /// At no position are more of the tokens that lie before it still needed.
     pub most_kept: u64,
+    /// Only an input can have one.
+    pub band: Option<DeclaredBand>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

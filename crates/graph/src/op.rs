@@ -20,6 +20,11 @@ pub trait Op: Any + Debug + Send + Sync {
         false
     }
 
+    /// Whether it turns bytes into the samples that are packed in them, along the axis `byte` if they have it.
+    fn is_unpacker(&self) -> bool {
+        false
+    }
+
     /// Whether `reader` should run in the same piece, straight from this stage's tokens. Nothing is then put between
     /// them to hold those, and a [`Chain`] goes on to `reader` even through a delay.
     fn belongs_with(&self, _reader: &dyn Op) -> bool {

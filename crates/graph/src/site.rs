@@ -17,6 +17,8 @@ pub struct Site<'a> {
     pub(crate) arguments: &'a Section,
     pub(crate) tables: &'a Section,
     pub(crate) parameters: &'a Parameters,
+    /// That of the program's first input, if it declares one.
+    pub band: Option<crate::DeclaredBand>,
     pub(crate) includes: &'a BTreeMap<String, String>,
     /// The arguments that the kind has asked for. Any other is a slip.
     pub(crate) asked: RefCell<BTreeSet<String>>,

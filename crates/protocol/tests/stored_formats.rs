@@ -200,6 +200,14 @@ fn refusals_with_a_cause_are_written_as_they_always_were() {
 }
 
 #[test]
+fn a_rectangle_is_written_and_read_as_it_always_was() {
+    let rectangle: retune_graph::Rectangle =
+        parse(json!({"start": 301, "end": 302, "others": [range(303, 304), range(305, 306)]}));
+    assert_golden("source/", vec![("rectangle".into(), postcard::to_stdvec(&rectangle).unwrap())]);
+    assert_eq!(postcard::from_bytes(&golden("source/")[0].1), Ok(rectangle));
+}
+
+#[test]
 fn labels_are_written_and_read_as_they_always_were() {
     let input = json!({"Input": {"frame": 301, "source": 302}});
     let labels = [

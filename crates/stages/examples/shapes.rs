@@ -1,7 +1,8 @@
 //! Times the fused chain on one core as a node runs it: from packed blocks of Gaussian noise, with full-range weights.
 //!
 //! Each argument is a case, such as `width=3` or `antennas=64,beams=32,packed=0`. Besides the parameters of
-//! `programs/kestrel.toml`, a case may set those in [`DEFAULTS`]. The data are the same in every run, so the digest
+//! `programs/kestrel.toml`, a case may set those in [`DEFAULTS`], or name another `program` that one kernel covers.
+//! The data are the same in every run, so the digest
 //! of the output must be the same for every build and every value of `RETUNE_KERNELS`.
 
 use std::collections::BTreeMap;
@@ -32,29 +33,39 @@ fn time(case: &str) -> Result<(), Box<dyn Error>> {
     let mut settings: BTreeMap<_, _> = settings.collect::<Result<_, _>>()?;
     let [width, packed, full, rms, rounds] =
         DEFAULTS.map(|(name, default)| settings.remove(name).map_or(Ok(default), str::parse));
+    let text = std::fs::read_to_string(settings.remove("program").unwrap_or("programs/kestrel.toml"))?;
     let defines = settings.into_iter().map(|(name, value)| (name.into(), value.into())).collect();
-    let text = std::fs::read_to_string("programs/kestrel.toml")?;
     let loaded = retune_stages::load_complete(Program { text, defines, ..Program::default() })?;
     let (mut tables, graph, random) = (loaded.tables()?, &loaded.graph, &mut ChaCha8Rng::seed_from_u64(1));
-    if full? != 0 {
-        let mut weights = vec![0; tables[1].len()];
+    if let (1.., Some(table)) = (full?, tables.last_mut()) {
+        let mut weights = vec![0; table.len()];
         random.fill_bytes(&mut weights);
-        tables[1] = weights.into();
+        *table = weights.into();
     }
     let stages = Vec::from_iter((0..graph.stages.len()).map(StageId));
     let chain = Chain { graph, stages: &stages, slice: &Slice::default() };
     let recipe = Variant::in_use().recipe(&chain).ok_or("no kernel")?;
 
-    let (stream, Read { pop, peek, .. }) = (graph.inputs[0].stream, &graph.stages[0].reads[0]);
-    let (shape, firings) = (&graph[stream].shape, recipe.best_batch());
-    let step = firings * graph.stages[3].reads[0].pop * pop;
+    if recipe.stages() < stages.len() {
+        return Err("no one kernel covers this program".into());
+    }
+    let stream = graph.inputs[0].stream;
+    let (shape, firings) =
+        (&graph[stream].shape, recipe.best_batch().max(graph[graph.outputs[0].stream].rate.count_in(1)));
+    let second = graph.stages.iter().rev().fold(firings..2 * firings, |tokens, stage| {
+        let push = stage.writes[0].push;
+        stage.reads[0].items(&(tokens.start / push..tokens.end.div_ceil(push)))
+    });
+    let step = second.start;
     let batches = (ROUND_BYTES / shape.bytes()).div_ceil(step as usize) as u64;
     let name = |batch, len| Name { stream, tokens: batch * step..batch * step + len, region: shape.whole() };
     let (noise, width, packs) = (noise(rms? as f32, random), width?, packed? != 0 && recipe.reads_strips());
-    let blocks = Vec::from_iter((0..=batches).map(|it| blocks(name(it, step), width, packs, &noise, random)));
+    let blocks = Vec::from_iter(
+        (0..=batches).map(|it| blocks(name(it, step), shape.elem, width, packs, &noise, random)),
+    );
 
     let (kernel, mut scratch) = (recipe.build(&tables), Buffer::zeroed(recipe.scratch_bytes(firings)));
-    let mut output = Buffer::zeroed(firings as usize * graph[graph.stages[3].writes[0].stream].shape.bytes());
+    let mut output = Buffer::zeroed(firings as usize * graph[graph.outputs[0].stream].shape.bytes());
     let mut costs = Vec::new();
     for _ in 0..rounds? {
         let start = processor_seconds();
@@ -63,7 +74,7 @@ fn time(case: &str) -> Result<(), Box<dyn Error>> {
             let packed = &[&both[0].1[..], &both[1].1].concat();
             let batch = Batch {
                 firings: batch * firings..(batch + 1) * firings,
-                reads: &[Window { name: name(batch, step + peek - pop), parts, packed }],
+                reads: &[Window { name: name(batch, second.end - step), parts, packed }],
                 writes: &mut [&mut output],
                 state: &mut [],
                 scratch: &mut scratch,
@@ -94,6 +105,7 @@ fn noise(rms: f32, random: &mut impl Rng) -> Vec<u8> {
 /// Each source's block of `all`, made of random stretches of `noise`.
 fn blocks(
     all: Name,
+    elem: Elem,
     width: usize,
     packs: bool,
     noise: &[u8],
@@ -103,7 +115,7 @@ fn blocks(
     for first in all.region.0[0].clone().step_by(width) {
         let (mut name, end) = (all.clone(), all.region.0[0].end.min(first + width));
         name.region.0[0] = first..end;
-        let mut bytes = Buffer::new(2 * name.elements());
+        let mut bytes = Buffer::new(elem.bytes() * name.elements());
         for stretch in bytes.chunks_mut(4099) {
             stretch.copy_from_slice(&noise[random.random_range(0..noise.len() - 4099)..][..stretch.len()]);
         }

@@ -53,6 +53,7 @@ pub fn load_program(mut program: Program) -> Result<Loaded, Diagnostic> {
 pub fn load_complete(program: Program) -> Result<Loaded, Diagnostic> {
     let Checked { graph, contents } = program.check(&define)?;
     Stated::check(&program)?;
+    crate::check_bands(&graph, &Stated::of(&program)?, None)?;
     Ok(Loaded { program, graph, contents, replaced: BTreeSet::new() })
 }
 

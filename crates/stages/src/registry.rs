@@ -10,6 +10,7 @@ use crate::{chain, random};
 type Kind = fn(&Site<'_>) -> Result<Definition, Diagnostic>;
 
 const KINDS: &[(&str, Kind)] = &[
+    ("unpack", chain::unpack),
     ("channelize", chain::channelize),
     ("correct", chain::correct),
     ("beamform", chain::beamform),
@@ -79,6 +80,9 @@ const KEEP_FREQUENCIES: &[&str] = &[
     "transpose",
 ];
 
+/// The kernels of `correct` and `beamform` can look through these. See [`retune_graph::Lineage::keeps_values`].
+const KEEP_VALUES: &[&str] = &["cast", "transpose", "unstack"];
+
 /// The graph of a program. It reads no file, so every process that is sent the program builds the same.
 pub fn build(program: &Program) -> Result<Graph, Diagnostic> {
     Ok(program.check(&define)?.graph)
@@ -93,7 +97,8 @@ pub fn kinds() -> impl Iterator<Item = &'static str> {
 pub fn define(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     if let Some((_, kind)) = KINDS.iter().find(|(name, _)| *name == site.kind) {
         return kind(site)
-            .map(|it| if KEEP_FREQUENCIES.contains(&site.kind) { it.keeping_frequencies() } else { it });
+            .map(|it| if KEEP_FREQUENCIES.contains(&site.kind) { it.keeping_frequencies() } else { it })
+            .map(|it| if KEEP_VALUES.contains(&site.kind) { it.keeping_values() } else { it });
     }
     if let Some(file) = written_in(site.kind) {
         return retune_lang::define(site, file, site.kind.split_once(':').map(|(_, function)| function));

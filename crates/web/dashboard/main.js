@@ -10,6 +10,9 @@ import { showWaterfall } from "./waterfall.js";
 
 const STATE_TONES = { running: "good", loading: "blue", halted: "bad" };
 const MAX_NAMED = 8;
+
+const sourceName = ({ input, range, other_axes }) =>
+  [input, range.join(".."), ...Object.entries(other_axes).map(([axis, ends]) => `${axis}=${ends.join("..")}`)].join(" ");
 const AT_EASE = {
   idle: "No program is running. Start one with retune submit.",
   ended: "The stream has ended.",
@@ -32,7 +35,7 @@ function absences({ nodes, store_members, run }) {
     const listed = names.slice(0, MAX_NAMED).join(", ") + (names.length > MAX_NAMED ? ", …" : "");
     return names.length ? [`${counted(names.length, what)} ${state}: ${listed}`] : [];
   };
-  const filled = (run?.sources ?? []).filter(it => it.absent).map(it => ({ name: `${it.input} ${it.range.join("..")}`, state: "filled with zeros" }));
+  const filled = (run?.sources ?? []).filter(it => it.absent).map(it => ({ name: sourceName(it), state: "filled with zeros" }));
   return [...line(filled, "filled with zeros", "source"), ...line(nodes, "down", "node"), ...line(nodes, "silent", "node"), ...line(store_members, "down", "etcd member")];
 }
 
@@ -58,7 +61,7 @@ function showClients(run) {
   const subscriptions = (run?.subscriptions ?? []).map(it =>
     row(presence(it), `${it.output} to ${it.name}`, it.best_effort ? "best effort" : `${delay(it.delay_seconds)} behind`));
   const sources = (run?.sources ?? []).toSorted((a, b) => a.acknowledged - b.acknowledged || a.range[0] - b.range[0]).map(it =>
-    row(it.absent ? pill("warn", "zeros") : it.end === null ? presence(it) : pill("", "closed"), `${it.input} ${it.range.join("..")}`, counted(it.acknowledged, "token")));
+    row(it.absent ? pill("warn", "zeros") : it.end === null ? presence(it) : pill("", "closed"), sourceName(it), counted(it.acknowledged, "token")));
   $("#clients ul").replaceChildren(...subscriptions, ...sources);
 }
 

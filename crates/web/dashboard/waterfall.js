@@ -23,9 +23,11 @@ function addLine({ first, count, values }, isSpectrum) {
   const excess = values.map((value, index) => (value - seen.levels[index]) / (Math.abs(seen.levels[index]) || 1));
   seen.scatter += weight * (excess.map(Math.abs).sort((a, b) => a - b)[values.length >> 1] - seen.scatter);
   const column = context.createImageData(1, values.length);
+  const { order, sideband } = isSpectrum ? watched.labels()?.band ?? { order: "fft" } : { order: "rising" };
+  const isFalling = order === "falling" || (order !== "rising" && sideband === "lower");
   values.forEach((value, index) => {
-    // Channels come in the FFT's order, with the negative frequencies last.
-    const row = values.length - 1 - ((index + (isSpectrum ? values.length >> 1 : 0)) % values.length);
+    const place = (index + (order === "fft" ? values.length >> 1 : 0)) % values.length;
+    const row = isFalling ? place : values.length - 1 - place;
     const score = excess[index] / (seen.scatter || 1);
     column.data.set(colour(0.14 + Math.asinh(score / 4) / 3.2), 4 * row);
     seen.levels[index] += weight * (value - seen.levels[index]) * (score > 8 ? 0.1 : 1);
@@ -56,7 +58,9 @@ function scale({ name, len }) {
   const band = watched.labels()?.band;
   if (name !== "channel") return [[len - 1, 0], name];
   if (!band) return [["+½", "0", "−½"], "cycles a sample"];
-  const megahertz = part => (band.middle + (part * len - 0.5) * band.channel_width) / 1e6;
+  // An FFT has one more channel on one side of the middle.
+  const skew = ["fft", "shifted"].includes(band.order) && len % 2 === 0 ? (band.sideband === "lower" ? 0.5 : -0.5) : 0;
+  const megahertz = part => (band.middle + (part * len + skew) * band.channel_width) / 1e6;
   const digits = Math.max(0, 2 - Math.floor(Math.log10(megahertz(1) - megahertz(0))));
   return [[0.5, 0.25, 0, -0.25, -0.5].map(part => megahertz(part).toFixed(digits) + (part ? "" : " MHz")), "MHz"];
 }

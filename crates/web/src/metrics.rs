@@ -92,8 +92,12 @@ impl Page {
     fn run(&self, run: &RunStatus) {
         OF_RUN.iter().for_each(|(name, help, read)| self.add(name, help, [], [([], read(run))]));
         let open = run.sources.iter().filter(|source| source.end.is_none());
-        let sources = open
-            .map(|it| ([it.input.clone(), format!("{}..{}", it.range.0, it.range.1)], it.connected.into()));
+        let sources = open.map(|it| {
+            (
+                [it.input.clone(), format!("{}..{}{}", it.range.0, it.range.1, it.other_axes)],
+                it.connected.into(),
+            )
+        });
         self.add("source_connected", "For each source that has not closed.", ["input", "range"], sources);
         let delays =
             run.subscriptions.iter().map(|it| ([it.name.clone(), it.output.clone()], it.delay_seconds));

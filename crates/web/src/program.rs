@@ -44,7 +44,9 @@ pub async fn describe(site: Site) -> Answer {
             let labels =
                 Labels::new(graph, output.stream, stated.observation(stated.start.unwrap_or_default()).ok()?);
             let band =
-                labels.band().map(|band| json!({ "middle": band.frequency(0), "channel_width": band.width }));
+                labels.band().map(|band| {
+let (order, sideband) = (band.order.name(), band.sideband.name());
+json!({ "middle": band.middle, "channel_width": band.width, "order": order, "sideband": sideband })});
             let start = stated.start.map(|_| labels.time(0).to_string());
             Some(json!({ "start": start, "interval": labels.interval(), "band": band }))
         });

@@ -92,8 +92,8 @@ impl Feed {
         cluster.with_sender(self.rate, async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
-            let (slice, range) = (self.slice.slice()?, self.slice.first_axis(&self.input, shape)?);
-            let options = SourceOptions { range, host: self.host.clone(), ..SourceOptions::default() };
+            let slice = self.slice.slice()?;
+            let options = SourceOptions { slice: slice.clone(), host: self.host.clone(), ..SourceOptions::default() };
             if self.from.is_empty() && self.sky.is_none() && self.count.is_none() {
                 let close = async { client.source(&self.input, options).await?.close().await };
                 return waiting(&client, close).await.into_diagnostic();

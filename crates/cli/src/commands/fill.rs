@@ -19,10 +19,10 @@ impl Fill {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
         cluster.with_client(async |client| {
             let (run, graph) = client.run().await.into_diagnostic()?;
-            let range = |input| self.slice.first_axis(input, find_input(&graph, input).into_diagnostic()?.1);
+            let range = |input| self.slice.rectangle(find_input(&graph, input).into_diagnostic()?.1);
             let ranges = self.inputs.iter().map(|input| range(input)).collect::<Result<Vec<_>>>()?;
             for (input, range) in self.inputs.iter().zip(ranges) {
-                client.for_run(run).declare_absent(input, range).await.into_diagnostic()?;
+                client.for_run(run).declare_absent(input, Some(range)).await.into_diagnostic()?;
             }
             Ok(())
         })

@@ -142,7 +142,7 @@ fn clients(run: &RunStatus) -> Vec<String> {
             None => presence(source.connected),
         };
         [
-            format!("{} {}..{}", source.input, source.range.0, source.range.1),
+            format!("{} {}..{}{}", source.input, source.range.0, source.range.1, source.other_axes),
             source.acknowledged.to_string(),
             state,
         ]

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use retune_gateway::REPORT_INTERVAL;
+use retune_graph::Rectangle;
 use retune_protocol::Source as StateMachine;
 use retune_protocol::view::{OPEN_END, SourceEntry};
 use tokio::time::sleep;
@@ -59,12 +60,13 @@ async fn mend_samples(samples: &mut Inlet, shared: &Shared, end: u64) -> Result<
 
 /// If this absent source has a gateway's flags, gives it those of all the samples that the gateway left. A filler
 /// would flag them as zeros. Returns once those samples can grow no more, since they are being filled or have ended.
-pub(crate) async fn complete_flags(client: &Client, input: &str, antennas: &Range<usize>) -> Result<()> {
+pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangle) -> Result<()> {
+    let antennas = &part.first();
     let (run, graph) = client.run().await?;
     let (client, index) = (client.for_run(run), find_input(&graph, input)?.0);
     let open_fill = |entry: &SourceEntry| entry.fills.ranges().last().filter(|fill| fill.end == OPEN_END);
     let sources = client.view().sources;
-    let ours = || sources.iter().enumerate().filter(|(_, it)| it.range == *antennas);
+    let ours = || sources.iter().enumerate().filter(|(_, it)| it.range == *part);
     let samples = ours().find(|(_, it)| Note::parse(&it.note).is_some_and(|note| note.flags == index));
     let is_filling = ours().any(|(_, it)| it.input == index && open_fill(it).is_some());
     let Some((id, &SourceEntry { input: samples, .. })) = samples.filter(|_| !is_filling) else {

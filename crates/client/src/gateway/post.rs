@@ -36,8 +36,9 @@ pub(super) struct Inlets {
 impl Post {
     pub fn noted_origin(&self) -> Option<u64> {
         let sources = self.client.view().sources;
-        let ours =
-            sources.iter().find(|it| it.input == self.inputs[0].0 && it.range == self.settings.antennas);
+        let ours = sources
+            .iter()
+            .find(|it| it.input == self.inputs[0].0 && it.range == self.settings.antennas.clone().into());
         Some(Note::parse(&ours?.note)?.origin)
     }
 

@@ -18,8 +18,8 @@ use crate::random::{Trial, check_random_plans, for_seeds};
 use crate::subgraphs::{noise, run};
 
 /// These fix their own axes, and `chain.rs` tests them. `random.rs` tests `scramble`.
-const OTHER_KINDS: [&str; 8] =
-    ["channelize", "correct", "beamform", "detect", "baseline", "peak", "correlate", "scramble"];
+const OTHER_KINDS: [&str; 9] =
+    ["unpack", "channelize", "correct", "beamform", "detect", "baseline", "peak", "correlate", "scramble"];
 /// These fix their own axes too, and have a test of their own below.
 const BURST_KINDS: [&str; 3] = ["whiten", "dedisperse", "boxcar"];
 const WRITTEN: &str = "written";

@@ -10,5 +10,5 @@ mod writer;
 mod written;
 
 pub use reader::Reader;
-pub use writer::Writer;
+pub use writer::{Writer, frequency_and_bandwidth};
 pub(crate) use written::{beam_header, is_only_header, is_same_recording, with_file_size};

@@ -17,6 +17,7 @@ use crate::{Observation, Problem, Timestamp};
 pub(super) fn encode(
     shape: &Shape,
     observation: &Observation,
+    bandwidth: Option<f64>,
     first: u64,
     count: u64,
 ) -> Result<Vec<u8>, Problem> {
@@ -28,7 +29,10 @@ pub(super) fn encode(
         ("INSTRUMENT", instrument(nbit == 32 && npol.min(nchan) == 1)),
         ("SOURCE", "unset".into()),
         ("FREQ", (observation.frequency / 1e6).to_string()),
-        ("BW", (megahertz * nchan as f64 * ndim as f64 / 2.0).to_string()),
+        (
+            "BW",
+            bandwidth.map_or(megahertz * nchan as f64 * ndim as f64 / 2.0, |hertz| hertz / 1e6).to_string(),
+        ),
         ("TSAMP", (1e6 / observation.sample_rate).to_string()),
         ("NBIT", nbit.to_string()),
         ("NDIM", ndim.to_string()),

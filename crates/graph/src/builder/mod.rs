@@ -229,6 +229,7 @@ fn add_stream(graph: &mut Graph, name: String, shape: &Shape, writer: Writer) ->
         readers: vec![],
         rate: ONE,
         most_kept: 0,
+        band: None,
     });
     StreamId(graph.streams.len() - 1)
 }

@@ -228,6 +228,7 @@ impl<'a> Inference<'a> {
             tables: &self.outline.tables,
             parameters: &self.outline.parameters,
             includes: &self.program.includes,
+            band: self.outline.inputs[0].band,
             asked: Default::default(),
         };
         let mut definition = (self.library)(&site)?;

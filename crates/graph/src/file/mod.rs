@@ -1,6 +1,7 @@
 //! The program file, as docs/programs.md describes it. Nothing here touches a disk.
 
 mod allowance;
+mod band;
 mod convert;
 mod expression;
 mod infer;
@@ -18,7 +19,7 @@ pub use tables::Contents;
 pub(crate) use tree::Section;
 pub use tree::{MOST_TEXT_BYTES, Value, parse_untrusted_toml};
 
-use crate::{Builder, Definition, Diagnostic, Graph, Program, Site, Span};
+use crate::{Builder, DeclaredBand, Definition, Diagnostic, Graph, Program, Site, Span};
 use outline::Outline;
 
 /// Defines a stage of any kind that it knows.
@@ -51,6 +52,11 @@ impl Program {
     pub fn fill_timeouts(&self) -> Result<Vec<Option<std::time::Duration>>, Diagnostic> {
         let outline = Outline::parse(self).map_err(|error| self.locate(error))?;
         Ok(outline.inputs.iter().map(|input| input.fill_after).collect())
+    }
+
+    /// The band of the first input, if it declares one.
+    pub fn band(&self) -> Result<Option<DeclaredBand>, Diagnostic> {
+        Ok(Outline::parse(self).map_err(|error| self.locate(error))?.inputs[0].band)
     }
 
     /// Says that an error's places are in this program's text.
@@ -101,6 +107,9 @@ fn check(program: &Program, library: &Library) -> Result<Checked, Diagnostic> {
         return Err(error.at(unused.span.clone(), "").help(help));
     }
     outline.check_defines(program, contents.keys().map(String::as_str))?;
-    let graph = Graph { expense, ..builder.finish()? };
+    let mut graph = Graph { expense, ..builder.finish()? };
+    for (input, outline) in graph.inputs.iter().zip(&outline.inputs) {
+        graph.streams[input.stream.0].band = outline.band;
+    }
     Ok(Checked { contents: graph.tables.iter().map(|table| contents[&table.name].clone()).collect(), graph })
 }

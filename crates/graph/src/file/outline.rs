@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::tree::{self, Data, Entry, Section};
 use super::{FromValue, Parameters, Value};
 use crate::builder::unknown_stream;
-use crate::{Diagnostic, Program, Shape, Span, suggest};
+use crate::{DeclaredBand, Diagnostic, Program, Shape, Span, suggest};
 
 const MOST_READS: usize = 256;
 
@@ -31,6 +31,7 @@ pub(crate) struct InputOutline {
     pub every: Option<usize>,
     // `retune submit --fill-after` for one input, which says when to use it. See journal/absent-sources.md.
     pub fill_after: Option<Duration>,
+    pub band: Option<DeclaredBand>,
 }
 
 pub(crate) struct StageOutline {
@@ -143,18 +144,20 @@ fn values<T: FromValue>(
 }
 
 fn input(entry: &Entry, parameters: &Parameters) -> Result<InputOutline, Diagnostic> {
-    let (token, every, fill_after) = match &entry.value.data {
+    let (token, every, fill_after, band) = match &entry.value.data {
         Data::Section(section) => {
-            section.allow(&["token", "every", "fill_after"], "an input has no")?;
+            section.allow(&["token", "every", "fill_after", "band"], "an input has no")?;
             let example = "{ token = \"f32[channel=16]\", every = 8 }";
             let token = section.get("token").ok_or_else(|| entry.value.expected("a token", example))?;
-            (token, section.get("every"), section.get("fill_after"))
+            (token, section.get("every"), section.get("fill_after"), section.get("band"))
         }
-        _ => (&entry.value, None, None),
+        _ => (&entry.value, None, None, None),
     };
+
     Ok(InputOutline {
         name: entry.key.clone(),
         span: entry.value.span.clone(),
+        band: band.map(|band| super::band::parse(band, parameters)).transpose()?,
         token: Shape::from_value(token, parameters)?,
         every: every.map(|every| usize::from_value(every, parameters)).transpose()?,
         fill_after: fill_after.map_or(Ok(None), |value| timeout(value, parameters))?,

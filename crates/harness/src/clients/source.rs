@@ -139,6 +139,7 @@ impl Sender<'_> {
             let client = Client::connect(self.cluster).await?;
             let options = SourceOptions {
                 range: tap.range(),
+                slice: Default::default(),
                 unacknowledged_bytes: room.max(SourceOptions::default().unacknowledged_bytes),
                 packing: if scenario.cluster.packing { Packing::IfShorter } else { Packing::Never },
                 host: self.host.map(String::from),

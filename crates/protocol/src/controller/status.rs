@@ -14,8 +14,8 @@ use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Member, Standing, State};
 use crate::wire::report::ClientReport;
 use crate::wire::status::{
-    Decision, HistorySubscriptionStatus, NodeStatus, OutputStatus, PlanStatus, RunStatus, SourceStatus,
-    Status, StoreMember, SubscriptionStatus,
+    Decision, HistorySubscriptionStatus, NodeStatus, OtherAxes, OutputStatus, PlanStatus, RunStatus,
+    SourceStatus, Status, StoreMember, SubscriptionStatus,
 };
 
 impl Controller {
@@ -133,7 +133,8 @@ impl Controller {
         });
         let sources = view.sources.iter().enumerate().map(|(id, source)| SourceStatus {
             input: graph.inputs[source.input].name.clone(),
-            range: (source.range.start, source.range.end),
+            range: (source.range.first().start, source.range.first().end),
+            other_axes: OtherAxes::of(graph, source.input, &source.range),
             incarnation: source.incarnation,
             acknowledged: self.observed().acknowledged(run, id),
             end: source.end,

@@ -8,7 +8,7 @@ use retune_compiler::{NodeId, bytes_text};
 use super::membership::doubts::last_holders;
 use super::observed::Observed;
 use crate::machine::ms;
-use crate::model::frames::{input_position, input_width, position_bytes};
+use crate::model::frames::{fed_elements, input_position, input_shape, input_width, position_bytes};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Standing, Subscription};
 use crate::wire::report::{ConsumerReport, Waiting};
@@ -137,10 +137,12 @@ fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
 fn waiting_for_sources(seen: Observed, run: &ResolvedRun, status: &RunStatus, input: usize) -> Vec<String> {
     let (graph, name) = (&run.graph, &run.graph.inputs[input].name);
     let sources = status.sources.iter().filter(|source| source.input == *name);
-    let fed: usize = sources.clone().map(|source| source.range.1 - source.range.0).sum();
-    let width = input_width(graph, input);
-    if fed < width {
-        return vec![format!("sources of `{name}`: only {fed} of {width} are fed")];
+    let (fed, all) = (fed_elements(graph, &seen.view().sources, input), input_shape(graph, input).elements());
+    if fed < all {
+        let has_whole_rows = sources.clone().all(|source| source.other_axes.0.is_empty());
+        let (each, unit) =
+            if has_whole_rows { (all / input_width(graph, input), "") } else { (1, " elements") };
+        return vec![format!("sources of `{name}`: only {} of {}{unit} are fed", fed / each, all / each)];
     }
     // Inputs go in step, so a source can also trail one of another input.
     let position = |input, tokens: u64| input_position(graph, input, tokens.min(run.bounds.ends[input])).0;
@@ -157,7 +159,7 @@ fn waiting_for_sources(seen: Observed, run: &ResolvedRun, status: &RunStatus, in
             _ if at + lag < furthest => format!("is at position {at} of {furthest}"),
             _ => return None,
         };
-        Some(format!("the source of `{name}` {start}..{end}, which {trouble}"))
+        Some(format!("the source of `{name}` {start}..{end}{}, which {trouble}", source.other_axes))
     });
     lines.take(MAX_MENTIONED).collect()
 }

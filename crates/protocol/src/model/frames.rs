@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use retune_compiler::{Compiled, SNAPSHOT_FRAMES};
-use retune_graph::{Graph, Name, Position, Region};
+use retune_graph::{Graph, Name, Position, Region, Shape};
 
 use crate::model::block::{Item, Key};
 use crate::model::view::SourceEntry;
@@ -33,7 +33,22 @@ pub fn frame_of(graph: &Graph, input: usize, token: u64) -> u64 {
     input_position(graph, input, token).0 / graph.frame
 }
 
-/// The length of the axis along which sources share an input.
+pub fn input_shape(graph: &Graph, input: usize) -> &Shape {
+    &graph[graph.inputs[input].stream].shape
+}
+
+/// How many elements of an input's token have a source.
+pub(crate) fn fed_elements(graph: &Graph, sources: &[SourceEntry], input: usize) -> usize {
+    let shape = input_shape(graph, input);
+    sources.iter().filter(|source| source.input == input).map(|source| source.range.elements(shape)).sum()
+}
+
+/// Whether all of an input's token has a source. They never overlap.
+pub(crate) fn is_covered(graph: &Graph, sources: &[SourceEntry], input: usize) -> bool {
+    fed_elements(graph, sources, input) == input_shape(graph, input).elements()
+}
+
+/// The length of an input's first axis.
 pub fn input_width(graph: &Graph, input: usize) -> usize {
     graph[graph.inputs[input].stream].shape.axes.first().map_or(1, |axis| axis.len)
 }
@@ -69,16 +84,12 @@ pub fn standing_bytes(graph: &Graph, source: &SourceEntry, Item { label, replica
 }
 
 pub(crate) fn source_region(graph: &Graph, source: &SourceEntry) -> Region {
-    let mut region = graph[graph.inputs[source.input].stream].shape.whole();
-    if let Some(first) = region.0.first_mut() {
-        *first = source.range.clone();
-    }
-    region
+    source.range.region(input_shape(graph, source.input))
 }
 
 pub(crate) fn source_token_bytes(graph: &Graph, source: &SourceEntry) -> usize {
-    graph[graph.inputs[source.input].stream].shape.bytes() / input_width(graph, source.input)
-        * source.range.len()
+    let shape = input_shape(graph, source.input);
+    source.range.elements(shape) * shape.elem.bytes()
 }
 
 /// Frames differ by one token at most, if the input's rate does not divide them.

@@ -16,7 +16,7 @@ use crate::model::frames::{
 use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
 use crate::model::view::{Amendment, Amendments, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View};
-use crate::wire::status::Filled;
+use crate::wire::status::{Filled, OtherAxes};
 use crate::{Epoch, Nodes};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
@@ -164,7 +164,8 @@ impl ResolvedView {
         let filled = self.view.sources.iter().flat_map(|source| {
             source.fills.ranges().map(|tokens| Filled {
                 input: run.graph.inputs[source.input].name.clone(),
-                range: (source.range.start, source.range.end),
+                range: (source.range.first().start, source.range.first().end),
+                other_axes: OtherAxes::of(&run.graph, source.input, &source.range),
                 first: tokens.start,
                 end: Some(tokens.end).filter(|&end| end != OPEN_END),
             })

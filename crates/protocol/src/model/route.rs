@@ -5,7 +5,7 @@ use retune_graph::{Name, Position, Writer, overlap};
 
 use crate::limits::MAX_BODY_BYTES;
 use crate::model::block::{Key, SourceId};
-use crate::model::frames::{frame_of, frame_tokens, input_width, source_region};
+use crate::model::frames::{frame_of, frame_tokens, is_covered, source_region};
 use crate::model::resolved_view::{ResolvedRun, ResolvedView};
 use crate::model::view::{CANDIDATES, PlanEntry};
 use crate::{Epoch, Job, Nodes, Urgency, Via};
@@ -99,7 +99,7 @@ impl Router<'_> {
         let graph = &self.run.graph;
         let sources =
             self.resolved.view.sources.iter().enumerate().filter(|(_, source)| source.input == input);
-        if sources.clone().map(|(_, source)| source.range.len()).sum::<usize>() < input_width(graph, input) {
+        if !is_covered(graph, &self.resolved.view.sources, input) {
             return None;
         }
         let mut routes = Vec::new();

@@ -7,7 +7,7 @@ use retune_graph::Graph;
 
 use crate::Footprint;
 use crate::model::block::TABLE_CHUNK;
-use crate::model::frames::input_width;
+use crate::model::frames::{input_shape, input_width};
 use crate::model::view::{Profile, TableEntry, View};
 use crate::wire::request::RequestError;
 
@@ -28,7 +28,7 @@ const INDEX_SHARE: f64 = 0.125;
 pub(crate) enum Unopened {
     /// One source takes all of it, which costs least.
     OneSource,
-    /// Every index of the first axis gets its own source, which costs most.
+    /// Every index of the first axis gets its own source, or several if a source is as narrow as that. This costs most.
     SourcePerIndex,
 }
 
@@ -72,33 +72,41 @@ impl From<NoRoom> for RequestError {
 }
 
 impl StorageNeeds {
-    /// `newcomer` is a source that the view lacks: its input, and its width along that input's first axis.
+    /// `newcomer` is a source that the view lacks: its input, and how many elements it has of each token.
     pub fn new(
         graph: &Graph,
         view: &View,
         newcomer: Option<(usize, usize)>,
         unopened: Unopened,
     ) -> StorageNeeds {
-        let sources = view.sources.iter().map(|source| (source.input, source.range.len())).chain(newcomer);
+        let sources = view
+            .sources
+            .iter()
+            .map(|source| (source.input, source.range.elements(input_shape(graph, source.input))))
+            .chain(newcomer);
         let footprints = view.roster.0.iter().map(|member| member.profile.footprint);
         let footprint = footprints.fold(Footprint::default(), Footprint::max);
         let (mut disk, mut blocks, mut rare, mut frame_bytes, mut largest_block) = (0.0, 0.0, 0.0, 0_u64, 0);
         for (input, endpoint) in graph.inputs.iter().enumerate() {
-            let (stream, width) = (&graph[endpoint.stream], input_width(graph, input));
+            let stream = &graph[endpoint.stream];
+            let row = stream.shape.elements() / input_width(graph, input);
             let tokens_per_frame = graph.frame as f64 * stream.rate.count as f64 / stream.rate.per as f64;
-            let bytes_per_index = (stream.shape.bytes() / width) * tokens_per_frame.ceil() as usize;
+            let bytes_per_element = stream.shape.elem.bytes() * tokens_per_frame.ceil() as usize;
             // A slow input has no block in the frames where it has no token.
             let blocks_per_source = tokens_per_frame.min(1.0) / graph.frame as f64;
 
             let widths = sources.clone().filter(|&(of, _)| of == input).map(|(_, width)| width);
-            let rest = width.saturating_sub(widths.clone().sum());
+            let rest = stream.shape.elements().saturating_sub(widths.clone().sum());
             let assumed = match unopened {
                 Unopened::OneSource => (rest.min(1), rest),
-                Unopened::SourcePerIndex => (rest, 1),
+                Unopened::SourcePerIndex => {
+                    let narrowest = widths.clone().fold(row, usize::min);
+                    (rest.div_ceil(narrowest), narrowest)
+                }
             };
             for (count, width) in widths.map(|width| (1, width)).chain([assumed]) {
                 let rate = count as f64 * blocks_per_source;
-                let block = footprint.on_disk(width * bytes_per_index);
+                let block = footprint.on_disk(width * bytes_per_element);
                 disk += rate * block as f64;
                 blocks += rate;
                 rare += if tokens_per_frame < 1.0 { count as f64 * block as f64 } else { 0.0 };

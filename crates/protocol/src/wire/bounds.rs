@@ -112,8 +112,10 @@ impl Request {
     pub fn check_bounds(&self) -> Checked {
         use Request::*;
         match self {
-            Stop { .. } | Tune { .. } | Status | LatestStatus | Why | Open { .. } | Renew { .. } => Ok(()),
-            DeclareAbsent { .. } | Stored { .. } => Ok(()),
+            Stop { .. } | Tune { .. } | Status | LatestStatus | Why | Renew { .. } => Ok(()),
+            Open { range, .. } | DeclareAbsent { range, .. } | Stored { range, .. } => {
+                check_axes(range.ranges().count())
+            }
             Submitting { .. } => Ok(()),
             Gateway(report) => report.check_bounds(),
             Fill { gaps, .. } => {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use retune_compiler::Plan;
-use retune_graph::{Position, Program, Slice};
+use retune_graph::{Position, Program, Rectangle, Slice};
 use serde::{Deserialize, Serialize};
 
 use crate::model::block::SourceId;
@@ -65,19 +65,19 @@ pub enum Request {
     /// Has zeros recorded for the sources of `range`, until each is opened again.
     DeclareAbsent {
         input: usize,
-        range: Range<usize>,
+        range: Rectangle,
     },
     Status,
     Why,
     /// A gateway's report, which replaces its last. It is cheap enough to send often.
     Gateway(Box<GatewayReport>),
 
-    /// Starts a new incarnation of the source of `range`, which is along the input's first axis.
+    /// Starts a new incarnation of the source of `range`.
     /// A filler is let in only while the source is absent. All that the incarnation says later must carry `secret`.
     Open {
         run: RunId,
         input: usize,
-        range: Range<usize>,
+        range: Rectangle,
         is_filler: bool,
         secret: Secret,
     },
@@ -148,10 +148,10 @@ pub enum Request {
 
     /// The same as `Status`, but answered even while the control store hangs. It is then not [`Status::confirmed`].
     LatestStatus,
-    /// How many tokens of this part of an input's first axis are stored, as the nodes say after the request has come.
+    /// How many tokens of this part of an input are stored, as the nodes say after the request has come.
     Stored {
         input: usize,
-        range: Range<usize>,
+        range: Rectangle,
     },
     /// Like `Open`, by a source that needs a new jury, and only while this incarnation of it is the newest.
     /// Unless it `is_stuck`, nothing is done if its recovery scan might have to wait.

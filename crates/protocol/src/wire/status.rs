@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use retune_graph::{Graph, Rectangle};
 use serde::{Deserialize, Serialize};
 
 pub use crate::wire::gateway::UnusableSender;
@@ -138,7 +139,9 @@ pub struct PlanStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SourceStatus {
     pub input: String,
+    /// Along the input's first axis.
     pub range: (usize, usize),
+    pub other_axes: OtherAxes,
     pub incarnation: Incarnation,
     pub acknowledged: u64,
     pub end: Option<u64>,
@@ -147,12 +150,38 @@ pub struct SourceStatus {
     pub absent: bool,
 }
 
+/// A source's range of each later axis that it does not have whole. It is displayed as ` pol=0..1 channel=0..256`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherAxes(pub BTreeMap<String, (usize, usize)>);
+
+impl OtherAxes {
+    pub fn of(graph: &Graph, input: usize, rectangle: &Rectangle) -> OtherAxes {
+        let axes =
+            crate::model::frames::input_shape(graph, input).axes.iter().zip(rectangle.ranges()).skip(1);
+        let cut = axes.filter(|(axis, range)| range.len() < axis.len);
+        OtherAxes(cut.map(|(axis, range)| (axis.name.clone(), (range.start, range.end))).collect())
+    }
+}
+
+impl std::fmt::Display for OtherAxes {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.iter().try_for_each(|(axis, (start, end))| write!(f, " {axis}={start}..{end}"))
+    }
+}
+
+/// A source's part of an input, as `retune status` shows it.
+pub(crate) fn describe_part(graph: &Graph, input: usize, rectangle: &Rectangle) -> String {
+    format!("{:?}{}", rectangle.first(), OtherAxes::of(graph, input, rectangle))
+}
+
 /// Tokens of one source that are zeros for ever.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Filled {
     pub input: String,
     /// Along the input's first axis.
     pub range: (usize, usize),
+    #[serde(default)]
+    pub other_axes: OtherAxes,
     pub first: u64,
     /// The token at which the source rejoined, once it has.
     pub end: Option<u64>,
@@ -160,9 +189,12 @@ pub struct Filled {
 
 impl std::fmt::Display for Filled {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Filled { input, range: (start, stop), first, end } = self;
+        let Filled { input, range: (start, stop), other_axes, first, end } = self;
         let tokens = end.map_or(format!("from token {first} on"), |end| format!("in tokens {first}..{end}"));
-        write!(f, "`{input}` {start}..{stop} is filled with zeros {tokens}, because its source was absent")
+        write!(
+            f,
+            "`{input}` {start}..{stop}{other_axes} is filled with zeros {tokens}, because its source was absent"
+        )
     }
 }
 

@@ -270,7 +270,7 @@ impl<'a> Cluster<'a> {
                 Source::new(
                     RUN,
                     &input.name,
-                    Some(first..first + share),
+                    Some((first..first + share).into()),
                     room,
                     build,
                     first as u64,

@@ -87,7 +87,7 @@ impl Record {
     fn name(&self, feed: usize, tokens: Range<u64>) -> Name {
         let plan = &self.workload.feeds[feed];
         let mut name = Name { tokens, ..self.inputs[plan.input].name.clone() };
-        name.region.0.iter_mut().take(1).for_each(|first| *first = plan.range.clone());
+        name.region.0.iter_mut().zip(plan.range.ranges()).for_each(|(all, own)| *all = own.clone());
         name
     }
 

@@ -19,7 +19,7 @@ fn on_the_smallest_disks(seed: u64, frames: u64) -> Scenario {
     let workload = &mut scenario.programs[0];
     workload.lengthen(frames, ms(5));
     // With more sources than inputs, pages would let a first plan with long units crowd a source out.
-    if workload.feeds.iter().all(|feed| feed.range.start == 0) {
+    if workload.feeds.iter().all(|feed| feed.range.first().start == 0) {
         scenario.count_pages(0);
     }
     scenario.shrink_disks();

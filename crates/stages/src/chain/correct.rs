@@ -7,8 +7,10 @@ use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval,
 use super::{Complex, Variant, defaults, feeds};
 
 pub fn correct(site: &Site) -> Result<Definition, Diagnostic> {
-    site.expect_reads::<1>()?;
-    let lengths @ [antennas, pols, channels] = feeds::expect_spectrum(site, Elem::Cf32, "antenna")?;
+    let [spectra] = site.expect_reads()?;
+    let elem =
+        Some(spectra.shape.elem).filter(|elem| matches!(elem, Elem::Ci8 | Elem::Ci16)).unwrap_or(Elem::Cf32);
+    let lengths @ [antennas, pols, channels] = feeds::expect_spectrum(site, elem, "antenna")?;
     Ok(Definition::new(Correct { elements: antennas * pols * channels })
         .read(1, 1)
         .write(1, feeds::spectrum(Elem::Ci8, "antenna", lengths))
@@ -26,7 +28,12 @@ pub(super) struct Correct {
 impl Op for Correct {
     fn fire(&self, firing: Firing<'_>) -> Result<(), Fault> {
         let voltages = cast_slice_mut(firing.writes[0].bytes);
-        apply(cast_slice(firing.reads[0].bytes), cast_slice(firing.tables[0].bytes), voltages);
+        let (spectrum, gains) = (firing.reads[0], cast_slice(firing.tables[0].bytes));
+        match spectrum.shape.elem {
+            Elem::Ci8 => apply::<i8>(cast_slice(spectrum.bytes), gains, voltages),
+            Elem::Ci16 => apply::<i16>(cast_slice(spectrum.bytes), gains, voltages),
+            _ => apply::<f32>(cast_slice(spectrum.bytes), gains, voltages),
+        }
         Ok(())
     }
 
@@ -40,8 +47,9 @@ impl Op for Correct {
 }
 
 #[multiversion(targets("x86_64+avx2+fma"))]
-fn apply(spectrum: &[Complex<f32>], gains: &[Complex<f32>], voltages: &mut [Complex<i8>]) {
+fn apply<T: Copy + Into<f32>>(spectrum: &[Complex<T>], gains: &[Complex<f32>], voltages: &mut [Complex<i8>]) {
     for ((x, gain), voltage) in spectrum.iter().zip(gains).zip(voltages) {
+        let x: Complex<f32> = [x[0].into(), x[1].into()];
         let re = x[0].mul_add(gain[0], -(x[1] * gain[1]));
         let im = x[0].mul_add(gain[1], x[1] * gain[0]);
         // A cast turns NaN into 0.

@@ -1,4 +1,5 @@
-//! The telescope chain: channelize, correct, beamform and detect, baseline and peak, correlate, and the burst search.
+//! The telescope chain: unpack, channelize, correct, beamform and detect, baseline and peak, correlate, and the burst
+//! search.
 //!
 //! Each stage's file holds its plain definition, which `docs/arithmetic.md` puts into words. The `kernels`
 //! module reaches the same bits faster.
@@ -16,9 +17,11 @@ mod feeds;
 mod kernels;
 mod peak;
 mod tracking;
+mod unpack;
 
 pub use baseline::baseline;
 pub use beamform::beamform;
+pub(crate) use burst::AssumedChannels;
 pub use burst::{BurstSearch, boxcar, dedisperse, whiten};
 pub use channelize::channelize;
 pub use correct::correct;
@@ -26,6 +29,7 @@ pub use correlate::correlate;
 pub use detect::detect;
 pub use kernels::{KernelCosts, Variant};
 pub use peak::peak;
+pub use unpack::unpack;
 
 /// A real part and an imaginary part, as they lie in a token.
 type Complex<T> = [T; 2];

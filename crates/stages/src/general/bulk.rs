@@ -11,6 +11,8 @@ use retune_graph::{
 };
 use smallvec::SmallVec;
 
+use crate::chain::Variant;
+
 /// A batch that moves this much has made the cost of starting it negligible, and still fits in a cache.
 const BATCH_BYTES: usize = 16 << 10;
 
@@ -83,6 +85,11 @@ impl Op for BulkOp {
 
     fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
         let (graph, stage) = (chain.graph, &chain.graph[chain.stages[0]]);
+        if stage.writes[0].lineage.keeps_values
+            && let Some(fused) = Variant::in_use().recipe(chain)
+        {
+            return Some(fused);
+        }
         let port = |stream: StreamId, step: u64, span: u64| Port {
             shape: graph[stream].shape.sliced(chain.slice),
             step: step as usize,

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use retune_graph::{Graph, Slice};
 
-use crate::model::frames::input_width;
+use crate::model::frames::is_covered;
 use crate::model::view::{SourceEntry, View};
 use crate::settings::REQUESTS_IN_FLIGHT;
 
@@ -65,11 +65,16 @@ pub(super) fn split_axes<'a>(
     view: &'a View,
     slice: &'a Slice,
 ) -> impl Iterator<Item = &'a String> {
-    graph.inputs.iter().enumerate().filter_map(move |(input, endpoint)| {
-        let axis = &graph[endpoint.stream].shape.axes.first()?.name;
-        let is_whole =
-            |source: &SourceEntry| source.input == input && source.range.len() == input_width(graph, input);
-        (slice.0.contains_key(axis) && !view.sources.iter().any(is_whole)).then_some(axis)
+    graph.inputs.iter().enumerate().flat_map(move |(input, endpoint)| {
+        let axes = graph[endpoint.stream].shape.axes.iter().enumerate();
+        axes.filter(|(_, axis)| slice.0.contains_key(&axis.name)).filter_map(move |(index, axis)| {
+            let cuts = |source: &SourceEntry| {
+                source.input == input
+                    && source.range.ranges().nth(index).is_some_and(|it| it.len() < axis.len)
+            };
+            // A source that has yet to open may cut any axis.
+            (!is_covered(graph, &view.sources, input) || view.sources.iter().any(cuts)).then_some(&axis.name)
+        })
     })
 }
 

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
+use retune_graph::Rectangle;
 
 pub use self::draft::Draft;
 use self::filling::{Filling, Role};
@@ -60,7 +61,7 @@ pub struct Found {
 pub struct Source {
     agent: Agent,
     input: String,
-    range: Option<Range<usize>>,
+    range: Option<Rectangle>,
     most_bytes: usize,
     packing: Packing,
     is_member: bool,
@@ -88,11 +89,11 @@ pub struct Source {
 }
 
 impl Source {
-    /// `range` is along the input's first axis. It holds at most about `most_bytes` that are not acknowledged.
+    /// With no `range` it has whole tokens. It holds at most about `most_bytes` that are not acknowledged.
     pub fn new(
         run: RunId,
         input: &str,
-        range: Option<Range<usize>>,
+        range: Option<Rectangle>,
         most_bytes: usize,
         build: Build,
         seed: u64,
@@ -129,7 +130,7 @@ impl Source {
     pub fn filler(
         run: RunId,
         input: &str,
-        range: Range<usize>,
+        range: Rectangle,
         most_bytes: usize,
         build: Build,
         seed: u64,

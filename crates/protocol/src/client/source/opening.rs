@@ -1,11 +1,13 @@
 //! How an incarnation comes to write: it gets a number, scans what earlier ones left, and adopts that.
 
+use retune_graph::Rectangle;
+
 use super::Source;
 use super::filling::Role;
 use super::recovery_scan::{Conclusion, RecoveryScan};
 use super::writer::{Identity, Writer};
 use crate::failure::{Failure, find_endpoint, granted};
-use crate::model::frames::{input_width, source_token_bytes};
+use crate::model::frames::{input_shape, source_token_bytes};
 use crate::model::view::RunId;
 use crate::wire::request::{Adoption, Reply, Request};
 
@@ -69,7 +71,7 @@ impl Source {
         let (agent, Phase::Opening(request)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
         let graph = agent.resolved.run.as_ref().expect("the run was checked").graph.clone();
         let input = find_endpoint("input", &graph.inputs, &self.input)?;
-        let range = self.range.clone().unwrap_or(0..input_width(&graph, input));
+        let range = self.range.clone().unwrap_or_else(|| Rectangle::whole(input_shape(&graph, input)));
         let secret = self.secret;
         let id = *request.get_or_insert_with(|| {
             agent.request(Request::Open { run, input, range, is_filler: self.role != Role::Real, secret })

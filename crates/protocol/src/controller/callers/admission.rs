@@ -32,7 +32,7 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
         }
         Open { input, range, .. } | DeclareAbsent { input, range } => {
             let is_known = view.sources.iter().any(|old| old.input == *input && old.range == *range);
-            sources(if is_known { 0 } else { SourceEntry::BASE_BYTES })
+            sources(if is_known { 0 } else { SourceEntry::base_bytes(range) })
         }
         Fill { gaps, .. } => sources(gaps.len() * Fills::ENTRY_BYTES),
         // Thousands of these may wait, and be tried with every tick. So they are checked only as they act.

@@ -91,7 +91,9 @@ mod tests {
         let (run, name, slice) = (RunId(1), "reader".to_owned(), Default::default());
         let subscribe = Request::Subscribe { run, name, output: 0, slice, from: None, is_best_effort: true };
         let secret = crate::Secret([0; 16]);
-        for request in [subscribe, Request::Open { run, input: 0, range: 0..1, is_filler: false, secret }] {
+        for request in
+            [subscribe, Request::Open { run, input: 0, range: (0..1).into(), is_filler: false, secret }]
+        {
             let (bytes, replies) = flood(request);
             assert!(
                 bytes < 12_000_000 && replies == 5000,

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
-use retune_graph::overlap;
+use retune_graph::Rectangle;
 
 use super::Ingest;
 use crate::controller::Pending;
@@ -18,7 +18,7 @@ use crate::controller::requests::Outcome;
 use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::coverage::Coverage;
-use crate::model::frames::input_width;
+use crate::model::frames::is_covered;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Adopted, View};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
@@ -202,7 +202,7 @@ impl Ingest {
         &mut self,
         seen: Observed,
         input: usize,
-        range: &Range<usize>,
+        range: &Rectangle,
         query: &mut Pending,
     ) -> Outcome {
         seen.current(query.origin.run)?.graph.inputs.get(input).ok_or("no such input")?;
@@ -217,9 +217,8 @@ impl Ingest {
         let (run, inventory_poll) = (seen.running(), self.inventory_poll(seen, since));
         let sources = seen.view().sources.iter().enumerate().filter(|(_, entry)| entry.input == input);
         // Nothing of an input can be read until all its sources have opened.
-        let is_covered =
-            sources.clone().map(|(_, it)| it.range.len()).sum::<usize>() == input_width(&run.graph, input);
-        let extents = sources.filter(|(_, it)| overlap(&it.range, range).is_some()).map(|(source, _)| {
+        let is_covered = is_covered(&run.graph, &seen.view().sources, input);
+        let extents = sources.filter(|(_, it)| it.range.overlaps(range)).map(|(source, _)| {
             let known = seen.acknowledged(run, source);
             inventory_poll.map_or(known, |inventory_poll| inventory_poll.extent(source, known))
         });

@@ -2,40 +2,44 @@
 
 use std::ops::Range;
 
-use retune_graph::overlap;
+use retune_graph::{Graph, Rectangle};
 
 use crate::Incarnation;
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
-use crate::model::frames::{frame_tokens, input_width};
+use crate::model::frames::frame_tokens;
 use crate::model::view::{OPEN_END, RunId, SourceEntry};
 use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::wire::request::{Request, RequestError};
+use crate::wire::status::describe_part;
 
 /// How far a source may be ahead of the nodes' last reports, and still be believed at once.
 const UNREPORTED_FRAMES: u64 = 2 * MAX_UNSEEN_FRAMES;
+
+/// Refuses a rectangle that is no part of an input.
+pub fn check_part(graph: &Graph, input: usize, range: &Rectangle) -> Result<(), RequestError> {
+    let endpoint = graph.inputs.get(input).ok_or("no such input")?;
+    let (name, shape) = (&endpoint.name, &graph[endpoint.stream].shape);
+    range
+        .fits(shape)
+        .then_some(())
+        .ok_or_else(|| format!("cannot feed {range} of `{name}`, which is {shape}").into())
+}
 
 /// The source of exactly this range, if there is one. A range that overlaps another source's is refused.
 pub fn find_source(
     seen: Observed,
     input: usize,
-    range: &Range<usize>,
+    range: &Rectangle,
 ) -> Result<Option<SourceId>, RequestError> {
     let graph = &seen.current(None)?.graph;
-    let (name, width) = graph
-        .inputs
-        .get(input)
-        .map(|endpoint| (&endpoint.name, input_width(graph, input)))
-        .ok_or("no such input")?;
-    if range.is_empty() || range.end > width {
-        return Err(format!("cannot feed {range:?} of `{name}`, whose first axis is 0..{width}").into());
-    }
-    let sources = &seen.view().sources;
-    let old =
-        sources.iter().position(|source| source.input == input && overlap(&source.range, range).is_some());
-    match old.map(|old| &sources[old].range).filter(|&theirs| theirs != range) {
+    check_part(graph, input, range)?;
+    let (name, sources) = (&graph.inputs[input].name, &seen.view().sources);
+    let old = sources.iter().position(|source| source.input == input && source.range.overlaps(range));
+    let other = old.map(|old| &sources[old].range).filter(|&theirs| theirs != range);
+    match other.map(|theirs| describe_part(graph, input, theirs)) {
         Some(theirs) => Err(format!(
-            "`{name}` already has a source for {theirs:?}; a later one must take exactly that, or none of it"
+            "`{name}` already has a source for {theirs}; a later one must take exactly that, or none of it"
         )
         .into()),
         None => Ok(old),

@@ -4,7 +4,7 @@ use retune_graph::Position;
 
 use crate::controller::observed::Observed;
 use crate::model::block::SourceId;
-use crate::model::frames::{input_position, input_width};
+use crate::model::frames::{input_position, is_covered};
 use crate::model::resolved_view::ResolvedRun;
 
 impl<'a> Observed<'a> {
@@ -21,8 +21,7 @@ impl<'a> Observed<'a> {
     pub fn input_tokens(self, run: &ResolvedRun, of_source: impl Fn(SourceId) -> u64) -> Vec<u64> {
         let inputs = run.bounds.ends.iter().enumerate().map(|(input, &end)| {
             let sources = self.view().sources.iter().enumerate().filter(|(_, source)| source.input == input);
-            let is_covered = sources.clone().map(|(_, source)| source.range.len()).sum::<usize>()
-                == input_width(&run.graph, input);
+            let is_covered = is_covered(&run.graph, &self.view().sources, input);
             sources.map(|(id, _)| of_source(id)).min().filter(|_| is_covered).unwrap_or(0).min(end)
         });
         inputs.collect()

@@ -3,23 +3,25 @@
 use std::ops::Range;
 
 use retune_compiler::NodeId;
+use retune_graph::Rectangle;
 
 use super::requests::DONE;
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_sources;
 use crate::controller::ingest::disks::check_new_source;
-use crate::controller::ingest::sources::{check_gaps, credible, find_source, vouched};
+use crate::controller::ingest::sources::{check_gaps, check_part, credible, find_source, vouched};
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending};
 use crate::limits::MAX_FILLS;
 use crate::model::block::SourceId;
 use crate::model::deals::DealCursor;
-use crate::model::frames::frame_tokens;
+use crate::model::frames::{frame_tokens, input_shape};
 use crate::model::view::{Jury, Roster, RunId, SourceEntry};
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::Load;
 use crate::wire::request::{Adoption, Reply, RequestError};
+use crate::wire::status::describe_part;
 use crate::{Incarnation, Link, Secret, Time};
 
 impl Controller {
@@ -27,7 +29,7 @@ impl Controller {
         &mut self,
         run: RunId,
         input: usize,
-        range: Range<usize>,
+        range: Rectangle,
         is_filler: bool,
         secret: Secret,
     ) -> Outcome {
@@ -54,8 +56,9 @@ impl Controller {
         Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
     }
 
-    fn add_source(&mut self, input: usize, range: Range<usize>) -> Result<SourceId, RequestError> {
-        check_new_source(self.observed(), input, range.len())?;
+    fn add_source(&mut self, input: usize, range: Rectangle) -> Result<SourceId, RequestError> {
+        let elements = range.elements(input_shape(&self.observed().current(None)?.graph, input));
+        check_new_source(self.observed(), input, elements)?;
         edit!(self, sources).push(SourceEntry::new(input, range));
         Ok(self.view().sources.len() - 1)
     }
@@ -184,20 +187,28 @@ impl Controller {
     fn mark_absent(&mut self, source: SourceId, why: &str) {
         let (entry, Some(run)) = (&self.view().sources[source], &self.log.draft.run) else { return };
         if !entry.is_absent && entry.end.is_none() {
-            let (input, range) = (&run.graph.inputs[entry.input].name, &entry.range);
-            self.decide(None, format!("zeros stand in for the source of `{input}` {range:?}, because {why}"));
+            let (input, range) =
+                (&run.graph.inputs[entry.input].name, describe_part(&run.graph, entry.input, &entry.range));
+            self.decide(None, format!("zeros stand in for the source of `{input}` {range}, because {why}"));
             edit!(self, sources)[source].is_absent = true;
         }
     }
 
     /// `range` is made up of whole sources, or else becomes a new one.
-    pub(in crate::controller) fn declare_absent(&mut self, input: usize, range: Range<usize>) -> Outcome {
-        let within = self.view().sources.iter().enumerate().filter(|(_, entry)| {
-            entry.input == input && range.start <= entry.range.start && entry.range.end <= range.end
-        });
-        let covered: usize = within.clone().map(|(_, entry)| entry.range.len()).sum();
+    pub(in crate::controller) fn declare_absent(&mut self, input: usize, range: Rectangle) -> Outcome {
+        let graph = &self.observed().current(None)?.graph;
+        check_part(graph, input, &range)?;
+        let shape = input_shape(graph, input);
+        let region = range.region(shape);
+        let within = self
+            .view()
+            .sources
+            .iter()
+            .enumerate()
+            .filter(|(_, entry)| entry.input == input && region.contains(&entry.range.region(shape)));
+        let covered: usize = within.clone().map(|(_, entry)| entry.range.elements(shape)).sum();
         let mut sources: Vec<SourceId> = within.map(|(source, _)| source).collect();
-        if sources.is_empty() || covered < range.len() {
+        if sources.is_empty() || covered < region.elements() {
             find_source(self.observed(), input, &range)?;
             sources = vec![self.add_source(input, range)?];
         }

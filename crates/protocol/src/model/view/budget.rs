@@ -2,6 +2,7 @@
 //!
 //! A number takes more bytes as it grows. Records whose numbers change without a check are counted at their largest.
 
+use retune_graph::Rectangle;
 use retune_rights::limits::*;
 
 use super::{
@@ -27,7 +28,10 @@ impl Jury {
 
 impl SourceEntry {
     /// Without a note, adoptions, a jury or fills.
-    pub(crate) const BASE_BYTES: usize = 6 * NUMBER + 3 + size_of::<SecretHash>();
+    pub(crate) fn base_bytes(range: &Rectangle) -> usize {
+        let other_axes = range.ranges().nth(1).map_or(0, |_| encoded_bytes(range));
+        6 * NUMBER + 3 + size_of::<SecretHash>() + other_axes
+    }
 
     /// What the record of one more adoption takes.
     pub(crate) fn adoption_bytes(adopted: &Adopted) -> usize {
@@ -35,7 +39,7 @@ impl SourceEntry {
     }
 
     pub(crate) fn max_bytes(&self) -> usize {
-        Self::BASE_BYTES
+        Self::base_bytes(&self.range)
             + self.note.len()
             + encoded_bytes(&self.adoptions)
             + self.jury.as_ref().map_or(0, |_| Jury::MAX_BYTES)

@@ -1,11 +1,10 @@
 //! The parts of the view that belong to one run.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::{NodeId, Plan};
-use retune_graph::{Fault, Position, Program, Slice};
+use retune_graph::{Fault, Position, Program, Rectangle, Slice};
 use serde::{Deserialize, Serialize};
 
 use super::{Adoptions, Fills, Jury, PackedPlan, PackedProgram};
@@ -135,8 +134,7 @@ pub struct PlanEntry {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SourceEntry {
     pub input: usize,
-    /// Along the input's first axis; `0..1` if it has none.
-    pub range: Range<usize>,
+    pub range: Rectangle,
     pub incarnation: Incarnation,
     /// Of the client that opened it.
     pub opener: SecretHash,
@@ -156,8 +154,8 @@ pub struct SourceEntry {
 
 impl SourceEntry {
     /// One that no incarnation has opened yet.
-    pub(crate) fn new(input: usize, range: Range<usize>) -> SourceEntry {
-        SourceEntry { input, range, ..SourceEntry::default() }
+    pub(crate) fn new(input: usize, range: impl Into<Rectangle>) -> SourceEntry {
+        SourceEntry { input, range: range.into(), ..SourceEntry::default() }
     }
 
     /// Whether its newest incarnation is this one, and was opened with this secret.

@@ -6,7 +6,9 @@
 use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site};
+use retune_graph::{
+    Chain, ChannelOrder, DeclaredBand, Definition, Diagnostic, Elem, Fault, Firing, Op, Recipe, Shape, Site,
+};
 
 use super::boxcar::Boxcar;
 use crate::chain::Variant;
@@ -21,8 +23,10 @@ pub fn dedisperse(site: &Site) -> Result<Definition, Diagnostic> {
     let trials: usize = site.get("trials")?;
     let help = "use fewer channels, or narrow the read with `whiten` or `clamp`";
     let sums = site.fit(spectra.bounds.times(channels), Elem::I16, help)?;
-    let band = band(site, channels)?;
-    let definition = Definition::new(Dedisperse { beams, channels, trials, band })
+    let given = band(site, channels)?;
+    let band = given.or(site.band.and_then(|band| outer_channels(band, channels)));
+    let is_from_declared_band = given != band;
+    let definition = Definition::new(Dedisperse { beams, channels, trials, band, is_from_declared_band })
         .read(1, trials as u64)
         .write(1, Shape::new(Elem::I16, &[("beam", beams), ("trial", trials)]))
         .bounded(sums)
@@ -52,6 +56,13 @@ fn band(site: &Site, channels: usize) -> Result<Option<[f64; 2]>, Diagnostic> {
     Ok(Some([highest, lowest]))
 }
 
+/// The middles of the highest and the lowest, unless that is at zero.
+fn outer_channels(band: DeclaredBand, channels: usize) -> Option<[f64; 2]> {
+    let in_a_row = band.order.filter(|&order| order != ChannelOrder::Fft).or(Some(ChannelOrder::Shifted));
+    let [a, b] = [0, channels - 1].map(|it| DeclaredBand { order: in_a_row, ..band }.frequency(it, channels));
+    (a.min(b) > 0.0).then_some([a.max(b), a.min(b)])
+}
+
 fn dispersion_law([highest, lowest]: [f64; 2], channels: usize) -> Vec<u8> {
     let delay = |frequency: f64| (highest / frequency) * (highest / frequency) - 1.0;
     let frequency = |channel| highest + (lowest - highest) * channel as f64 / (channels - 1) as f64;
@@ -67,6 +78,7 @@ pub struct Dedisperse {
     pub trials: usize,
     /// The middles of the first and last channels, in hertz.
     pub band: Option<[f64; 2]>,
+    pub is_from_declared_band: bool,
 }
 
 /// The upper and lower halves of two or more channels.

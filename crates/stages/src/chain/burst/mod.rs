@@ -7,5 +7,6 @@ pub(super) mod whiten;
 
 pub use boxcar::boxcar;
 pub use dedisperse::dedisperse;
+pub(crate) use search::AssumedChannels;
 pub use search::BurstSearch;
 pub use whiten::whiten;

@@ -6,7 +6,7 @@ use retune_graph::{Graph, Stage, StreamId};
 
 use super::boxcar::{Boxcar, HISTORY, SCALES, WIDTH_CODES};
 use super::dedisperse::Dedisperse;
-use super::whiten::MEAN_LEVEL;
+use super::whiten::{MEAN_LEVEL, Whiten};
 use crate::chain::feeds::pols;
 use crate::chain::kernels::downcast;
 
@@ -20,7 +20,7 @@ pub struct BurstSearch {
     pub block: usize,
     /// The middles of the highest and lowest channels in hertz, if the program gives them.
     pub band: Option<[f64; 2]>,
-    /// The rms of noise in one whitened channel, by the radiometer equation. It is known only behind a channelizer.
+    /// The rms of noise in one whitened channel, by the radiometer equation. It is known only if the program detects the powers.
     pub noise: Option<f64>,
     channels: usize,
     /// The spectrum that time 0 of output 0 stands for.
@@ -40,8 +40,9 @@ impl BurstSearch {
         let &Dedisperse { channels, band, .. } = downcast(&*first.op)?;
         let read = first.reads.first()?;
         let step = |stream: StreamId| graph[stream].rate.per as f64 / graph[stream].rate.count as f64;
-        let noise = upstream.find(|stage| stage.op.is_channelizer()).map(|channelizer| {
-            let voltages = channelizer.writes[0].stream;
+        let mut streams = upstream.filter_map(|stage| Some(stage.reads.first()?.stream));
+        let voltages = streams.find(|&stream| graph[stream].shape.elem.is_complex());
+        let noise = voltages.map(|voltages| {
             let powers = step(read.stream) / step(voltages) * pols(&graph[voltages].shape) as f64;
             f64::from(MEAN_LEVEL) / powers.sqrt()
         });
@@ -62,5 +63,32 @@ impl BurstSearch {
     /// How many spectra were summed for a score.
     pub fn width(score: i32) -> usize {
         1 << score.rem_euclid(WIDTH_CODES)
+    }
+}
+
+/// What a `dedisperse`, and any `whiten` just before it, take their channels to be.
+pub(crate) struct AssumedChannels {
+    /// What the first of them reads.
+    pub spectra: StreamId,
+    /// Its channels, from what is taken for the highest frequency down.
+    pub sorted: Vec<usize>,
+    /// The middles of the first and last of those, in hertz.
+    pub outer: Option<[f64; 2]>,
+    pub is_from_declared_band: bool,
+}
+
+impl AssumedChannels {
+    pub fn of(graph: &Graph, stage: &Stage) -> Option<AssumedChannels> {
+        let &Dedisperse { channels, band: outer, is_from_declared_band, .. } = downcast(&*stage.op)?;
+        let (spectra, sorted) = (stage.reads.first()?.stream, Vec::from_iter(0..channels));
+        let mut assumed = AssumedChannels { spectra, sorted, outer, is_from_declared_band };
+        if let Some(before) = graph.writer(spectra).map(|stage| &graph[stage])
+            && let Some(whiten) = downcast::<Whiten>(&*before.op)
+        {
+            whiten.sort(&mut assumed.sorted);
+            assumed.spectra = before.reads.first()?.stream;
+            assumed.is_from_declared_band |= whiten.is_from_declared_band;
+        }
+        Some(assumed)
     }
 }

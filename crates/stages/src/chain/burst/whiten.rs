@@ -1,7 +1,10 @@
 //! Divides each power by its channel's recent mean, and rounds the excess to a small integer.
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Shape, Site};
+use retune_graph::{
+    Chain, ChannelOrder, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Shape, Sideband,
+    Site,
+};
 
 use super::dedisperse::Dedisperse;
 use crate::chain::Variant;
@@ -16,9 +19,19 @@ pub fn whiten(site: &Site) -> Result<Definition, Diagnostic> {
     site.expect_reads::<1>()?;
     let [beams, channels] = site.expect_token(0, Elem::F32, &["beam", "channel"])?;
     let block: usize = site.get("block")?;
-    let fft_order = site.optional("fft_order")?.unwrap_or(false);
+    let fft_order =
+        site.optional("fft_order")?.map(|it| if it { ChannelOrder::Fft } else { ChannelOrder::Falling });
+    let given = match (site.choice("order", &ChannelOrder::NAMES)?, fft_order) {
+        (Some(_), Some(_)) => {
+            return Err(site.argument_error("fft_order", "`order` is given too", "leave out one"));
+        }
+        (order, fft_order) => order.or(fft_order),
+    };
+    let order = given.or(site.band.map(|band| band.channel_order())).unwrap_or(ChannelOrder::Falling);
+    let sideband = site.band.map(|band| band.sideband).unwrap_or_default();
+    let is_from_declared_band = given.is_none() && site.band.is_some();
     let spectra = |elem| Shape::new(elem, &[("beam", beams), ("channel", channels)]);
-    Ok(Definition::new(Whiten { beams, channels, block, fft_order })
+    Ok(Definition::new(Whiten { beams, channels, block, order, sideband, is_from_declared_band })
         .read(block as u64, block as u64)
         .write(block as u64, spectra(Elem::I8))
         .bounded(Interval::new(-MAX_EXCESS as i128, MAX_EXCESS as i128))
@@ -34,17 +47,25 @@ pub struct Whiten {
     pub beams: usize,
     pub channels: usize,
     pub block: usize,
-    fft_order: bool,
+    /// Of the channels that it reads.
+    order: ChannelOrder,
+    sideband: Sideband,
+    pub is_from_declared_band: bool,
 }
 
 impl Whiten {
     /// Moves one beam's channels from the input's order into the output's.
     #[inline(always)]
     pub fn sort<T>(&self, spectrum: &mut [T]) {
-        if self.fft_order {
-            let (upper, lower) = spectrum.split_at_mut(self.channels.div_ceil(2));
-            upper.reverse();
-            lower.reverse();
+        match (self.order, self.sideband) {
+            (ChannelOrder::Falling, _) | (ChannelOrder::Shifted, Sideband::Lower) => {}
+            (ChannelOrder::Rising, _) | (ChannelOrder::Shifted, Sideband::Upper) => spectrum.reverse(),
+            (ChannelOrder::Fft, Sideband::Lower) => spectrum.rotate_right(self.channels / 2),
+            (ChannelOrder::Fft, Sideband::Upper) => {
+                let (upper, lower) = spectrum.split_at_mut(self.channels.div_ceil(2));
+                upper.reverse();
+                lower.reverse();
+            }
         }
     }
 

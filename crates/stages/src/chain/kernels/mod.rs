@@ -5,6 +5,7 @@
 //! a matrix `product` with the `weights`, and detects the `beams`; a `small_array` has a simpler way. Cores share
 //! both phases as `tiles`. Shorter stretches of the chain are the same code with other ends. `journal/kernels.md` and
 //! `journal/lanes-along-time.md` have the measurements behind each choice. The `correlator` is a kernel by itself.
+//! Input that is already channelised goes through the `intake` in place of the filter bank. Either can use an `unpacker`.
 
 mod beamformer;
 mod beams;
@@ -20,6 +21,7 @@ mod correlator;
 mod costs;
 mod factor;
 mod filter_bank;
+mod intake;
 mod multipliers;
 mod pipeline;
 mod prefetch;
@@ -30,6 +32,8 @@ mod simd;
 mod small_array;
 mod tiles;
 mod tokenwise;
+mod transpose;
+mod unpacker;
 mod variant;
 mod voltages;
 mod weights;

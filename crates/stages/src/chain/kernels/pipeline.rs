@@ -1,4 +1,4 @@
-//! Kernels for the stretches of the chain that have a filter bank, a beamformer or both.
+//! Kernels for the stretches of the chain that have a filter bank, an intake or a beamformer.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +10,10 @@ use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe, Window};
 use super::beamformer::{BeamSink, Beamformer, TILE_CHANNELS};
 use super::beams::{BeamWriter, Detection, Detector, Power, Powers, Sum};
 use super::costs::KernelCosts;
-use super::filter_bank::{Corrector, Filter, FilterBank, GROUP, Gains, SpectraSink, SpectraWriter};
+use super::filter_bank::{
+    Corrector, Filter, FilterBank, GROUP, Gains, SpectraSink, SpectraWriter, without_byte_axis,
+};
+use super::intake::{Intake, Layout};
 use super::multipliers::Multiplies;
 use super::scratch::Scratch;
 use super::simd::QUAD;
@@ -20,6 +23,7 @@ use super::voltages::Voltages;
 use super::weights::{Geometry, Weights};
 use crate::chain::channelize::Channelize;
 use crate::chain::detect::Products;
+use crate::chain::unpack::Unpack;
 
 /// The spectra that go through a pipeline together. More would need more memory for their voltages, and
 /// fewer would not hide the time that the weights take to arrive from it.
@@ -36,7 +40,11 @@ pub struct Pipeline<S> {
     pub antennas: usize,
     pub pols: usize,
     pub channels: usize,
+    /// It comes just before `channelize`.
+    pub unpack: Option<Unpack>,
     pub channelize: Option<Arc<dyn Op>>,
+    /// Of the spectra that it reads, if it does not channelize.
+    pub layout: Option<Layout>,
     pub corrects: bool,
     pub beams: Option<usize>,
     pub detection: Option<Detection>,
@@ -51,6 +59,10 @@ impl<S: Multiplies> Pipeline<S> {
     /// Each polarisation of each antenna.
     fn feeds(&self) -> usize {
         self.antennas * self.pols
+    }
+
+    fn lengths(&self) -> [usize; 3] {
+        [self.antennas, self.pols, self.channels]
     }
 
     fn geometry(&self) -> Option<Geometry> {
@@ -77,7 +89,8 @@ impl<S: Multiplies> Pipeline<S> {
         let voltages = self.feeds().next_multiple_of(self.costs.lanes) as f64 * self.channels as f64;
         let front = self.channelize().map_or(1.1, |op| {
             let extras = if op.encoding.is_real() { 10.0 } else { 0.0 }
-                + if op.tracking.is_some() { 20.0 } else { 0.0 };
+                + if op.tracking.is_some() { 20.0 } else { 0.0 }
+                + if self.unpack.is_some() { 10.0 } else { 0.0 };
             let operations = 20.0 + extras + 2.0 * op.taps as f64 + 3.0 * f64::from(op.channels.ilog2());
             let written = match (self.corrects, self.beams) {
                 (false, _) => 0.9,
@@ -100,7 +113,7 @@ impl<S: Multiplies> Pipeline<S> {
 
     /// It comes with the room that a [`Corrector`] needs.
     fn filter_bank<'a>(&self, scratch: &mut Scratch<'a>) -> Option<(FilterBank<'a, S>, &'a mut [S::Words])> {
-        let bank = FilterBank::new(self.simd, self.channelize()?, self.feeds(), scratch);
+        let bank = FilterBank::new(self.simd, self.unpack, self.channelize()?, self.feeds(), scratch);
         Some((
             bank,
             Corrector::<S>::waiting(if self.corrects { self.pols } else { 0 }, self.channels, scratch),
@@ -133,17 +146,23 @@ impl<S: Multiplies> Pipeline<S> {
     fn assemble(&self, tables: &[Bytes], weights: Option<Arc<Weights<S, S::Appraisal>>>) -> Box<dyn Kernel> {
         let mut tables = tables.iter().map(|table| &table[..]);
         let filter = self.channelize().map(|op| Filter::new(self.simd, op, &mut tables));
-        let corrected = filter.as_ref().filter(|_| self.corrects).zip(tables.next());
-        let gains = corrected.map(|(filter, table)| Gains::new(table, filter));
-        Box::new(Built { pipeline: self.clone(), filter, gains, weights })
+        let table = tables.next().filter(|_| self.corrects);
+        let intake = self.layout.as_ref().map(|layout| Intake::new(self.simd, layout, self.lengths(), table));
+        let gains = filter.as_ref().zip(table).map(|(filter, table)| Gains::new(table, filter));
+        Box::new(Built { pipeline: self.clone(), filter, gains, intake, weights })
     }
 }
 
 impl<S: Multiplies> Recipe for Pipeline<S> {
     fn stages(&self) -> usize {
-        let stages =
-            [self.channelize.is_some(), self.corrects, self.beams.is_some(), self.detection.is_some()];
-        stages.into_iter().filter(|&covered| covered).count()
+        let stages = [
+            self.unpack.is_some(),
+            self.channelize.is_some(),
+            self.corrects,
+            self.beams.is_some(),
+            self.detection.is_some(),
+        ];
+        stages.into_iter().filter(|&covered| covered).count() + self.layout.as_ref().map_or(0, |it| it.stages)
     }
 
     fn seconds(&self) -> f64 {
@@ -162,7 +181,9 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
         let phases = [
             Scratch::measure(|scratch| self.filter_bank(scratch)),
             Scratch::measure(|scratch| self.small_array(scratch)),
-            Scratch::measure(|scratch| Voltages::staging(self.pols, self.channels, scratch)),
+            Scratch::measure(|scratch| {
+                Some(Intake::<S>::room(self.layout.as_ref()?, self.lengths(), scratch))
+            }),
             Scratch::measure(|scratch| self.beamformer(self.sweep(firings), scratch)),
         ];
         let shared = Scratch::measure(|scratch| Workspace::new(self, firings, &[], scratch));
@@ -177,12 +198,16 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     }
 
     fn reads_strips(&self) -> bool {
-        self.channelize.is_some() && self.channels >= MIN_CHANNELS_FOR_STRIPS
+        self.channelize.is_some() && self.unpack.is_none() && self.channels >= MIN_CHANNELS_FOR_STRIPS
     }
 
     fn resident_bytes(&self) -> usize {
         let filter = self.channelize().map_or(0, Filter::<S>::bytes);
-        let gains = if self.corrects { Gains::bytes(self.feeds(), self.channels) } else { 0 };
+        let gains = match (self.corrects, &self.layout) {
+            (false, _) => 0,
+            (true, None) => Gains::bytes(self.feeds(), self.channels),
+            (true, Some(_)) => Intake::<S>::gains_bytes(self.lengths()),
+        };
         self.geometry()
             .map_or(0, |geometry| geometry.bytes::<S>(self.channels))
             .saturating_add(filter + gains)
@@ -210,6 +235,7 @@ struct Built<S: Multiplies> {
     pipeline: Pipeline<S>,
     filter: Option<Filter<S>>,
     gains: Option<Gains>,
+    intake: Option<Intake<S>>,
     weights: Option<Arc<Weights<S, S::Appraisal>>>,
 }
 
@@ -222,7 +248,11 @@ struct Workspace<'a, S: Multiplies> {
 impl<'a, S: Multiplies> Workspace<'a, S> {
     fn new(pipeline: &Pipeline<S>, firings: u64, slots: &'a [usize], scratch: &mut Scratch<'a>) -> Self {
         let Pipeline { antennas, pols, channels, corrects, beams, detection, products, .. } = *pipeline;
-        let spectra = if corrects || beams.is_some() { pipeline.sweep(firings) } else { 0 };
+        let spectra = if (corrects && pipeline.channelize.is_some()) || beams.is_some() {
+            pipeline.sweep(firings)
+        } else {
+            0
+        };
         let panels = pipeline.geometry().map_or(0, |geometry| geometry.panels);
         Workspace {
             voltages: Voltages::new(antennas, pols, channels, spectra, slots, scratch),
@@ -258,6 +288,11 @@ impl<S: Multiplies> Built<S> {
         let cores = self.pipeline.cores(end - start, |seconds| worker.cores_for(seconds));
         let sharers = &mut Sharers { worker, cores, scratch: scratch.rest() };
         let (window, output) = (&batch.reads[0], &mut *batch.writes[0]);
+        let has_byte_axis =
+            self.pipeline.unpack.is_some() && window.name.region.0.len() > 1 + usize::from(pols > 1);
+        let by_feed = has_byte_axis.then(|| without_byte_axis(window));
+        let by_feed = by_feed.as_ref().map(|(name, parts)| Window::new(name.clone(), parts));
+        let window = by_feed.as_ref().unwrap_or(window);
         let all = self.pipeline.first_spectrum(start)..self.pipeline.first_spectrum(end);
 
         for spectra in self.sweeps(all.clone()) {
@@ -267,7 +302,14 @@ impl<S: Multiplies> Built<S> {
             let span = |rows: usize| done * rows * channels..(done + count) * rows * channels;
 
             match (&self.filter, &self.gains) {
-                (None, _) => voltages.read(simd, window, spectra, sharers)?,
+                (None, _) => {
+                    let intake = self.intake.as_ref().expect("what has no filter bank has an intake");
+                    if beams.is_none() {
+                        intake.write(window, spectra, &mut cast_slice_mut(output)[span(feeds)], sharers)?;
+                        continue;
+                    }
+                    intake.read(window, spectra, &mut voltages, sharers)?;
+                }
                 (Some(_), Some(gains)) => {
                     let mut records = voltages.by_run();
                     let bands = records.axis_chunks_iter_mut(COLUMNS, GROUP / QUAD * (channels + 1));

@@ -2,14 +2,16 @@
 
 use std::any::Any;
 
-use retune_graph::{Chain, Op, Recipe, Shape, Stage};
+use retune_graph::{Chain, Op, Recipe, Stage};
 
 use super::beams::Detection;
 use super::correlator::Correlator;
 use super::costs::KernelCosts;
+use super::intake::Layout;
 use super::multipliers::Multiplies;
 use super::pipeline::Pipeline;
 use super::tokenwise::{Light, Tokenwise};
+use super::unpacker::LoneUnpack;
 use crate::chain::baseline::Baseline;
 use crate::chain::beamform::Beamform;
 use crate::chain::channelize::Channelize;
@@ -18,6 +20,7 @@ use crate::chain::correlate::Correlate;
 use crate::chain::detect::{Detect, PartialPowers, Products, is_wide};
 use crate::chain::feeds::pols;
 use crate::chain::peak::Peak;
+use crate::chain::unpack::Unpack;
 
 pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Option<Box<dyn Recipe>> {
     let first = &chain.graph[*chain.stages.first()?];
@@ -27,6 +30,18 @@ pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Opti
         let op = Correlate { channels: read.axes[1].len, ..op };
         return Some(Box::new(Correlator { simd, costs, op }));
     }
+    if let Some(pipeline) = pipeline(simd, costs, chain) {
+        return Some(Box::new(pipeline));
+    }
+    if let Some(&op) = downcast::<Unpack>(op) {
+        let share = read.elements() as f64 / chain.graph[first.reads[0].stream].shape.elements() as f64;
+        return Some(Box::new(LoneUnpack {
+            simd,
+            op,
+            places: read.elements() / op.bytes,
+            seconds: share * op.seconds(),
+        }));
+    }
     let light = match (downcast::<Detect>(op), downcast::<Peak>(op)) {
         (Some(detect), _) if detect.products == Products::Power => {
             Light::Detect { integrate: detect.integrate }
@@ -34,22 +49,29 @@ pub fn recipe<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Opti
         (_, Some(peak)) => Light::Peak(*peak),
         _ if downcast::<Correct>(op).is_some() => Light::Correct,
         _ if downcast::<Baseline>(op).is_some() => Light::Baseline,
-        _ if is::<Channelize>(&first) || is::<Beamform>(&first) => {
-            return Some(Box::new(pipeline(simd, costs, chain, &read)?));
-        }
         _ => return super::burst::recipe(simd, costs, chain),
     };
     Some(Box::new(Tokenwise { simd, costs, stage: light, elements: read.elements() }))
 }
 
-fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain, read: &Shape) -> Option<Pipeline<S>> {
+fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Option<Pipeline<S>> {
     let written = |stage: &Stage| chain.graph[stage.writes[0].stream].shape.sliced(chain.slice);
-    let first = &chain.graph[chain.stages[0]];
-    let (antennas, pols, channels) = (read.axes[0].len, pols(read), written(first).axes.last()?.len);
     // A stage on a loop is sequential, so it gets a kernel to itself.
-    let fusable = chain.stages.iter().map(|&id| &chain.graph[id]).take_while(|stage| !stage.is_sequential());
-    let mut stages = chain.stages.iter().map(|&id| &chain.graph[id]).take(fusable.count().max(1)).peekable();
+    let all = chain.stages.iter().map(|&id| &chain.graph[id]);
+    let fusable = all.clone().take_while(|stage| !stage.is_sequential()).count().max(1);
+    let stages = Vec::from_iter(all.take(fusable));
 
+    let unpack = downcast::<Unpack>(&*stages[0].op)
+        .copied()
+        .filter(|op| op.is_along_time && stages.get(1).is_some_and(is::<Channelize>));
+    let channelizes = unpack.is_some() || is::<Channelize>(&stages[0]);
+    let layout = if channelizes { None } else { Some(Layout::of(chain.graph, &stages)?) };
+    let stages = &stages[layout.as_ref().map_or(unpack.iter().len(), |layout| layout.stages)..];
+    let first = stages.first().filter(|it| channelizes || is::<Correct>(it) || is::<Beamform>(it))?;
+    let read = chain.graph[first.reads[0].stream].shape.sliced(chain.slice);
+    let (antennas, pols, channels) = (read.axes[0].len, pols(&read), written(first).axes.last()?.len);
+
+    let mut stages = stages.iter().copied().peekable();
     let channelize = stages.next_if(is::<Channelize>).map(|stage| stage.op.clone());
     let corrects = stages.next_if(is::<Correct>).is_some();
     let beams = stages.next_if(is::<Beamform>).map(|stage| written(stage).axes[0].len);
@@ -62,13 +84,15 @@ fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain, read: &Sh
     let detection = detection.filter(|(detection, products)| {
         powers_fit(antennas, pols as u64 * detection.parts().max_len(), *products)
     });
-    (channelize.is_some() || beams.is_some()).then_some(Pipeline {
+    Some(Pipeline {
         simd,
         costs,
         antennas,
         pols,
         channels,
+        unpack,
         channelize,
+        layout,
         corrects,
         beams,
         detection: detection.map(|(detection, _)| detection),

@@ -3,10 +3,8 @@
 //!
 //! The beamformer takes the two polarisations of a tile of spectra for two tiles.
 
-use std::ops::Range;
-
 use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut};
-use retune_graph::{Name, Window, gather};
+use ndarray::ArrayViewMut3;
 
 use super::prefetch::Prefetch;
 use super::product::Column;
@@ -50,11 +48,6 @@ impl<'a> Voltages<'a> {
     ) -> Self {
         let records = spectra.div_ceil(RUN) * antennas.div_ceil(QUAD) * pols * (channels + 1);
         Voltages { antennas, pols, channels, slots, records: scratch.take(records) }
-    }
-
-    /// What each core needs to [`Voltages::read`]: one run of one quad, as `[spectrum][antenna][pol][channel]`.
-    pub fn staging<'s>(pols: usize, channels: usize, scratch: &mut Scratch<'s>) -> &'s mut [Complex<u8>] {
-        scratch.take(RUN * QUAD * pols * channels)
     }
 
     #[inline(always)]
@@ -147,46 +140,10 @@ impl<'a> Voltages<'a> {
         matrix(self.records, columns)
     }
 
-    /// Takes `spectra` from a stream of voltages.
-    pub fn read(
-        &mut self,
-        simd: impl Simd,
-        window: &Window,
-        spectra: Range<u64>,
-        sharers: &mut Sharers,
-    ) -> Result<(), Abandoned> {
-        let (pols, channels, quads, all) = (self.pols, self.channels, self.quads(), &window.name.region.0[0]);
-        let count = ((spectra.end - spectra.start) as usize).div_ceil(RUN) * quads;
-        let tiles = self.records.chunks_mut(pols * (channels + 1)).take(count).enumerate();
-        sharers.share(tiles, |tiles, scratch, poll| {
-            let staging = Self::staging(pols, channels, scratch);
-            for (index, records) in tiles {
-                poll.check()?;
-                let (first, antenna) =
-                    (spectra.start + (index / quads * RUN) as u64, all.start + index % quads * QUAD);
-                let mut name =
-                    Name { tokens: first..spectra.end.min(first + RUN as u64), ..window.name.clone() };
-                name.region.0[0] = antenna..all.end.min(antenna + QUAD);
-                gather(window.parts, &name, staging[..name.elements()].as_flattened_mut());
-                let feeds = name.region.0[0].len() * pols;
-                for (pol, records) in records.chunks_mut(channels + 1).enumerate() {
-                    simd.enter(
-                        #[inline(always)]
-                        || {
-                            for (stretch, records) in records[..channels].chunks_mut(STRETCH).enumerate() {
-                                for spectrum in 0..name.token_count() as usize {
-                                    // Rows past a ragged edge are other rows' voltages. They meet no weight.
-                                    let rows =
-                                        &staging[(spectrum * feeds + pol) * channels + stretch * STRETCH..];
-                                    pack(rows, pols * channels, records, spectrum);
-                                }
-                            }
-                        },
-                    );
-                }
-            }
-            Ok(())
-        })
+    /// The records as `[run][quad and pol][slot]`.
+    pub fn by_quad(&mut self) -> ArrayViewMut3<'_, Record> {
+        let shape = (self.records.len() / self.start(1, 0, 0), self.quads() * self.pols, self.channels + 1);
+        ArrayViewMut3::from_shape(shape, self.records).expect("whole runs")
     }
 
     /// Writes a filter bank's first spectra as `correct`'s own tokens, as many as fit.
@@ -228,22 +185,4 @@ impl<'a> Voltages<'a> {
 #[inline(always)]
 pub fn row(pols: usize, spectrum: usize, pol: usize) -> usize {
     (spectrum / TILE * pols + pol) * TILE + spectrum % TILE
-}
-
-/// Fills one word of both parts of each record, from a quad of rows that are `stride` apart.
-#[inline(always)]
-fn pack(rows: &[Complex<u8>], stride: usize, records: &mut [Record], spectrum: usize) {
-    let mut words = [[0u32; STRETCH]; 2];
-    for antenna in 0..QUAD {
-        for (channel, &voltage) in rows[antenna * stride..][..records.len().min(STRETCH)].iter().enumerate() {
-            let voltage = u32::from(u16::from_le_bytes(voltage));
-            words[0][channel] |= (voltage & 0xff) << (8 * antenna);
-            words[1][channel] |= (voltage >> 8) << (8 * antenna);
-        }
-    }
-    for (part, words) in words.iter().enumerate() {
-        for (record, word) in records.iter_mut().zip(words) {
-            record[part].0.as_flattened_mut()[spectrum] = word.cast_signed();
-        }
-    }
 }

@@ -112,8 +112,7 @@ impl Case {
             }
         }
 
-        let tokens =
-            stages.iter().rev().fold(firings.clone(), |firings, &id| graph[id].reads[0].items(&firings));
+        let tokens = items_read(&graph, &stages, &firings);
         // The input is wider and longer than the batch needs, as the parts of a window may be.
         let stream = graph[stages[0]].reads[0].stream;
         let name = Name {
@@ -160,27 +159,24 @@ impl Case {
     }
 
     fn window(&self) -> Name {
-        let Name { stream, ref tokens, .. } = self.input.name;
-        let reads = self.stages.iter().rev().map(|&id| &self.graph[id].reads[0]);
-        let first = reads.fold(self.firings.start, |firing, read| read.first_item(firing));
+        let stream = self.input.name.stream;
         let region = self.graph[stream].shape.region(&self.slice);
-        Name { stream, tokens: first..tokens.end - 1, region }
+        Name { stream, tokens: items_read(&self.graph, &self.stages, &self.firings), region }
     }
 
     pub fn plain(&self) -> Results {
         let (mut first, mut stream) =
             (self.window().tokens.start, Buffer::copy_of(&self.input.extract(&self.window()).bytes));
         let (mut tables, mut state) = (self.tables.iter(), Buffer::copy_of(&self.state));
-        for stage in self.stages.iter().map(|&id| &self.graph[id]) {
+        for (index, stage) in self.stages.iter().map(|&id| &self.graph[id]).enumerate() {
             let (read, written) = (self.shape(stage.reads[0].stream), self.shape(stage.writes[0].stream));
             let table = stage.tables.iter().map(|&id| {
                 (self.graph[id].shape.sliced(&self.slice), Buffer::copy_of(tables.next().unwrap()))
             });
             let table = Vec::from_iter(table);
             let port = &stage.reads[0];
-            let start =
-                if let Stride::Parts(parts) = port.stride { parts.complete(first) } else { first / port.pop };
-            let firings = start..port.firings_given(first + (stream.len() / read.bytes()) as u64);
+            let firings = first_firings(&self.graph, &self.stages[index..], &self.firings);
+            let start = firings.start * stage.writes[0].push;
             let pushed = stage.writes[0].push as usize * written.bytes();
             let mut output = Buffer::new(firings.clone().count() * pushed);
             for (index, output) in firings.zip(output.chunks_mut(pushed)) {
@@ -260,6 +256,20 @@ impl Case {
         self.scatter(low, depth - 1, parts, rng);
         self.scatter(high, depth - 1, parts, rng);
     }
+}
+
+/// The firings of the first of `stages` that these of the last need.
+fn first_firings(graph: &Graph, stages: &[StageId], firings: &Range<u64>) -> Range<u64> {
+    let [first, rest @ ..] = stages else { panic!("no stages") };
+    if rest.is_empty() {
+        return firings.clone();
+    }
+    let (items, push) = (items_read(graph, rest, firings), graph[*first].writes[0].push);
+    items.start / push..items.end.div_ceil(push)
+}
+
+fn items_read(graph: &Graph, stages: &[StageId], firings: &Range<u64>) -> Range<u64> {
+    graph[stages[0]].reads[0].items(&first_firings(graph, stages, firings))
 }
 
 fn misaligned(bytes: &[u8], rng: &mut ChaCha8Rng) -> Bytes {

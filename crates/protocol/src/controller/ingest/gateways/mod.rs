@@ -26,7 +26,8 @@ impl Ingest {
         link: Link,
         report: GatewayReport,
     ) -> Result<GatewayReply, RequestError> {
-        let [samples, flags] = report.inputs.map(|input| find_source(seen, input, &report.antennas));
+        let [samples, flags] =
+            report.inputs.map(|input| find_source(seen, input, &report.antennas.clone().into()));
         let (samples, flags) = (samples?, flags?);
         let run = seen.current(None)?;
         let progress = samples.zip(flags).map(|(samples, flags)| slice_progress(seen, run, [samples, flags]));

@@ -10,7 +10,7 @@ mod fir;
 mod samples;
 mod sinks;
 mod tracker;
-mod transpose;
+mod widener;
 
 use std::ops::Range;
 
@@ -20,15 +20,20 @@ use retune_packing::Strip;
 use super::prefetch::Prefetch;
 use super::scratch::{CACHE_LINE, Scratch};
 use super::simd::Simd;
+use super::transpose;
 use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
 use crate::chain::encoding::Encoding;
 use crate::chain::tracking::DelayModel;
+use crate::chain::unpack::Unpack;
 use fft::Fft;
 use fir::Fir;
 use samples::Group;
-pub use sinks::{Corrector, Gains, SpectraSink, SpectraWriter};
+pub use sinks::{Corrector, Gains, SpectraSink, SpectraWriter, transposed};
+pub use tracker::product;
 use tracker::{Tracker, Tracking};
+use widener::Widener;
+pub use widener::without_byte_axis;
 
 /// The feeds that a core takes at a time. They fill a cache line of a plain token, or two strips of a packed block.
 pub const GROUP: usize = 32;
@@ -40,7 +45,7 @@ const POINTS_TOGETHER: usize = 1024;
 const CACHED_BYTES: usize = 2 << 20;
 
 /// As many points as a vector has lanes.
-type Points<S> = Complex<<S as Simd>::Floats>;
+pub type Points<S> = Complex<<S as Simd>::Floats>;
 
 /// What the filter bank works out in advance from its stage and tables.
 pub struct Filter<S: Simd> {
@@ -96,6 +101,7 @@ pub struct FilterBank<'a, S: Simd> {
     pitch: usize,
     /// Where packed samples are unpacked, a page at a time.
     unpacked: &'a mut [u8],
+    widener: Option<Widener<'a, S>>,
     fir: Fir<'a, S>,
     /// The spectra that are transformed together, and room for as many while real samples are untangled.
     spectra: [&'a mut [Points<S>]; 2],
@@ -103,7 +109,13 @@ pub struct FilterBank<'a, S: Simd> {
 }
 
 impl<'a, S: Simd> FilterBank<'a, S> {
-    pub fn new(simd: S, op: &Channelize, feeds: usize, scratch: &mut Scratch<'a>) -> Self {
+    pub fn new(
+        simd: S,
+        unpack: Option<Unpack>,
+        op: &Channelize,
+        feeds: usize,
+        scratch: &mut Scratch<'a>,
+    ) -> Self {
         let Channelize { channels, taps, encoding, .. } = *op;
         let run_len = fft::run_len::<S>(channels);
         let shared = (taps - 1) * op.pop() + op.tracking.map_or(0, |geometry| 2 * geometry.max_delay);
@@ -124,6 +136,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             series: scratch.take(feeds.min(GROUP) * (pitch + shared * encoding.bytes())),
             pitch,
             unpacked: scratch.take(Strip::ROOM + transpose::OVERREACH),
+            widener: unpack.map(|op| Widener::new(simd, op, scratch)),
             fir: Fir::new(simd, op, scratch),
             spectra: [scratch.take(vectors), scratch.take(if encoding.is_real() { vectors } else { 0 })],
             tracker: Tracker::new(simd, op, scratch),
@@ -149,8 +162,13 @@ impl<'a, S: Simd> FilterBank<'a, S> {
         let shared = (self.taps - 1) * pop + offsets.iter().copied().fold(0, usize::max) - least;
         let start_of = |spectrum: u64| spectrum * pop as u64 + least as u64;
         let end_of = |spectrum: u64| start_of(spectrum.min(spectra.end)) + shared as u64;
-        let samples =
-            Group::new(window, feeds.clone(), bytes, &(start_of(spectra.start)..end_of(spectra.end)));
+        let stored_bytes = self.widener.as_ref().map_or(bytes, Widener::feed_bytes);
+        let samples = Group::new(
+            window,
+            feeds.clone(),
+            stored_bytes,
+            &self.stored(start_of(spectra.start)..end_of(spectra.end)),
+        );
         let first_of = |run: usize| spectra.start + (run * run_len) as u64;
         let new_in = |run: usize| {
             (if run == 0 { start_of(spectra.start) } else { end_of(first_of(run)) })
@@ -174,14 +192,17 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             let count = (of_run.end - of_run.start) as usize;
             let bursts = count.div_ceil(self.spectra_per_row) * filter.fft.bursts();
             prefetch.plan(bundle.len() * bursts, |prefetch| {
-                samples.prefetch(next_bundle, &new_in(next_run), prefetch);
+                samples.prefetch(next_bundle, &self.stored(new_in(next_run)), prefetch);
                 if next_run > 0 && bundles.len() > 1 {
                     prefetch
                         .all(&self.series[kept_by(next_bundle.start).start..kept_by(next_bundle.end).start]);
                 }
             });
             let new = &mut self.series[if run == 0 { 0 } else { shared * bytes }..];
-            samples.transpose(simd, bundle, &new_in(run), (new, pitch), self.unpacked);
+            match &mut self.widener {
+                Some(widener) => widener.fill(&samples, bundle, &new_in(run), (new, pitch)),
+                None => samples.transpose(simd, bundle, &new_in(run), (new, pitch), self.unpacked),
+            }
 
             for (member, start) in bundle.clone().zip((0..).step_by(pitch)) {
                 if run > 0 && bundles.len() > 1 {
@@ -203,6 +224,11 @@ impl<'a, S: Simd> FilterBank<'a, S> {
                 sink.end_run(feeds.start + member, within);
             }
         }
+    }
+
+    /// The tokens of the window that hold these of `channelize`'s.
+    fn stored(&self, tokens: Range<u64>) -> Range<u64> {
+        self.widener.as_ref().map(|widener| widener.tokens(&tokens)).unwrap_or(tokens)
     }
 
     /// Takes the `spectra` that have just been filtered the rest of the way.

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use retune_graph::{Packed, Region, Window, overlap};
 
-use super::transpose::transpose;
 use crate::chain::kernels::prefetch::Prefetch;
 use crate::chain::kernels::scratch::CACHE_LINE;
 use crate::chain::kernels::simd::Simd;
+use crate::chain::kernels::transpose::transpose;
 
 /// What one part holds of the group.
 struct Strip<'a> {
@@ -101,7 +101,25 @@ impl<'a> Group<'a> {
             let width = strip.members.len() * self.feed_bytes;
             match strip.stride < width + CACHE_LINE {
                 true => prefetch.all(&bytes[..(count - 1) * strip.stride + width]),
-                false => prefetch.strided(bytes.as_ptr(), width, strip.stride, count),
+                false => (0..width).step_by(2 * CACHE_LINE).for_each(|start| {
+                    prefetch.strided(
+                        bytes[start..].as_ptr(),
+                        (width - start).min(2 * CACHE_LINE),
+                        strip.stride,
+                        count,
+                    )
+                }),
+            }
+        }
+    }
+
+    /// Shows `look` each member of a bundle in each of `tokens`, with the bytes from its own on. None may be in strips.
+    pub fn visit(&self, bundle: &Range<usize>, tokens: &Range<u64>, mut look: impl FnMut(usize, u64, &[u8])) {
+        for strip in self.strips.iter().filter(|strip| bundle.contains(&strip.members.start)) {
+            for token in overlap(&strip.tokens, tokens).unwrap_or(0..0) {
+                for (index, member) in strip.members.clone().enumerate() {
+                    look(member, token, &strip.bytes_from(token)[index * self.feed_bytes..]);
+                }
             }
         }
     }

@@ -243,7 +243,7 @@ fn store<S: Simd>(simd: S, parts: &Complex<[S::Floats; RUN]>, records: &mut [Rec
 
 /// Transposes each square of as many vectors as one has lanes.
 #[inline(always)]
-fn transposed<S: Simd>(simd: S, mut x: [S::Floats; RUN]) -> [S::Floats; RUN] {
+pub fn transposed<S: Simd>(simd: S, mut x: [S::Floats; RUN]) -> [S::Floats; RUN] {
     #[inline(always)]
     fn step<S: Simd, const BIT: usize>(simd: S, x: &mut [S::Floats; RUN]) {
         for pair in 0..if 1 << BIT < S::LANES { RUN / 2 } else { 0 } {

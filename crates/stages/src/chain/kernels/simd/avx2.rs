@@ -60,6 +60,8 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
         splat_word(word: i32) -> __m256i = _mm256_set1_epi32;
         add_words(a: __m256i, b: __m256i) -> __m256i = _mm256_add_epi32;
         add_halves(a: __m256i, b: __m256i) -> __m256i = _mm256_add_epi16;
+        mul_halves(a: __m256i, b: __m256i) -> __m256i = _mm256_mullo_epi16;
+        shuffle_bytes(words: __m256i, indices: __m256i) -> __m256i = _mm256_shuffle_epi8;
         sub_words(a: __m256i, b: __m256i) -> __m256i = _mm256_sub_epi32;
         xor(a: __m256i, b: __m256i) -> __m256i = _mm256_xor_si256;
         and(a: __m256i, b: __m256i) -> __m256i = _mm256_and_si256;
@@ -92,6 +94,20 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     fn halves_of_bytes(self, words: __m256i) -> [__m256i; 2] {
         // SAFETY: as above.
         unsafe { [_mm256_srai_epi16::<8>(_mm256_slli_epi16::<8>(words)), _mm256_srai_epi16::<8>(words)] }
+    }
+
+    #[inline(always)]
+    fn quantize_in_order(self, vectors: [__m256; 4]) -> __m256i {
+        // SAFETY: as above.
+        unsafe {
+            _mm256_permutevar8x32_epi32(self.quantize(vectors), _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7))
+        }
+    }
+
+    #[inline(always)]
+    fn shift_halves_down(self, words: __m256i, bits: u32) -> __m256i {
+        // SAFETY: as above.
+        unsafe { _mm256_sra_epi16(words, _mm_cvtsi32_si128(bits.cast_signed())) }
     }
 
     #[inline(always)]

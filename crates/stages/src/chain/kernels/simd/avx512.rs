@@ -53,6 +53,8 @@ impl Simd for Avx512 {
         splat_word(word: i32) -> __m512i = _mm512_set1_epi32;
         add_words(a: __m512i, b: __m512i) -> __m512i = _mm512_add_epi32;
         add_halves(a: __m512i, b: __m512i) -> __m512i = _mm512_add_epi16;
+        mul_halves(a: __m512i, b: __m512i) -> __m512i = _mm512_mullo_epi16;
+        shuffle_bytes(words: __m512i, indices: __m512i) -> __m512i = _mm512_shuffle_epi8;
         sub_words(a: __m512i, b: __m512i) -> __m512i = _mm512_sub_epi32;
         xor(a: __m512i, b: __m512i) -> __m512i = _mm512_xor_si512;
         dot(sums: __m512i, v: __m512i, w: __m512i) -> __m512i = _mm512_dpbusd_epi32;
@@ -86,6 +88,21 @@ impl Simd for Avx512 {
     fn halves_of_bytes(self, words: __m512i) -> [__m512i; 2] {
         // SAFETY: as above.
         unsafe { [_mm512_srai_epi16::<8>(_mm512_slli_epi16::<8>(words)), _mm512_srai_epi16::<8>(words)] }
+    }
+
+    #[inline(always)]
+    fn quantize_in_order(self, vectors: [__m512; 4]) -> __m512i {
+        // SAFETY: as above.
+        unsafe {
+            let order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+            _mm512_permutexvar_epi32(order, self.quantize(vectors))
+        }
+    }
+
+    #[inline(always)]
+    fn shift_halves_down(self, words: __m512i, bits: u32) -> __m512i {
+        // SAFETY: as above.
+        unsafe { _mm512_sra_epi16(words, _mm_cvtsi32_si128(bits.cast_signed())) }
     }
 
     #[inline(always)]

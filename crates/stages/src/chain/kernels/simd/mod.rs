@@ -73,6 +73,8 @@ pub trait Simd: Copy + Send + Sync + 'static {
     fn limit(self, x: Self::Floats) -> Self::Floats;
     /// Rounds values that fit words to voltages, as `correct` does, in the order `[segment][vector][lane]`.
     fn quantize(self, vectors: [Self::Floats; 4]) -> Self::Words;
+    /// The same in the order `[vector][lane]`.
+    fn quantize_in_order(self, vectors: [Self::Floats; 4]) -> Self::Words;
 
     fn splat_word(self, word: i32) -> Self::Words;
     /// Wraps, as do all operations on words.
@@ -81,6 +83,11 @@ pub trait Simd: Copy + Send + Sync + 'static {
     fn halves_of_bytes(self, words: Self::Words) -> [Self::Words; 2];
     /// Adds the 16-bit halves of words apart.
     fn add_halves(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    fn mul_halves(self, a: Self::Words, b: Self::Words) -> Self::Words;
+    /// It keeps their signs.
+    fn shift_halves_down(self, words: Self::Words, bits: u32) -> Self::Words;
+    /// Within each segment, the bytes at `indices`, which are less than a segment's length.
+    fn shuffle_bytes(self, words: Self::Words, indices: Self::Words) -> Self::Words;
     fn sub_words(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn xor(self, a: Self::Words, b: Self::Words) -> Self::Words;
     fn and(self, a: Self::Words, b: Self::Words) -> Self::Words;

@@ -157,6 +157,27 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn quantize_in_order(self, vectors: [Floats; 4]) -> Words {
+        self.quantize(vectors)
+    }
+
+    #[inline(always)]
+    fn mul_halves(self, a: Words, b: Words) -> Words {
+        cast(cast::<_, i16x8>(a) * cast::<_, i16x8>(b))
+    }
+
+    #[inline(always)]
+    fn shift_halves_down(self, words: Words, bits: u32) -> Words {
+        cast(cast::<_, i16x8>(words) >> bits)
+    }
+
+    #[inline(always)]
+    fn shuffle_bytes(self, words: Words, indices: Words) -> Words {
+        let [bytes, indices]: [[u8; 4 * LANES]; 2] = cast([words, indices]);
+        cast(indices.map(|index| bytes[usize::from(index) % bytes.len()]))
+    }
+
+    #[inline(always)]
     fn byte_up(self, words: Words) -> Words {
         words << 8
     }

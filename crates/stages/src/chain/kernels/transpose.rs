@@ -2,12 +2,15 @@
 
 use bytemuck::{Zeroable, bytes_of};
 
-use crate::chain::kernels::prefetch::{draw_in, draw_in_later};
-use crate::chain::kernels::scratch::CACHE_LINE;
-use crate::chain::kernels::simd::{SEGMENT, Simd};
+use super::prefetch::{draw_in, draw_in_later};
+use super::scratch::CACHE_LINE;
+use super::simd::{Portable, SEGMENT, Simd};
 
 /// Tokens are read a segment at a time. The last few go one by one, unless this many bytes follow them.
 pub const OVERREACH: usize = SEGMENT;
+
+/// Of one feed in one token.
+pub const MAX_ELEMENT_BYTES: usize = 128;
 
 /// How far ahead of their use wide tokens are fetched.
 const STEPS_AHEAD: usize = 4;
@@ -21,10 +24,44 @@ pub fn transpose<S: Simd>(
 ) {
     match (bytes, feeds) {
         _ if from.1 == bytes => to.0[..tokens * bytes].copy_from_slice(&from.0[..tokens * bytes]),
+        (3 | 5..=8, _) => one_by_one::<8>([tokens, feeds, bytes], from, to),
+        (9..=32, _) => one_by_one::<32>([tokens, feeds, bytes], from, to),
+        (33.., _) => one_by_one::<MAX_ELEMENT_BYTES>([tokens, feeds, bytes], from, to),
+        _ if (SEGMENT..size_of::<S::Words>()).contains(&(tokens * bytes)) => {
+            transpose(Portable, [tokens, feeds, bytes], from, to)
+        }
         (1, _) => in_squares::<S, 16, 16>(simd, tokens, feeds, from, to),
         (2, ..=4) => in_squares::<S, 8, 4>(simd, tokens, feeds, from, to),
         (2, _) => in_squares::<S, 8, 8>(simd, tokens, feeds, from, to),
         _ => in_squares::<S, 4, 4>(simd, tokens, feeds, from, to),
+    }
+}
+
+/// Moves `N` bytes for each element, as long as later tokens will overwrite the excess.
+#[allow(unsafe_code)] // Two bounds checks for each move would take longer than the move.
+fn one_by_one<const N: usize>(
+    [tokens, feeds, bytes]: [usize; 3],
+    (from, stride): (&[u8], usize),
+    (to, pitch): (&mut [u8], usize),
+) {
+    assert!(bytes <= N.min(stride));
+    let loose = tokens.saturating_sub(N / bytes);
+    for feed in 0..feeds {
+        let (from, to) = (
+            &from[feed * bytes..][..(tokens - 1) * stride + bytes],
+            &mut to[feed * pitch..][..tokens * bytes],
+        );
+        for token in 0..loose {
+            // SAFETY: with those that follow it, this element is longer than `N`, and they all lie within both slices.
+            unsafe {
+                to.as_mut_ptr()
+                    .add(token * bytes)
+                    .copy_from_nonoverlapping(from.as_ptr().add(token * stride), N)
+            };
+        }
+        for token in loose..tokens {
+            to[token * bytes..][..bytes].copy_from_slice(&from[token * stride..][..bytes]);
+        }
     }
 }
 
