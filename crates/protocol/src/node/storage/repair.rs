@@ -36,7 +36,8 @@ pub(super) struct Repair {
     repair_tasks: BTreeMap<Key, RepairTask>,
     due: BTreeSet<(Time, Key)>,
     pub sender: CopySender,
-    backoff: Backoff,
+    /// The oldest frame that each node has refused. A full node keeps room for older ones, so those are still offered.
+    backoff: Backoff<u64>,
     repaired: ViewVersion,
     /// Since when `repaired` has waited only for blocks whose partners are on our own host.
     stranded_since: Option<Time>,
@@ -241,12 +242,14 @@ impl Repair {
 
     pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
         self.sender.answered(key);
-        self.backoff.begin(node, now + REFUSAL_TIMEOUT, ());
+        if let Some(oldest) = frame(key).into_iter().chain(self.backoff.reason(node).copied()).min() {
+            self.backoff.begin(node, now + REFUSAL_TIMEOUT, oldest);
+        }
     }
 
     /// Where to copy a block, given the candidates that lack it. `None` if it can wait for one that has refused.
     fn destination(&self, agent: &Agent, held: &Held, frame: u64, lacking: &[NodeId]) -> Option<NodeId> {
-        let is_willing = |node: &NodeId| !self.backoff.contains(*node);
+        let is_willing = |node: &NodeId| self.backoff.reason(*node).is_none_or(|&refused| frame < refused);
         let mut willing = lacking.iter().copied().filter(is_willing);
         let candidates = agent.resolved.holders_of(held.item.label.key);
         let apart = willing.clone().find(|&node| !is_too_near(agent, node, &candidates));
@@ -478,6 +481,18 @@ mod tests {
         node.set_state(1, State::Draining);
         let label = node.store(b"samples");
         assert!(!node.hear_of_copy(1, label));
+    }
+
+    #[test]
+    fn a_node_that_refuses_later_frames_is_still_offered_older_ones() {
+        let mut node = Holder0::new(&["a", "b"]);
+        node.store(b"samples");
+        for frame in [5, 9] {
+            node.repair.refused(Time::ZERO, NodeId(1), Key::Input { frame, source: 0 });
+        }
+        let held = &node.block_index.held[&KEY];
+        let destination = |frame| node.repair.destination(&node.agent, held, frame, &[NodeId(1)]);
+        assert_eq!([4, 5, 7].map(destination), [Some(NodeId(1)), None, None]);
     }
 
     #[test]
