@@ -24,28 +24,33 @@ After a restart it has neither the blocks nor any memory of having freed them. S
 
 ## Fix
 
-Input that the floor has passed leaves the node's index at once, as before. It leaves the disk only after a memo whose view has that floor (`node/memo.rs`).
-So a restarted node either refuses the old store, or still has all the input that it held above that store's floor. No format has changed.
+The memo now lies in the block store's journal, and every leaf of the journal repeats it (`store/journal.rs`). The node hands the store each new head before any other change (`node/memo.rs`).
+A free reaches the disk only in a leaf, or by being left out of a new journal's opening list. So whatever the disk refuses, and whichever leaves a power cut keeps, no free outlives the memo that covers it.
+A restarted node either refuses the old store, or still has all the input that it held above that store's floor.
 
-The kept input may take what blocks, snapshots and spills leave of the first half of the disk, and 1 GiB at most.
-Beyond that, or while the disk is in trouble, the memo is saved at once and the input is freed. So no accounting of room has to know of it.
+The journal's pages are written in advance, so a full file system takes the memo just as it takes the frees.
 
-A switch changes no output, so it needs no memo of its own. A table update and the end of an input are saved at once, as before.
-Snapshots are still freed at once: a store that went back to a freed one has no state to go on from.
+A switch changes no output, so it needs no sync of its own. A table update and the end of an input are synced at once, as before.
 
-A disk that refuses the memo still frees input, since a full file system could otherwise never empty. Such a node has the old gap until a save succeeds.
+The block store's format is now 2. Format 1 opens unchanged, and its file `memo` counts until the journal has a memo. The file is removed at the next start.
+A store whose whole journal is unreadable now loses its memo too, and is like an empty folder.
 
 ## Tests
 
-`test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back` in `tests/storage/test_rolled_back.py`, and the second test in `node/memo.rs`.
+- `test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back` in `tests/storage/test_rolled_back.py`, also with nodes that can make no file.
+- `no_free_outlives_the_memo_that_was_set_before_it` in `store/src/tests/faults.rs`, with failed syncs and torn groups on a full file system.
 
 ## Cost
 
-Input stays on a roomy disk up to 5 s longer. On a disk that is over half full, each rise of the floor that frees input costs two syncs. Neither was timed.
+Up to 50 bytes of each leaf of 4,096. A memo beside a write costs no sync, which a test counts. One alone costs one sync, where the file cost two.
 
 ## What was tried and failed
 
-Nothing else was built. Two designs were rejected on paper:
+The first fix, 75beb95e, kept the memo in its own file, and left freed input on the disk until that file had been saved.
+It cost two syncs for each rise of the floor on a disk over half full. It also left a gap: a disk that refused the file still had to free input, since a full file system could otherwise never empty.
 
-- A memo before every free costs two syncs several times a second on every node, and the next block waits for them.
+Three designs were rejected on paper:
+
+- A file that is overwritten in place needs no room, but still costs a sync before frees, and can fail while the store works.
+- A memo in only the first leaf of a group can be lost while a later leaf survives with its frees.
 - Keeping only the newest block proves nothing. A source takes a block beyond a gap for a stray, and fills the gap.

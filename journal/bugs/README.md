@@ -86,7 +86,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A44](A44-refusal-by-antenna-ends-at-a-restart.md) | A refusal by antenna ended when its gateway restarted alone | a0d99b41 | [test_a_refusal_by_antenna_outlives_a_restart](../../tests/gateway/test_shared_refusals.py) | A mended sender on a new port needs sound descriptors, or the saved refusals deleted |
 | [A45](A45-overdue-packets-of-a-wrong-clock.md) | Overdue packets of a wrong clock were believed in holes, after reordering, and after a pause | with its test | [no_seed_breaks_an_invariant_on_delayed_paths](../../crates/gateway/tests/main/adversary.rs) | Stragglers over `--wait` late are placed 0.4 s later |
 | [A46](A46-lagging-clock-heard-alone.md) | A clock that was behind was believed whenever it was heard alone | with its test | [a_clock_that_is_known_to_be_behind_is_not_believed_while_the_others_are_silent_or_held](../../crates/gateway/tests/main/staged.rs) | A path that is always over `--wait` slow stays in doubt while the others are silent |
-| [A47](A47-freed-input-and-a-store-gone-back.md) | Freed input got a second content if the control store went back by under 5 s | with its test | [test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back](../../tests/storage/test_rolled_back.py) | Input stays up to 5 s longer on a roomy disk. On one that is half full, two syncs for each rise of the floor |
+| [A47](A47-freed-input-and-a-store-gone-back.md) | Freed input got a second content if the control store went back by under 5 s | with its test | [test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back](../../tests/storage/test_rolled_back.py) | Up to 50 bytes of each leaf of the journal |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |

@@ -5,6 +5,7 @@ import signal
 from pathlib import Path
 
 import numpy as np
+import pytest
 import retune
 from durability_kit import blocks, kill, restart, start
 from testbed import Call, Reader, eventually, noise, require
@@ -43,7 +44,8 @@ def test_a_store_that_has_gone_back_by_a_moment_is_refused(bed):
     assert eventually(lambda: all("rolled back" in log.read_text() for log in logs), 20)
 
 
-def test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back(bed):
+@pytest.mark.parametrize("can_make_files", [True, False])
+def test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back(bed, can_make_files):
     """Only the marks move after the backup. A node whose periodic save falls in that moment hides the bug."""
     cluster = start(bed, 2)
     store, backup = bed._data / "controller", bed.folder / "backup"
@@ -62,6 +64,10 @@ def test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back(bed)
     require(eventually(lambda: is_stopped(bed.processes["controller"].pid), 20), "the controller to stop")
     shutil.copytree(store, backup)
     bed.signal(["controller"], signal.SIGCONT)
+    # As on a full file system, a node whose folder has moved can write within its open file but can make no other.
+    moves = [] if can_make_files else [(bed._data / name, bed._data / f"{name}-moved") for name in bed.names]
+    for folder, moved in moves:
+        folder.rename(moved)
     feed_until_freed()
     # Frees reach the disk with the next block.
     source.send(noise(FRAME, LANES))
@@ -70,6 +76,8 @@ def test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back(bed)
     source = None
 
     kill(bed, "controller", *bed.names)
+    for folder, moved in moves:
+        moved.rename(folder)
     shutil.rmtree(store)
     shutil.copytree(backup, store)
     restart(bed, "controller", *bed.names)

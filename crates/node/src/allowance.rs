@@ -5,12 +5,12 @@
 
 use std::path::Path;
 
-use retune_store::{Lock, Memo};
+use retune_store::{Lock, SmallFile};
 
 /// The larger of `bytes` and the most that this function has returned for the folder before.
 pub fn lasting_disk_allowance(dir: &Path, bytes: u64) -> u64 {
     // A file that cannot be read now may be read at the next start, so it is not written over. A spare takes its place.
-    let [first, spare] = ["allowance", "allowance-spare"].map(|name| Memo::named(dir, name));
+    let [first, spare] = ["allowance", "allowance-spare"].map(|name| SmallFile::named(dir, name));
     let [in_first, in_spare] = [&first, &spare].map(|memo| if dir.is_dir() { memo.load() } else { Ok(None) });
     let memo = if in_first.is_ok() { first } else { spare };
     let sizes = [in_first, in_spare].into_iter().filter_map(|saved| saved.ok()??.try_into().ok());

@@ -24,6 +24,8 @@ use crate::{Error, Settings, meters, reader};
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// The heap is trimmed when clients have given back one of so many parts of the memory.
 const TRIMMED_MEMORY_PARTS: usize = 16;
+/// Where the memo lies beside a store of format 1. It counts until the store has a memo of its own.
+const MEMO_FILE: &str = "memo";
 
 /// Runs a node for ever. Give it a runtime with one thread, and make a panic end the process.
 ///
@@ -32,9 +34,8 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     crate::check_allowance(settings.cores, settings.memory_bytes, settings.disk_bytes)?;
     retune_exec::compile_in_turns_beyond(settings.compiling_bytes());
     let security = Security::new(&settings.cluster)?;
-    let memo_file = retune_store::Memo::in_folder(&settings.dir);
-    let (mut store, labels, memo) = recover(&settings, &memo_file)
-        .map_err(|reason| Error::Store { dir: settings.dir.clone(), reason })?;
+    let (mut store, labels, memo) =
+        recover(&settings).map_err(|reason| Error::Store { dir: settings.dir.clone(), reason })?;
     let labels = labels.ok_or_else(|| Error::OtherVersion { dir: settings.dir.clone() })?;
     let memo = match memo.as_deref().map(postcard::take_from_bytes::<Memo>) {
         None => None,
@@ -67,7 +68,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         disk_events,
         workers: Workers::start(settings.cores, &store.reader(), &answers),
         reads: reader::start(store.reader(), answers),
-        writer: Writer::start(store, memo_file, outcomes),
+        writer: Writer::start(store, outcomes),
         settings,
         run: None,
         snapshot_bytes: None,
@@ -108,10 +109,7 @@ fn attach_witness(store: &mut Store, settings: &Settings, boot: u64) -> Option<u
 type Recovered = Vec<(Label, usize)>;
 
 /// The labels are `None` if any cannot be read. The store has checked them, so another version must have written it.
-fn recover(
-    settings: &Settings,
-    memo: &retune_store::Memo,
-) -> retune_store::Result<(Store, Option<Recovered>, Option<Vec<u8>>)> {
+fn recover(settings: &Settings) -> retune_store::Result<(Store, Option<Recovered>, Option<Vec<u8>>)> {
     let (store, found) = open_store(settings)?;
     if let Some(path) = &found.set_aside {
         let path = path.display();
@@ -125,14 +123,24 @@ fn recover(
     }
     let labels =
         found.labels.iter().map(|(label, len)| Some((Label::decode(label)?, *len as usize))).collect();
-    let memo = match memo.load() {
-        Err(retune_store::Error::Corrupt) => {
-            tracing::warn!("the memo is damaged, so this node will believe any controller");
-            None
+    let memo = match found.memo {
+        Some(memo) => {
+            let _ = std::fs::remove_file(settings.dir.join(MEMO_FILE));
+            Some(memo)
         }
-        other => other?,
+        None => load_memo_file(settings)?,
     };
     Ok((store, labels, memo))
+}
+
+fn load_memo_file(settings: &Settings) -> retune_store::Result<Option<Vec<u8>>> {
+    match retune_store::SmallFile::named(&settings.dir, MEMO_FILE).load() {
+        Err(retune_store::Error::Corrupt) => {
+            tracing::warn!("the memo is damaged, so this node will believe any controller");
+            Ok(None)
+        }
+        other => other,
+    }
 }
 
 /// Returns the blocks that cannot be read. The folder may have been put back from a backup, so no block counts as a
@@ -230,7 +238,8 @@ impl Shell {
                 self.writer.send(Change::Write(label, bytes));
             }
             Effect::Free(label) => self.writer.send(Change::Free(label)),
-            Effect::Remember(memo) => self.writer.send(Change::Remember(memo)),
+            Effect::Remember(memo) => self.writer.remember(memo),
+            Effect::SyncMemo => self.writer.send(Change::SyncMemo),
             Effect::ProbeDisk { bytes } => self.writer.send(Change::Probe(bytes)),
             Effect::Read(label) => self.reads.send(label).expect("the reader outlives the shell"),
             Effect::Prepare { run, shards, tables } => {

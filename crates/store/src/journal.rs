@@ -10,6 +10,7 @@
 //! ```
 //!
 //! Every leaf is written twice, because a flipped bit would otherwise cost all the records that it lists.
+//! Every leaf also repeats the memo, because a power cut can leave any of a group's leaves without the others.
 
 use retune_buffer::{Buffer, PAGE};
 use serde::de::DeserializeOwned;
@@ -20,14 +21,14 @@ use crate::payload::Place;
 use crate::retry::Retry;
 use crate::seal::{OVERHEAD, seal, unseal};
 use crate::space::{Extent, pages, window};
-use crate::{Error, Label, Result};
+use crate::{Error, Label, MAX_MEMO, Result};
 
 /// The pages that one more leaf in each journal takes.
 pub const PAGES_PER_LEAF: u64 = 4;
 /// Where the journals of every store begin.
 pub const FIRST_EXTENT: Extent = 0..16 * PAGES_PER_LEAF;
-/// What is left of a page for entries, after the envelope and the other fields of a [`Leaf`].
-const ROOM: usize = PAGE - OVERHEAD - 40;
+/// What is left of a page for entries, after the envelope, the other fields of a [`Leaf`] and the memo.
+const ROOM: usize = PAGE - OVERHEAD - 40 - (MAX_MEMO + 2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {
@@ -44,6 +45,7 @@ pub struct Head {
 pub enum Entry {
     Written(Label, Place),
     Freed(Label),
+    Memo(Vec<u8>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,8 +104,11 @@ impl Head {
     }
 
     /// One group of leaves, the first of which has the index `group`.
-    pub fn seal_group(&self, group: u64, leaves: Vec<Vec<Entry>>) -> Vec<Sealed> {
-        let seal = |(index, entries)| self.seal_at(index, &Leaf { nonce: self.nonce, index, group, entries });
+    pub fn seal_group(&self, group: u64, leaves: Vec<Vec<Entry>>, memo: Option<&[u8]>) -> Vec<Sealed> {
+        let seal = |(index, mut entries): (u64, Vec<Entry>)| {
+            entries.extend(memo.map(|memo| Entry::Memo(memo.to_vec())));
+            self.seal_at(index, &Leaf { nonce: self.nonce, index, group, entries })
+        };
         (group..).zip(leaves).map(|leaf| seal(leaf).expect("entries were dealt to fit")).collect()
     }
 

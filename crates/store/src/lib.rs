@@ -10,6 +10,7 @@
 //! 3. After a failure or a restart the journal's tail is in doubt, so a new journal is begun.
 //! 4. An I/O error says nothing about the bytes. Opening retries, and then fails without changing the file.
 //!    A wrong checksum counts as such an error too, unless the disk can be shown to read well at that moment.
+//! 5. No write or free reaches the disk without the [memo](Store::set_memo) that was set before it, or a later one.
 //!
 //! They hold for a file that only the store has written. [`Reader::unreadable`] is for one that may be a copy.
 //!
@@ -29,11 +30,11 @@ mod disk;
 mod huge_pages;
 mod journal;
 mod lock;
-mod memo;
 mod payload;
 mod recover;
 mod retry;
 mod seal;
+mod small_file;
 mod space;
 mod store;
 #[cfg(test)]
@@ -46,12 +47,13 @@ use std::path::PathBuf;
 use bytes::Bytes;
 
 pub use lock::Lock;
-pub use memo::Memo;
 pub use recover::Found;
+pub use small_file::SmallFile;
 pub use store::{Reader, Store};
 pub use witness::Witness;
 
 pub const MAX_LABEL: usize = 128;
+pub const MAX_MEMO: usize = 48;
 
 /// The most disk that a small record with a label of up to 64 bytes takes in the journal, beside its own pages.
 /// Its entry lies in four copies, and the journal grows to as much as six times what it needs.

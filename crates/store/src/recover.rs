@@ -17,6 +17,8 @@ use crate::{Error, Label, Result};
 pub struct Found {
     /// Every record that is synced, with the length of its payload. Some may have been freed before.
     pub labels: Vec<(Label, u64)>,
+    /// The last memo that reached the disk.
+    pub memo: Option<Vec<u8>>,
     /// The file shows harm that no power cut explains, so synced records may be missing.
     pub damaged: bool,
     /// Where the old file was moved to, if none of its journal could be read. The store has then begun a new one.
@@ -27,6 +29,7 @@ pub struct Recovered {
     /// `None` for a new store, and for one of which nothing can be read.
     pub head: Option<Head>,
     pub places: BTreeMap<Label, Place>,
+    pub memo: Option<Vec<u8>>,
     /// How far the journal is whole. It means nothing if the store is damaged.
     pub end: JournalEnd,
     pub damaged: bool,
@@ -44,6 +47,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
         return Ok(Recovered {
             head: None,
             places: BTreeMap::new(),
+            memo: None,
             end: JournalEnd::default(),
             damaged: end > FIRST_EXTENT.end,
         });
@@ -56,7 +60,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     let mut is_intact = |place: &Place| -> Result<bool> {
         Ok(inside(&place.extents) && retry.read_if_intact(|| place.read(disk))?.is_some())
     };
-    let mut places = BTreeMap::new();
+    let (mut places, mut memo) = (BTreeMap::new(), None);
     let mut whole_leaves =
         1 + (1..).zip(&leaves).take_while(|(index, leaf)| leaf.index == *index).count() as u64;
     for leaf in leaves {
@@ -73,6 +77,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
                 }
                 Entry::Written(label, place) => _ = places.insert(label, place),
                 Entry::Freed(label) => _ = places.remove(&label),
+                Entry::Memo(newer) => memo = Some(newer),
             }
         }
     }
@@ -89,7 +94,7 @@ pub fn recover(disk: &dyn Disk) -> Result<Recovered> {
     }
     drop_overlaps(&head, &mut places);
     let end = JournalEnd { nonce: head.nonce, leaves: whole_leaves };
-    Ok(Recovered { damaged: lost_leaves || places.len() < listed, end, head: Some(head), places })
+    Ok(Recovered { damaged: lost_leaves || places.len() < listed, end, head: Some(head), places, memo })
 }
 
 /// A file that has outgrown its first extent once had a head, so finding none is retried like a wrong checksum.

@@ -2,7 +2,8 @@
 
 use crate::{Error, Result, checksum};
 
-const VERSION: u16 = 1;
+/// Format 1 differs only in that its journal has no memo.
+const VERSION: u16 = 2;
 pub const OVERHEAD: usize = 10;
 
 pub fn seal(body: &[u8]) -> Vec<u8> {
@@ -20,7 +21,7 @@ pub fn unseal(bytes: &[u8]) -> Result<&[u8]> {
         return Err(Error::Corrupt);
     }
     match u16::from_le_bytes([v0, v1]) {
-        VERSION => Ok(&bytes[OVERHEAD..][..len]),
+        1..=VERSION => Ok(&bytes[OVERHEAD..][..len]),
         found => Err(Error::Version { found, known: VERSION }),
     }
 }

@@ -16,7 +16,7 @@ use crate::payload::{Paged, Place, pages_for};
 use crate::recover::{Found, Recovered, recover};
 use crate::space::{Extent, Space, pages};
 use crate::witness::{JournalEnd, Witness};
-use crate::{Error, Label, MAX_LABEL, Record, Result};
+use crate::{Error, Label, MAX_LABEL, MAX_MEMO, Record, Result};
 
 /// The journal has a leaf for this many pages in use, so that a busy store seldom has to begin a new one.
 const PAGES_IN_USE_PER_LEAF: u64 = 512;
@@ -47,7 +47,9 @@ pub struct Store {
     witness: Option<Witness>,
     /// Records that were freed since the last sync, and their pages, which the journal on disk still claims.
     freed: Vec<(Label, Vec<Extent>)>,
-    /// Whether a later leaf shows that the last records were synced. Until then they could pass for torn ones.
+    memo: Option<Vec<u8>>,
+    /// Whether the memo is synced, and a later leaf shows that the last records were. Until then they could pass for
+    /// torn ones.
     is_proven: bool,
     shunned: VecDeque<Extent>,
     live_pages: u64,
@@ -99,7 +101,7 @@ impl Store {
     }
 
     pub(crate) fn on(disk: Arc<dyn Disk>, allowance: u64) -> Result<(Store, Found)> {
-        let Recovered { head, places, end, damaged } = recover(&*disk)?;
+        let Recovered { head, places, memo, end, damaged } = recover(&*disk)?;
         let head = head.unwrap_or(Head { generation: 0, nonce: 0, first_group: 1, extents: Vec::new() });
         let live: Vec<_> = places.values().flat_map(|place| place.extents.clone()).collect();
         let labels = places.iter().map(|(label, place)| (label.clone(), place.len)).collect();
@@ -117,12 +119,13 @@ impl Store {
             synced_end: (!damaged).then_some(end),
             witness: None,
             freed: Vec::new(),
+            memo: memo.clone(),
             shunned: VecDeque::new(),
             high_water: 0,
             reserved: 0,
             _lock: None,
         };
-        Ok((store, Found { labels, damaged, set_aside: None }))
+        Ok((store, Found { labels, memo, damaged, set_aside: None }))
     }
 
     /// Has every sync noted in `witness` from now on. Call it before the first write.
@@ -168,8 +171,15 @@ impl Store {
         result
     }
 
-    /// Notes in the journal that the last group was synced, as the next write would. From then on its records are
-    /// kept at a restart, even if they cannot be read.
+    /// Replaces the memo, which is up to [`MAX_MEMO`] bytes of the caller's. It reaches the disk with the next write or
+    /// proof, and takes no room and no sync of its own.
+    pub fn set_memo(&mut self, memo: Vec<u8>) {
+        assert!(memo.len() <= MAX_MEMO, "the memo is too long");
+        (self.memo, self.is_proven) = (Some(memo), false);
+    }
+
+    /// Syncs the memo and notes in the journal that the last group was synced, as the next write would. From then on
+    /// its records are kept at a restart, even if they cannot be read.
     pub fn prove(&mut self) -> Result<()> {
         if self.is_proven { Ok(()) } else { self.write(&[]) }
     }
@@ -321,7 +331,7 @@ impl Store {
             self.begin_journal(leaves.len() as u64)?;
         }
         let first = self.next_leaf.take().expect("a journal was begun");
-        let leaves = self.head.seal_group(first, leaves);
+        let leaves = self.head.seal_group(first, leaves, self.memo.as_deref());
         let payloads: Vec<_> = group.iter().map(|record| Paged::of(&record.payload)).collect();
 
         let mut writes = Writes::default();
@@ -337,7 +347,11 @@ impl Store {
     fn begin_journal(&mut self, spare: u64) -> Result<()> {
         let in_doubt = self.next_leaf.take().is_none();
         let places = self.reader.places().clone();
-        let leaves = deal(places.into_iter().map(|(label, place)| Entry::Written(label, place)));
+        let mut leaves = deal(places.into_iter().map(|(label, place)| Entry::Written(label, place)));
+        // An empty list frees records too, so the memo needs a leaf.
+        if leaves.is_empty() && self.memo.is_some() {
+            leaves.push(Vec::new());
+        }
         let first_group = 1 + leaves.len() as u64;
         // While the old journal names torn records, no other page may change, or one might come to look whole.
         if !in_doubt || first_group + spare > self.head.capacity() {
@@ -346,7 +360,7 @@ impl Store {
 
         let (generation, extents) = (self.head.generation + 1, self.head.extents.clone());
         let head = Head { generation, nonce: rand::random(), first_group, extents };
-        let mut sealed = head.seal_group(1, leaves);
+        let mut sealed = head.seal_group(1, leaves, self.memo.as_deref());
         sealed.push(head.seal_head()?);
         let mut writes = Writes::default();
         sealed.iter().for_each(|leaf| leaf.add_to(&mut writes));

@@ -37,7 +37,10 @@ pub enum Effect {
     /// Answer with [`Event::Read`].
     Read(Label),
     Free(Label),
+    /// No later write or free may reach the disk without this memo or a newer one. It needs no sync of its own.
     Remember(Memo),
+    /// Sync the last memo, unless a write has done so.
+    SyncMemo,
     /// Write so many bytes where no block lies, sync them and read them back. Answer with [`Event::DiskProbed`].
     ProbeDisk {
         bytes: usize,

@@ -248,7 +248,7 @@ impl ModelNode {
             Effect::Write(label, _) => self.writes.push_back(label),
             Effect::Read(label) => self.reads.push_back((label, label.len as f64 * READING)),
             Effect::ProbeDisk { .. } => self.node.handle(now, Event::DiskProbed(Ok(()))),
-            Effect::Free(_) | Effect::Remember(_) => {}
+            Effect::Free(_) | Effect::Remember(_) | Effect::SyncMemo => {}
             Effect::Prepare { tables, .. } => {
                 let new = tables.chunks.iter().filter(|(hash, _)| !self.built.chunks.contains_key(*hash));
                 let bytes: usize = new.flat_map(|(_, chunks)| chunks).map(|chunk| chunk.len).sum();

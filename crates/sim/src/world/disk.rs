@@ -94,6 +94,11 @@ impl Disk {
             .any(|change| matches!(*change, Change::Free(it) if it == label))
     }
 
+    /// The memo waits for the next sync, and starts none.
+    pub fn remember(&mut self, memo: Memo) {
+        self.waiting.push(Change::Remember(memo));
+    }
+
     fn store(&mut self, label: Label, bytes: Bytes) {
         self.image.rotten.remove(&label);
         self.image.blocks.insert(label, bytes);
@@ -106,7 +111,7 @@ impl World {
         self.start_sync(node);
     }
 
-    fn start_sync(&mut self, node: usize) {
+    pub fn start_sync(&mut self, node: usize) {
         let disk = &mut self.disks[node];
         if disk.syncing.is_empty() && !disk.waiting.is_empty() {
             disk.syncing = std::mem::take(&mut disk.waiting);

@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use super::frail_disk::{BadReads, FrailDisk};
 use super::record;
 use crate::disk::Disk;
-use crate::{Error, Found, Label, Record, Store};
+use crate::{Error, Found, Label, MAX_LABEL, MAX_MEMO, Record, Store};
 
 struct History {
     random: StdRng,
@@ -170,6 +170,30 @@ proptest! {
         }
     }
 
+    /// The memo counts the rounds that have been freed. The frees of a round take several leaves.
+    #[test]
+    fn no_free_outlives_the_memo_that_was_set_before_it(seed: u64) {
+        const ROUNDS: u8 = 3;
+        let (mut random, (mut store, disk)) = (StdRng::seed_from_u64(seed), on_frail_disk(1 << 30));
+        let labels = |round: u8| (0..100).map(move |index| [round, index].repeat(MAX_LABEL / 2));
+        let records = (0..ROUNDS).flat_map(labels).map(|label| Record { label, ..record(0, 0, 0) });
+        store.write(&Vec::from_iter(records)).unwrap();
+        disk.state().full_from = Some(disk.pages().unwrap());
+        let mut synced = 0;
+        for round in 0..random.random_range(1..=ROUNDS) {
+            store.set_memo(vec![round + 1]);
+            labels(round).for_each(|label| store.free(&label));
+            disk.state().calls_left = Some(random.random_range(0..10));
+            synced = if store.prove().is_ok() { round + 1 } else { synced };
+            disk.state().lose_unsynced(&mut random);
+        }
+        disk.state().cut_power(&mut random);
+        let (store, found) = Store::on(disk, 1 << 30).unwrap();
+        let freed = found.memo.map_or(0, |memo| memo[0]);
+        prop_assert!(freed >= synced);
+        prop_assert!((freed..ROUNDS).flat_map(labels).all(|label| store.read(&label).is_ok()));
+    }
+
     #[test]
     fn one_flipped_bit_costs_at_most_one_record(seed: u64, in_journal: bool) {
         let mut history = History::new(seed);
@@ -224,6 +248,21 @@ fn a_group_takes_one_sync_and_opening_reads_only_the_last() {
     assert_eq!(disk.state().syncs - before, 7);
     assert_eq!(Store::on(disk.clone(), 1 << 30).unwrap().1.labels.len(), 32);
     assert!(disk.state().bytes_read < 5 << 20);
+}
+
+#[test]
+fn a_memo_takes_no_sync_beside_a_group_and_no_room_on_a_full_file_system() {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    store.write(&[record(0, 5000, 0)]).unwrap();
+    let before = disk.state().syncs;
+    store.set_memo(b"old".into());
+    store.write(&[record(1, 5000, 0)]).unwrap();
+    assert_eq!(disk.state().syncs - before, 1);
+
+    disk.state().full_from = Some(disk.pages().unwrap());
+    store.set_memo(vec![7; MAX_MEMO]);
+    store.prove().unwrap();
+    assert_eq!(Store::on(disk, 1 << 30).unwrap().1.memo, Some(vec![7; MAX_MEMO]));
 }
 
 /// Opens a store of three groups once for each read that opening makes, with a spell that begins at that read.

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::record;
-use crate::{Error, Memo, Store, checksum};
+use crate::{Error, SmallFile, Store, checksum};
 
 #[test]
 fn the_checksum_is_crc32c() {
@@ -84,9 +84,9 @@ fn a_read_that_races_with_recycling_is_right_or_missing() {
 }
 
 #[test]
-fn a_memo_survives_any_one_flipped_bit_and_never_lies() {
+fn a_small_file_survives_any_one_flipped_bit_and_never_lies() {
     let dir = tempfile::tempdir().unwrap();
-    let (memo, path) = (Memo::in_folder(dir.path()), dir.path().join("memo"));
+    let (memo, path) = (SmallFile::named(dir.path(), "memo"), dir.path().join("memo"));
     assert_eq!(memo.load().unwrap(), None);
     memo.save(b"old").unwrap();
     memo.save(b"newer").unwrap();

@@ -429,10 +429,6 @@ impl Compute {
         self.spill.out.pop_front()
     }
 
-    pub fn spilled_disk_bytes(&self) -> u64 {
-        self.spill.disk_bytes()
-    }
-
     /// The next thing for the workers to do.
     pub fn poll_work(&mut self) -> Option<Effect> {
         self.work.out.pop_front()

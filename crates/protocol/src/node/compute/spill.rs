@@ -94,10 +94,6 @@ impl Spill {
         self.writing_bytes + self.reading_bytes + self.values.len() * self.footprint.index_bytes as usize
     }
 
-    pub fn disk_bytes(&self) -> u64 {
-        self.disk_bytes
-    }
-
     pub fn writing_bytes(&self) -> usize {
         self.writing_bytes
     }

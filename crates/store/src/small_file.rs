@@ -13,19 +13,14 @@ use crate::{Error, Result};
 ///
 /// It holds them twice, so that one flipped bit loses nothing.
 #[derive(Clone, Debug)]
-pub struct Memo {
+pub struct SmallFile {
     dir: PathBuf,
     name: &'static str,
 }
 
-impl Memo {
-    /// The file `memo`.
-    pub fn in_folder(dir: &Path) -> Memo {
-        Memo::named(dir, "memo")
-    }
-
-    pub fn named(dir: &Path, name: &'static str) -> Memo {
-        Memo { dir: dir.into(), name }
+impl SmallFile {
+    pub fn named(dir: &Path, name: &'static str) -> SmallFile {
+        SmallFile { dir: dir.into(), name }
     }
 
     /// `None` if nothing was ever saved.
