@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. The reply itself is right and committed. The client's own view stays behind it until its next heartbeat.
+Fixed. The reply itself was right and committed.
 
 ## How it showed
 
@@ -10,13 +10,17 @@ Open. The reply itself is right and committed. The client's own view stays behin
 
 ## Cause
 
-A controller steps down and leads again at once, and so forgets its callers while their links stay open. An operator repeats its requests before its next heartbeat.
-`Callers::pay` sends the view before each reply, but `tell` does nothing for a link on which no heartbeat has come.
+The operator got a view and the loss of its connection in one batch. The view made it queue its requests, and the shell then dialled a new connection for them.
+So they came ahead of any heartbeat. The leader sends no view on such a link. Worse, their lease counts from a heartbeat, so they had none.
+
+## Fix
+
+A process that loses its controller drops what it has queued for it (`Agent::lost`). Every connection then begins with a heartbeat, and the requests are repeated after that.
 
 ## Tests
 
-`long_firings_keep_every_promise` in `crates/sim/tests/main/long.rs`. Its mark excuses only that seed, with that message. The case should be staged by design.
+`a_request_that_was_queued_for_a_lost_connection_follows_the_heartbeat_of_the_next` in `agent/controller.rs`. `long_firings_keep_every_promise` has lost its mark.
 
 ## What was tried and failed
 
-No fix was tried. Such a reply could wait for the caller's first heartbeat.
+We first guessed that a controller which steps down and leads again keeps its links open. The trace showed that it closes them.

@@ -21,7 +21,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | Nothing. A larger reserve would make input crawl on small disks |
 | [C67](C67-many-restarts-on-the-smallest-disks.md) | On the smallest disks, sources that restart often can still stop input |  | [the_smallest_disks_still_do_when_sources_restart](../../crates/sim/tests/main/room.rs) | Nothing |
-| [C68](C68-reader-refused-beyond-an-empty-output.md) | A reader cannot resume, because its output counts as empty |  | [the_promises_hold_through_all_of_that_at_once_under_drawn_faults](../../crates/sim/tests/main/names.rs) | Not traced |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
@@ -31,7 +30,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F20](F20-earliest-update-of-a-new-leader.md) | The position that a new leader names for an update may not do |  | [test_the_earliest_position_that_a_new_leader_names_will_do](../../tests/tables/test_followers.py) | Traced. No fix was built: its file weighs three |
 | [F29](F29-late-stretch-left-out-of-dumps.md) | `dump --salvage` leaves out a late stretch that came among timely packets |  | [a_late_stretch_that_comes_among_timely_packets_is_not_doubted](../../crates/gateway/tests/main/staged.rs) | No fix was tried |
 | [F30](F30-relay-falls-behind.md) | A source whose home is dead falls behind, although its workers could relay |  | [test_a_link_that_carries_one_and_a_quarter_copies_keeps_up](../../tests/ingest/test_relay.py) | Not traced |
-| [F31](F31-reply-without-its-view.md) | A leader that has just been elected again can reply without sending its view |  | [long_firings_keep_every_promise](../../crates/sim/tests/main/long.rs) | No fix was tried |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
@@ -186,6 +184,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C63](C63-witness-deleted-by-a-neighbour.md) | A node deleted the witnesses of nodes with other mounts | 01b9a79e | [a_process_with_other_mounts_keeps_the_witness_of_a_store_that_it_cannot_see](../../crates/store/src/tests/witness.rs) | It took a folder that it could not see to be gone. A witness now names its mount namespace |
 | [C64](C64-slow-takeover-after-a-lost-machine.md) | A standby could take over a second to replace a source whose machine had died | 44271935 | [a_standby_takes_over_within_a_second_of_the_death_of_its_machine](../../crates/sim/tests/main/machines.rs) | Protocol |
 | [C65](C65-unsynced-blocks-undercounted.md) | Blocks that waited for a sync were counted short, and input stopped for good | 0163593d | [blocks_that_wait_for_a_sync_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | None |
+| [C68](C68-reader-refused-beyond-an-empty-output.md) | A reader could not resume, because its output had been ended before its place | with its test | [test_a_reader_that_resumes_beyond_a_discarded_end_finds_its_output_ended](../../tests/guests/test_removal.py) | None |
 | [C69](C69-refusals-starve-older-copies.md) | A full node's refusals kept repair from offering it older blocks |  | [a_node_that_refuses_later_frames_is_still_offered_older_ones](../../crates/protocol/src/node/storage/repair.rs) | A few more offers |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
@@ -249,6 +248,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F26](F26-delayed-path-taken-for-wrong-clock.md) | A delay in the network was taken for a clock that had slipped back | f1fd73d5 | [a_delayed_path_that_catches_up_fills_frames_that_an_outage_keeps_open](../../crates/gateway/tests/main/staged.rs) | A clock that is behind is named 0.4 s later |
 | [F27](F27-stray-descriptor-refuses-for-good.md) | One stray descriptor had a host's sound senders refused, and they were blamed for it | a stated limit | [test_a_stray_descriptor_is_named_and_sound_ones_from_another_socket_end_the_refusal](../../tests/gateway/test_shared_refusals.py) | They are still salvaged until sound descriptors come |
 | [F28](F28-overtaken-packets-miss-the-stream.md) | After a delay of the whole array, packets that were overtaken missed the stream | with its test | [a_delay_of_the_whole_array_costs_nothing_although_it_ends_out_of_order](../../crates/gateway/tests/main/staged.rs) | After a silence, overdue packets can delay zeros by up to 0.8 s |
+| [F31](F31-reply-without-its-view.md) | A request could go ahead of the heartbeat on a new connection, and be answered without a view | with its test | [a_request_that_was_queued_for_a_lost_connection_follows_the_heartbeat_of_the_next](../../crates/protocol/src/agent/controller.rs) | None |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |

@@ -168,7 +168,7 @@ class Cluster:
         Args:
             subscription: Remembers how far it has been read. Consumers side by side need one each.
             start: The first token; by default the first that the subscription has not confirmed. All before it
-                count as confirmed. One beyond the end of an output that has ended is refused.
+                count as confirmed. One beyond the end of an output is refused, unless a removal made that end.
             best_effort: The subscription holds no input back, and `Consumer.missed` lists what it skipped.
             axes: Only a part of each token, as in `beam=range(4, 8)`.
         """

@@ -247,6 +247,28 @@ mod tests {
     }
 
     #[test]
+    fn a_request_that_was_queued_for_a_lost_connection_follows_the_heartbeat_of_the_next() {
+        let mut agent = Agent::new(crate::fixture::build, 1);
+        let connect = |agent: &mut Agent| {
+            agent.heartbeat_as_client(ClientReport::Nothing);
+            agent.found_leader();
+        };
+        connect(&mut agent);
+        agent.out.clear();
+        agent.request(Request::Stop { discard_unread: true });
+        assert_eq!(agent.out.len(), 1);
+        agent.lost(Time::ZERO, Link::Controller);
+        assert!(agent.out.is_empty());
+
+        connect(&mut agent);
+        let sent = Vec::from_iter(agent.out.into_iter().filter_map(|effect| match effect {
+            crate::Net::Send { message, .. } => Some(message),
+            crate::Net::Close(_) => None,
+        }));
+        assert!(matches!(sent[..], [Message::Watch { .. }, Message::Request { .. }]));
+    }
+
+    #[test]
     fn each_answer_makes_room_for_one_more_heartbeat() {
         let mut link = ControllerLink::default();
         link.hear(Time::ZERO, &update());

@@ -299,6 +299,8 @@ impl Agent {
                 self.news.push_back(News::Lost(node));
             }
             Link::Controller => {
+                // What was meant for that connection would open a new one, ahead of the heartbeat that gives it a lease.
+                self.out.retain(|effect| !matches!(effect, Net::Send { link: Link::Controller, .. }));
                 self.checking.lose_controller();
                 // Clients are few, and the stream waits for them.
                 let spread = redial_spread(self.me.map_or(0, |_| self.view().roster.0.len()));

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use retune_graph::Position;
-use retune_sim::{Scenario, Sweep, open_bug};
+use retune_sim::Scenario;
 use retune_stages::random::{Case, LONG_SEEDS, VERY_LONG_SEEDS};
 
-use crate::{holds, holds_but_for};
+use crate::holds;
 
 #[test]
 fn long_firings_keep_every_promise() {
@@ -16,9 +16,7 @@ fn long_firings_keep_every_promise() {
         seeds.clone().filter(has).count()
     };
     assert!([":partial", ":total", ":held"].map(count).iter().all(|&programs| programs > 30));
-    let bug = ("F31", LONG_SEEDS + 215, "was answered from version");
-    let Sweep { tally, failures, .. } = holds_but_for(bug, seeds, |seed| Scenario::draw(seed, None));
-    open_bug("F31", || assert!(failures.is_empty()));
+    let tally = holds(seeds, |seed| Scenario::draw(seed, None));
     assert!(tally.seeds_with_a_fault_in_a_switch > tally.seeds / 3 && tally.table_updates > 0);
 }
 

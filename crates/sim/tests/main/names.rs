@@ -11,10 +11,10 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use retune_graph::{Graph, Position};
 use retune_sim::scenario::{Change, Reading, When, Workload};
-use retune_sim::{Fault, Scenario, Sweep, Target, open_bug};
+use retune_sim::{Fault, Scenario, Target};
 use retune_stages::random::Case;
 
-use crate::{holds, holds_but_for};
+use crate::holds;
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -154,28 +154,26 @@ fn tables_that_are_never_uploaded_do_not_hold_up_later_updates() {
 
 #[test]
 fn the_promises_hold_through_all_of_that_at_once_under_drawn_faults() {
-    let Sweep { tally, failures, .. } =
-        holds_but_for(("C68", 121, "cannot start at token"), 0..128, |seed| {
-            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-            let mut scenario = Scenario::draw(rng.random_range(0..1 << 32), Some(4));
-            // Room and stalls are judged elsewhere.
-            (scenario.is_calm, scenario.memory_bytes, scenario.disk_bytes) = (false, 1 << 30, 1 << 30);
-            scenario.faults.retain(|(_, fault)| !matches!(fault, Fault::Rogue(_) | Fault::RollBack));
-            let mut scenario = scenario.with_changes();
-            for workload in &mut scenario.programs {
-                let (graph, end) = (Case::new(workload.case).graph, workload.duration().as_millis() as u64);
-                end_far_apart(workload, &graph, rng);
-                read_everything(workload, &graph, rng);
-                for kind in [Change::Add, Change::AddFailing, Change::Remove { discard_unread: true }] {
-                    change(workload, kind, 2, 0..end, rng);
-                }
-                if !graph.tables.is_empty() {
-                    workload.lead = Some(ms(rng.random_range(100..1500)));
-                    workload.table_updates.extend((0..6).map(|_| ms(rng.random_range(0..end))));
-                }
+    let tally = holds(0..128, |seed| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut scenario = Scenario::draw(rng.random_range(0..1 << 32), Some(4));
+        // Room and stalls are judged elsewhere.
+        (scenario.is_calm, scenario.memory_bytes, scenario.disk_bytes) = (false, 1 << 30, 1 << 30);
+        scenario.faults.retain(|(_, fault)| !matches!(fault, Fault::Rogue(_) | Fault::RollBack));
+        let mut scenario = scenario.with_changes();
+        for workload in &mut scenario.programs {
+            let (graph, end) = (Case::new(workload.case).graph, workload.duration().as_millis() as u64);
+            end_far_apart(workload, &graph, rng);
+            read_everything(workload, &graph, rng);
+            for kind in [Change::Add, Change::AddFailing, Change::Remove { discard_unread: true }] {
+                change(workload, kind, 2, 0..end, rng);
             }
-            scenario
-        });
-    open_bug("C68", || assert!(failures.is_empty()));
+            if !graph.tables.is_empty() {
+                workload.lead = Some(ms(rng.random_range(100..1500)));
+                workload.table_updates.extend((0..6).map(|_| ms(rng.random_range(0..end))));
+            }
+        }
+        scenario
+    });
     assert!(tally.guests >= 100 && tally.failed_guests >= 10 && tally.table_updates >= 50, "{tally:?}");
 }

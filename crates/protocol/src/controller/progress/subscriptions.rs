@@ -35,8 +35,14 @@ pub fn find_start(
         return Err(format!("output {from} is gone: {why}").into());
     }
     // A start confirms all that lies before it, so a mistaken one would release output that nobody has read.
-    let length = run.length(run.graph.outputs[output].stream);
-    if from > length.max(confirmed) {
+    let endpoint = &run.graph.outputs[output];
+    let length = run.length(endpoint.stream);
+    // A removal or a guest's fault can end an output before what a reader has taken. Such a reader finds it ended.
+    let may_have_been_taken = || {
+        endpoint.life.removal.is_some()
+            && run.graph.position_of(endpoint.stream, from - 1) <= seen.view().marks.limit
+    };
+    if from > length.max(confirmed) && !may_have_been_taken() {
         return Err(format!("cannot start at token {from}: the output has only {length}").into());
     }
     let confirmed = if old.is_some() { confirmed.min(from) } else { from };
