@@ -107,11 +107,16 @@ fn with_restarts(mut scenario: Scenario, rounds: u64, every: u64) -> Scenario {
 /// Few programs fill their disks so tightly. Each meets several timings, since the stall does not come with all.
 #[test]
 fn the_smallest_disks_still_do_when_sources_restart() {
-    let sweep = breaks_only(Promise::Progress, 0..32, |index| {
+    holds(0..32, |index| {
         let scenario = on_the_smallest_disks([10, 21, 22, 34][index as usize % 4], 150);
         with_restarts(scenario, 30, 200 + index / 4 * 25)
     });
-    assert!(sweep.failures.len() <= 1, "more seeds stall than the open bug explains");
+}
+
+#[test]
+fn the_tightest_program_still_does_at_every_interval_between_restarts() {
+    let restarting = |every| with_restarts(on_the_smallest_disks(34, 150), 30, every);
+    let sweep = breaks_only(Promise::Progress, 280..400, restarting);
     open_bug("C67", || assert!(sweep.failures.is_empty()));
 }
 
