@@ -39,15 +39,21 @@ struct Options {
     /// GB/s of each link, each way.
     #[arg(long, default_value_t = 0.6)]
     link: f64,
-    /// A parameter of the standard chain.
+    /// It must have one input, and one output with a token for each frame.
+    #[arg(long, default_value = PROGRAM)]
+    program: String,
+    /// A parameter of the program.
     #[arg(short = 'D', value_name = "NAME=VALUE")]
     defines: Vec<String>,
-    /// The first layout, and any to switch to in turn.
+    /// The first layout, and any to switch to in turn. `moved` is the same plan with its state on other nodes.
     #[arg(long, value_delimiter = ',', default_value = "dealt")]
     layouts: Vec<String>,
     /// Of each measurement, and of the warm-up before the first.
     #[arg(long, default_value_t = 3)]
     seconds: u64,
+    /// During those switches, the first packet on an idle path is late by up to so many milliseconds.
+    #[arg(long, default_value_t = 0)]
+    cold: u64,
     /// Then impose these, lift them, and wait for the cluster to recover. For example: leader=0.02,store=3
     #[arg(long, value_delimiter = ',')]
     overload: Vec<Overload>,
@@ -63,7 +69,8 @@ fn main() {
     let options = Options::parse();
     let defines = options.defines.iter().map(|it| it.split_once('=').expect("a parameter is NAME=VALUE"));
     let defines: Vec<_> = defines.map(|(name, value)| (name.into(), value.into())).collect();
-    let loaded = retune_stages::load(PROGRAM, defines).unwrap_or_else(|error| panic!("{}", error.render()));
+    let loaded =
+        retune_stages::load(&options.program, defines).unwrap_or_else(|error| panic!("{}", error.render()));
     let duration = Duration::from_secs(options.seconds);
     for &nodes in &options.nodes {
         let mut cluster = Cluster::start(Setup {
@@ -87,7 +94,12 @@ fn main() {
         print(&format!("{nodes} nodes, warming up"), &cluster.run(duration));
         print(&format!("{nodes} nodes"), &cluster.run(duration));
         for layout in &options.layouts[1..] {
-            cluster.switch_to(layout);
+            cluster.impose(Overload::ColdPaths(Duration::from_millis(options.cold)));
+            if layout == "moved" {
+                cluster.move_state()
+            } else {
+                cluster.switch_to(layout)
+            }
             print(&format!("{nodes} nodes, switching to {layout}"), &cluster.run(duration));
         }
         if !options.overload.is_empty() {
@@ -129,10 +141,11 @@ fn print(title: &str, figures: &Figures) {
         "  views took {} kB; nodes sent {pings} pings, opened {opened} links and closed {closed}",
         view_bytes / 1000
     );
-    let Figures { p99_delay, worst_acknowledgement, fetched_per_byte, .. } = figures;
+    let Figures { p99_delay, longest_gap, oldest_epoch, worst_acknowledgement, fetched_per_byte, .. } =
+        figures;
     println!(
-        "  p99 delay {p99_delay:.2?}; acknowledgement {worst_acknowledgement:.2?} at worst; nodes fetched \
-         {fetched_per_byte:.3} bytes for each of input"
+        "  p99 delay {p99_delay:.2?}; longest gap {longest_gap:.0?}; acknowledgement {worst_acknowledgement:.2?} at \
+         worst; nodes fetched {fetched_per_byte:.3} bytes for each of input; the oldest plan is {oldest_epoch}"
     );
     let purposes = Purpose::ALL.map(|purpose| format!("{:>18}", format!("{purpose:?}")));
     println!("  messages, kB a second{}", purposes.concat());

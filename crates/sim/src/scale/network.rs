@@ -6,6 +6,7 @@ use std::time::Duration;
 use retune_protocol::{Link, Time};
 
 use super::hardware::Server;
+use super::paths::Paths;
 
 const LATENCY: Duration = Duration::from_micros(300);
 /// A message no longer than this slips in between the packets of other connections.
@@ -47,17 +48,23 @@ pub struct Network {
     sockets: Vec<Socket>,
     /// Bytes a second of every process's link, each way.
     link_rate: f64,
+    pub paths: Paths,
 }
 
 impl Network {
-    pub fn new(processes: usize, link_rate: f64) -> Network {
+    pub fn new(processes: usize, link_rate: f64, seed: u64) -> Network {
         let interface = |machine| Interface {
             ends: HashMap::new(),
             machine,
             sending: Server::new(1),
             receiving: Server::new(1),
         };
-        Network { interfaces: (0..processes).map(interface).collect(), sockets: Vec::new(), link_rate }
+        Network {
+            interfaces: (0..processes).map(interface).collect(),
+            sockets: Vec::new(),
+            link_rate,
+            paths: Paths::new(seed),
+        }
     }
 
     pub fn set_link_rate(&mut self, link_rate: f64) {
@@ -112,13 +119,13 @@ impl Network {
 
     /// Returns when so many bytes, sent from `end` now, reach its peer.
     pub fn transmit(&mut self, now: Time, end: End, bytes: usize) -> Time {
-        let mut arrival = now;
         let [from, to] = [end, end.peer()].map(|end| self.interfaces[self.sockets[end.0].owner].machine);
+        let mut arrival = self.paths.take(now, from, to);
         if bytes > PACKET_BYTES && from != to {
             let time = Duration::from_secs_f64(bytes as f64 / self.link_rate);
             let sent = self.interfaces[from].sending.serve(now, time);
             let received = self.interfaces[to].receiving.serve(now, time);
-            arrival = sent.max(received);
+            arrival = arrival.max(sent).max(received);
         }
         self.sockets[end.peer().0].bytes += bytes as u64;
         let last = &mut self.sockets[end.peer().0].last_arrival;

@@ -30,6 +30,8 @@ pub enum Overload {
     Reconnections(Duration),
     /// A new leader takes over this often.
     Elections(Duration),
+    /// The first packet on a path that has been idle is late by up to this long.
+    ColdPaths(Duration),
 }
 
 /// Such as `leader=0.02` or `store=3`. Times are in seconds.
@@ -51,10 +53,11 @@ impl FromStr for Overload {
             "input" => Overload::Input(number),
             "reconnections" => Overload::Reconnections(time),
             "elections" => Overload::Elections(time),
+            "cold" => Overload::ColdPaths(time),
             _ => {
                 return Err(
                     "the kinds are leader, nodes, stragglers, pauses, outage, sources, store, input, \
-                     reconnections and elections"
+                     reconnections, elections and cold"
                         .into(),
                 );
             }
@@ -79,6 +82,7 @@ impl Cluster {
             }
             Overload::Pauses(every) => self.pauses = Some((every, Chance::new(self.setup.seed, 0))),
             Overload::Outage(duration) => self.pause(FIRST_NODE + self.setup.nodes - 1, duration),
+            Overload::ColdPaths(delay) => self.network.paths.set_max_delay(delay),
             Overload::Store(delay) => self.store.set_delay(delay),
             Overload::Input(times) => self.frames_per_second = self.setup.frames_per_second * times,
             Overload::Reconnections(_) | Overload::Elections(_) => {
@@ -95,6 +99,7 @@ impl Cluster {
             Overload::Sources(Duration::ZERO),
             Overload::Store(Store::USUAL_DELAY),
             Overload::Input(1.0),
+            Overload::ColdPaths(Duration::ZERO),
         ]
         .into_iter()
         .for_each(|usual| self.impose(usual));
