@@ -144,7 +144,7 @@ fn print(title: &str, figures: &Figures) {
     let Figures { p99_delay, longest_gap, oldest_epoch, worst_acknowledgement, fetched_per_byte, .. } =
         figures;
     println!(
-        "  p99 delay {p99_delay:.2?}; longest gap {longest_gap:.0?}; acknowledgement {worst_acknowledgement:.2?} at \
+        "  p99 delay {p99_delay:.2?}; longest gap {longest_gap:.2?}; acknowledgement {worst_acknowledgement:.2?} at \
          worst; nodes fetched {fetched_per_byte:.3} bytes for each of input; the oldest plan is {oldest_epoch}"
     );
     let purposes = Purpose::ALL.map(|purpose| format!("{:>18}", format!("{purpose:?}")));

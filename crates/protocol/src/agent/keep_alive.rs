@@ -36,6 +36,10 @@ impl KeepAlive {
         self.next == Time::ZERO
     }
 
+    pub fn is_between_rounds(&self) -> bool {
+        self.left.is_empty()
+    }
+
     pub fn tick(&mut self, agent: &mut Agent, whom: fn(&Agent) -> Vec<NodeId>) {
         if self.left.is_empty() && agent.now >= self.next {
             self.left = whom(agent);
@@ -72,7 +76,7 @@ pub(crate) fn first_neighbours(agent: &Agent) -> Vec<NodeId> {
     Circuit::of(agent.view().roster.serving().count()).map_or(Vec::new(), |_| neighbours(agent))
 }
 
-/// The links that a reader keeps open. In a large cluster, it has requests at only a few of the nodes at a time.
+/// The links that a reader or a hub keeps open. In a large cluster, it has requests at only a few of the nodes at a time.
 pub(crate) fn readers_nodes(agent: &Agent) -> Vec<NodeId> {
     let nodes: Vec<NodeId> = agent.view().roster.serving().collect();
     Circuit::of(nodes.len()).map_or(Vec::new(), |_| nodes)

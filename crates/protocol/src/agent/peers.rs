@@ -48,6 +48,8 @@ pub(crate) struct Peers {
     /// When a long message last got further on any link.
     progressed: Option<Time>,
     isolation: Isolation,
+    /// While a node opens links to the whole cluster, their first pings time the search for a path, and not any overload.
+    pub ignores_first_pings: bool,
     pub downlink: Downlink,
 }
 
@@ -92,6 +94,11 @@ impl Peers {
     /// Lost, or silent for so long that it is worth much work to do without it.
     pub fn is_absent(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.is_absent || peer.lost.is_some())
+    }
+
+    /// Whether any link has been dialled, and has neither answered nor failed.
+    pub fn is_any_unheard(&self) -> bool {
+        self.uneasy.iter().map(|node| &self.peers[node]).any(|it| it.heard == Time::ZERO && it.lost.is_none())
     }
 
     /// How long it has been silent with no bytes moving.
@@ -146,7 +153,9 @@ impl Peers {
         let peer = self.peers.entry(node).or_default();
         let old =
             std::mem::replace(peer, Peer { heard: now, progressed: peer.progressed, ..Peer::default() });
-        if let Peer { pinged: Some(pinged), lost: None, .. } = old {
+        if let Peer { pinged: Some(pinged), lost: None, heard, .. } = old
+            && !(self.ignores_first_pings && heard == Time::ZERO)
+        {
             // One long pause must not teach us to be patient with the next.
             self.usual = (self.usual * 15 + (now - pinged).min(self.patience())) / 16;
         }

@@ -20,6 +20,8 @@ pub struct NodeReport {
     pub version: ViewVersion,
     /// The newest epoch, proposed or committed, whose kernels are built.
     pub prepared: Epoch,
+    /// Whether it is still opening the links that it needs under that plan.
+    pub is_opening_links: bool,
     /// The newest epoch whose kernels it could not build, and why.
     pub unbuildable: Option<(Epoch, Fault)>,
     /// Table versions that are whole on its disk.

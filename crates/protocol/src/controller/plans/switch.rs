@@ -7,6 +7,7 @@ use retune_graph::Position;
 
 use super::Switcher;
 use super::amending::{Baggage, awaits_clients};
+use super::cut::has_lost_none;
 use super::planner::Approved;
 use super::preparation::{Preparation, Readiness, Step, Unprepared};
 use super::trial::Failed;
@@ -120,7 +121,9 @@ impl Switcher {
         }
         // A node is ready only when it has the tables, which must be on two before anything is computed.
         let is_safe = !is_first || seen.view().roster.serving().filter(is_ready).count() >= 2;
-        let may_commit = is_safe && !awaits_clients(seen, switching.preparation.proposed_at());
+        let may_commit = is_safe
+            && !awaits_links(seen, switching)
+            && !awaits_clients(seen, switching.preparation.proposed_at());
         // With nobody ready and nobody else to ask, the same plan would be proposed again with every tick.
         let has_others = !ready.is_empty() || self.eligible(seen) != switching.nodes;
         let switching = self.switching.as_mut().expect("it was just seen");
@@ -244,6 +247,15 @@ impl Switcher {
         self.switched = now;
         Committed { epoch, nodes, reason }
     }
+}
+
+/// Whether a node is still opening links, and the old plan can serve meanwhile.
+fn awaits_links(seen: Observed, switching: &Switching) -> bool {
+    let is_opening = |&node: &NodeId| seen.report(node).is_some_and(|report| report.is_opening_links);
+    !seen.view().plans.log.is_empty()
+        && has_lost_none(seen)
+        && !switching.preparation.has_timed_out(seen.now)
+        && switching.nodes.iter().any(is_opening)
 }
 
 /// For a switch that nobody asked for. Only a lost node is worth a stall, and one that is draining is not lost.

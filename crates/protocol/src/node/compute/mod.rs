@@ -27,6 +27,7 @@ mod spill;
 mod tables;
 mod trailing;
 mod unread;
+mod warm_links;
 mod work;
 
 use std::sync::Arc;
@@ -46,6 +47,7 @@ use self::spill::Spill;
 use self::tables::Tables;
 use self::trailing::Trailing;
 use self::unread::UnreadState;
+use self::warm_links::WarmLinks;
 pub use self::work::Priority;
 use self::work::{Input, Tag, Work};
 use super::storage::Storage;
@@ -74,6 +76,7 @@ pub(super) struct Compute {
     snapshots: Snapshots,
     lookahead: Lookahead,
     unread: UnreadState,
+    warm_links: WarmLinks,
 }
 
 impl Compute {
@@ -91,6 +94,7 @@ impl Compute {
             snapshots: Snapshots::default(),
             lookahead: Lookahead::default(),
             unread: UnreadState::default(),
+            warm_links: WarmLinks::default(),
         }
     }
 
@@ -130,6 +134,7 @@ impl Compute {
             && self.demand.is_idle()
             && self.spill.is_idle()
             && self.recall.is_idle()
+            && !self.warm_links.is_opening()
     }
 
     pub fn meter(&mut self, cx: &Context, storage: &Storage, meters: &Meters) {
@@ -293,8 +298,8 @@ impl Compute {
             self.results.drop_before(&first_needed);
             self.spill.drop_before(&first_needed);
         }
-        if view.plans.changed != old.plans.changed {
-            greet_teammates(&mut cx.agent);
+        if is_new_run || view.plans.changed != old.plans.changed {
+            self.warm_links.follow(&mut cx.agent);
         }
         let are_bounds_new =
             view.plans.changed != old.plans.changed || view.sources.changed != old.sources.changed;
@@ -383,6 +388,7 @@ impl Compute {
         self.work.puller.yield_to_input(is_input_behind);
         let input = Input { block_index: storage.blocks(), link: cx.load.link(), incoming_bytes };
         self.work.tick(&mut cx.agent, &self.demand, &input);
+        self.warm_links.tick(&mut cx.agent);
     }
 
     pub fn tick_tables(&mut self, agent: &mut Agent, storage: &mut Storage) {
@@ -408,6 +414,7 @@ impl Compute {
         let in_use = self.work.bytes() + self.results.bytes() + self.spill.bytes() + self.recall.bytes();
         report.memory_bytes += (in_use + self.kernels.resident_bytes) as u64;
         report.prepared = self.kernels.epoch(view.run_id());
+        report.is_opening_links = self.warm_links.is_opening();
         report.unbuildable = self.kernels.unbuildable(view.run_id());
         report.tables = self.tables.hashes();
         report.tables_prepared = self.kernels.tables();
@@ -432,18 +439,5 @@ impl Compute {
     /// The next thing for the workers to do.
     pub fn poll_work(&mut self) -> Option<Effect> {
         self.work.out.pop_front()
-    }
-}
-
-/// Opens the links that a proposed plan will need most, while the old plan still runs.
-fn greet_teammates(agent: &mut Agent) {
-    let (Some(proposed), Some(me)) = (agent.view().plans.proposed.clone(), agent.me) else {
-        return;
-    };
-    for team in proposed.plan.pieces.iter().flat_map(|piece| piece.crew.teams()) {
-        let nodes = || team.shards.iter().flat_map(|shard| &shard.nodes).copied();
-        if nodes().any(|node| node == me) {
-            nodes().for_each(|node| agent.open_link(node));
-        }
     }
 }
