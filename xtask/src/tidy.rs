@@ -15,6 +15,7 @@ const FORBIDDEN: &[(&str, &[&str])] = &[
     ("compiler", &["retune-exec", "retune-protocol", "retune-net", "retune-store", "tokio"]),
     ("tuner", &["retune-net", "retune-store", "tokio"]),
     ("array-clock", &["retune-", "tokio"]),
+    ("strided", &["retune-", "tokio"]),
     ("gateway", &["retune-protocol", "retune-formats", "retune-net", "tokio"]),
     ("protocol", &["retune-net", "retune-store", "tokio"]),
 ];

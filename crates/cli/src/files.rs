@@ -6,19 +6,25 @@ use miette::{IntoDiagnostic, Result, bail};
 use retune_formats::history::Folder;
 use retune_formats::npy::Writer;
 use retune_formats::overwrite::{Lock, remove_provenance};
-use retune_formats::{Error, Reader};
-use retune_graph::{COUNT, Endpoint, Position, Shape, TableId, TableVersion, suggest};
+use retune_formats::{Contents, Error, FlagGrid, Reader, Stated};
+use retune_graph::{COUNT, Endpoint, Graph, Position, Shape, TableId, TableVersion, suggest};
 use retune_stages::Loaded;
 
 use crate::log::note;
 use crate::overwrite::{claim, expect_extension, is_recomputable, is_same_file, mark_recomputable};
 use crate::program::assignment;
 
+/// The usual name of the input that says which samples are real.
+pub const FLAGS: &str = "arrived";
+
 #[derive(clap::Args)]
 pub struct FileArgs {
-    /// The .npy or .dada file of an input; each input needs one
+    /// The .npy, .dada, .vdif, .raw or .fil file of an input; each input needs one
     #[arg(long = "input", value_name = "NAME=FILE", value_parser = assignment)]
     inputs: Vec<(String, String)>,
+    /// The input that is told which samples of a .vdif or .raw file are real, if it has no file of its own
+    #[arg(long, value_name = "INPUT", default_value = FLAGS)]
+    flags: String,
     /// For a program with no [inputs]: run it for this many tokens of `count`
     #[arg(long, value_name = "N")]
     count: Option<u64>,
@@ -50,23 +56,7 @@ impl FileArgs {
         let mut files = Files { inputs: vec![], outputs: vec![], tables: vec![] };
         let (inputs, outputs) =
             (paths(&self.inputs, &graph.inputs, "input")?, paths(&self.outputs, &graph.outputs, "output")?);
-        for (Endpoint { name, stream, .. }, path) in graph.inputs.iter().zip(&inputs) {
-            let shape = &graph[*stream].shape;
-            let counted = Reader::count(self.count.unwrap_or(0), shape).filter(|_| name == COUNT);
-            files.inputs.push(match (path, counted) {
-                (Some(path), _) => Reader::open(&[path], shape).into_diagnostic()?,
-                (None, Some(counted)) if self.count.is_some() => counted,
-                (None, Some(_)) => {
-                    bail!(help = "add --count 1000", "nothing says how long the program is to run")
-                }
-                (None, None) => {
-                    bail!(help = format!("add --input {name}=FILE.npy"), "the input `{name}` has no file")
-                }
-            });
-        }
-        for omission in files.inputs.iter().flat_map(Reader::omissions) {
-            note!("note: {omission}");
-        }
+        files.inputs = self.open_inputs(loaded, &inputs)?;
         if self.count.is_some() && !files.inputs.iter().any(|input| matches!(input, Reader::Count(_))) {
             bail!(help = "leave out --count", "the program runs for as long as its input files last");
         }
@@ -90,6 +80,41 @@ impl FileArgs {
         Ok(files)
     }
 
+    fn open_inputs(&self, loaded: &Loaded, paths: &[Option<&str>]) -> Result<Vec<Reader>> {
+        let (graph, stated) = (&loaded.graph, Stated::of(&loaded.program)?);
+        let mut readers = Vec::from_iter(paths.iter().map(|_| None));
+        let mut free_flags = graph.input(&self.flags).filter(|&it| paths[it].is_none());
+        for (input, path) in paths.iter().enumerate().filter_map(|(input, path)| Some((input, (*path)?))) {
+            let Endpoint { name, stream, .. } = &graph.inputs[input];
+            let reader = Reader::open(&[path], &graph[*stream].shape, token_rate(graph, input, &stated));
+            let reader = reader.into_diagnostic()?;
+            let flags = flag_grid(graph, input, &self.flags).and_then(|grid| reader.flags(&grid));
+            match free_flags.take_if(|_| flags.is_some()) {
+                Some(free) => readers[free] = flags,
+                None => refuse_damage(reader.contents(), name, &self.flags)?,
+            }
+            for omission in reader.contents().iter().flat_map(|it| &it.notes) {
+                note!("note: {omission}");
+            }
+            readers[input] = Some(reader);
+        }
+        let or_count = |(reader, Endpoint { name, stream, .. }): (Option<Reader>, &Endpoint)| {
+            let counted =
+                Reader::count(self.count.unwrap_or(0), &graph[*stream].shape).filter(|_| name == COUNT);
+            match (reader, counted) {
+                (Some(reader), _) => Ok(reader),
+                (None, Some(counted)) if self.count.is_some() => Ok(counted),
+                (None, Some(_)) => {
+                    bail!(help = "add --count 1000", "nothing says how long the program is to run")
+                }
+                (None, None) => {
+                    bail!(help = format!("add --input {name}=FILE.npy"), "the input `{name}` has no file")
+                }
+            }
+        };
+        readers.into_iter().zip(&graph.inputs).map(or_count).collect()
+    }
+
     /// `used` are the files that are read. Not even `--force` overwrites one of those.
     fn check_outputs(&self, mut used: Vec<PathBuf>) -> Result<()> {
         for path in self.outputs.iter().map(|(_, path)| Path::new(path)) {
@@ -102,6 +127,27 @@ impl FileArgs {
         }
         Ok(())
     }
+}
+
+/// How many tokens of an input the program expects in a second.
+pub fn token_rate(graph: &Graph, input: usize, stated: &Stated) -> Option<f64> {
+    let rate = &graph[graph.inputs[input].stream].rate;
+    Some(stated.sample_rate? * rate.count as f64 / rate.per as f64)
+}
+
+pub fn flag_grid(graph: &Graph, input: usize, flags: &str) -> Option<FlagGrid> {
+    FlagGrid::of(graph, input, graph.input(flags)?)
+}
+
+/// For files whose flags no input takes.
+pub fn refuse_damage(contents: Option<&Contents>, input: &str, flags: &str) -> Result<()> {
+    let Some(damage) = contents.and_then(|it| it.damage.as_ref()) else { return Ok(()) };
+    bail!(
+        help = format!(
+            "to have those flagged, give the program an input `{flags}` as in programs/live.toml, and name no file for it"
+        ),
+        "not all samples for `{input}` are real: {damage}"
+    )
 }
 
 /// The file of one output.

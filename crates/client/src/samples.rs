@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::Bytes;
 use rayon::prelude::*;
 use retune_buffer::Buffer;
-use retune_formats::{Burst, BurstError, Noise, Reader, Sky, Stated};
+use retune_formats::{Burst, BurstError, Contents, FlagGrid, Noise, Reader, Sky, Stated};
 use retune_graph::{Elem, Name, Part, Region, Shape, Slice, StreamId};
 
 use crate::endpoint::check_slice;
@@ -36,14 +36,20 @@ enum Origin {
 }
 
 impl Samples {
-    /// One `.npy` file, or the `.dada` files of one observation. They may hold just the slice, or `whole` tokens.
-    pub fn files(paths: &[impl AsRef<Path>], whole: &Shape, slice: &Slice) -> Result<Samples> {
+    /// See [`Reader::open`]. The files may hold just the slice, or `whole` tokens.
+    pub fn files(
+        paths: &[impl AsRef<Path>],
+        whole: &Shape,
+        slice: &Slice,
+        token_rate: Option<f64>,
+    ) -> Result<Samples> {
         check_slice(whole, slice)?;
-        let origin = match Reader::open(paths, &whole.sliced(slice)) {
+        let origin = match Reader::open(paths, &whole.sliced(slice), token_rate) {
             Ok(reader) => Origin::File { reader, holds_more: false },
-            Err(error) => {
-                Origin::File { reader: Reader::open(paths, whole).map_err(|_| error)?, holds_more: true }
-            }
+            Err(error) => Origin::File {
+                reader: Reader::open(paths, whole, token_rate).map_err(|_| error)?,
+                holds_more: true,
+            },
         };
         Ok(Samples { origin, whole: whole.clone(), region: whole.region(slice) })
     }
@@ -78,36 +84,43 @@ impl Samples {
 
     /// The `-D` settings that a program lacks to agree with the files' headers, if their first token is put at `first`.
     pub fn corrections(&self, program: &Stated, first: u64) -> Vec<String> {
-        let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return Vec::new() };
-        program.corrections(reader.stated(), i128::from(first) - i128::from(reader.first_sample()))
+        let Some(contents) = self.contents() else { return Vec::new() };
+        program.corrections(contents.stated, i128::from(first) - i128::from(contents.tokens_since_start))
     }
 
-    /// Says which parts of the files are left out, for the user to read.
-    pub fn omissions(&self) -> Vec<String> {
-        let Origin::File { reader, .. } = &self.origin else { return Vec::new() };
-        reader.omissions()
+    /// What the headers of a telescope's files say.
+    pub fn contents(&self) -> Option<&Contents> {
+        let Origin::File { reader, .. } = &self.origin else { return None };
+        reader.contents()
     }
 
-    /// For DADA files: a digest of their observation, and which of its samples is their first.
+    /// The flags of these samples, if their files say which are real. `slice` is the one that they were opened with.
+    pub fn flags(&self, grid: &FlagGrid, slice: &Slice) -> Result<Option<Samples>> {
+        let Origin::File { ref reader, holds_more } = self.origin else { return Ok(None) };
+        let sliced = grid.sliced(slice);
+        if sliced.is_none() && reader.contents().is_some_and(|it| !it.holes.is_empty()) {
+            let flags = grid.flags();
+            return Err(Error::Invalid(format!(
+                "this slice would share its flags, which are {flags}, with another"
+            )));
+        }
+        Ok(reader.flags(sliced.as_ref().filter(|_| !holds_more).unwrap_or(grid)).map(|reader| Samples {
+            origin: Origin::File { reader, holds_more },
+            whole: grid.flags().clone(),
+            region: grid.flags().region(&grid.covering(slice)),
+        }))
+    }
+
+    /// For a telescope's files: a digest of their observation, and which of its samples is their first.
     /// Files whose headers name no observation count as one, as they do when they are joined.
     pub(crate) fn place_in_observation(&self) -> Option<(String, u64)> {
-        let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return None };
-        let Stated { start, sample_rate, frequency } = reader.stated();
-        let numbers = [sample_rate, frequency].into_iter().flatten().map(|number| number.to_string());
-        let name = Vec::from_iter(start.iter().map(ToString::to_string).chain(numbers)).join(" ");
-        let digest = blake3::hash(name.as_bytes()).to_hex();
-        (reader.tokens() > 0).then(|| (digest[..12].into(), reader.first_sample()))
+        let (name, first) = self.contents().filter(|it| it.tokens > 0)?.place.as_ref()?;
+        Some((blake3::hash(name.as_bytes()).to_hex()[..12].into(), *first))
     }
 
     /// Whether a part of a sample comes before the first token, and is left out.
     pub fn begins_inside_sample(&self) -> bool {
-        matches!(&self.origin, Origin::File { reader, .. } if reader.begins_inside_sample())
-    }
-
-    /// What the files' headers have that says that the band is not an upper sideband around their frequency.
-    pub fn unusual_band(&self) -> Option<&'static str> {
-        let Origin::File { reader: Reader::Dada(reader), .. } = &self.origin else { return None };
-        reader.unusual_band()
+        self.contents().is_some_and(|it| it.begins_inside_sample)
     }
 
     /// How many there are, if they end.
@@ -189,7 +202,7 @@ mod tests {
             let mut file = Writer::create(&path, &whole.sliced(&slice)).unwrap();
             file.append(&tokens).unwrap();
             file.finish().unwrap();
-            Samples::files(&[path], &whole, &slice).unwrap().digest().unwrap()
+            Samples::files(&[path], &whole, &slice, None).unwrap().digest().unwrap()
         });
         assert_ne!(digests[0], digests[1]);
     }

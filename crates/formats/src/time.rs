@@ -77,3 +77,20 @@ impl Mjd {
 pub(crate) fn seconds_in_day(mjd: i64) -> f64 {
     SECONDS_A_DAY + f64::from(LEAP_DAYS.contains(&mjd))
 }
+
+/// The seconds of Unix time at which each leap second had just ended.
+fn leaps() -> impl Iterator<Item = i64> {
+    LEAP_DAYS.into_iter().map(|day| (day + 1 - UNIX_MJD) * 86_400)
+}
+
+/// The whole seconds since 1970, with the leap seconds that Unix time leaves out.
+pub(crate) fn elapsed_seconds(time: Timestamp) -> i64 {
+    time.as_second() + leaps().filter(|&it| it <= time.as_second()).count() as i64
+}
+
+/// The inverse of [`elapsed_seconds`]. A leap second has no time.
+pub(crate) fn time_of_elapsed(seconds: u64) -> Option<Timestamp> {
+    let seconds = seconds.cast_signed();
+    let passed = leaps().zip(1..).filter(|(unix, count)| unix + count <= seconds).count();
+    Timestamp::from_second(seconds - passed as i64).ok().filter(|&it| elapsed_seconds(it) == seconds)
+}

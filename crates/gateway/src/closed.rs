@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_buffer::Buffer;
+use retune_strided::interleave;
 
 use crate::Settings;
 use crate::frames::Frames;
-use crate::transpose::transpose;
 
 /// Positions within one frame whose content is decided.
 #[derive(Debug)]
@@ -54,7 +54,7 @@ impl Closed {
                 .zip(flags.iter().step_by(settings.heap_antennas));
             let rows = lanes
                 .map(|(lane, &flag)| if flag == 1 { &lane[start..][..stretch_bytes] } else { &zeros[..] });
-            transpose(&rows.collect::<Vec<_>>(), cell_bytes, tokens);
+            interleave(&rows.collect::<Vec<_>>(), cell_bytes, tokens);
         }
         samples.freeze()
     }

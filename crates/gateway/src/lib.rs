@@ -36,7 +36,6 @@ mod salvage;
 mod settings;
 mod stops;
 mod takeover;
-mod transpose;
 mod window;
 
 pub use retune_array_clock::{REPORT_INTERVAL, Reply, Report};

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_client::{Error, Failure, Feed as Feeding, FeedPosition, Samples, SourceOptions};
+use retune_client::{Error, Failure, Feed as Feeding, FeedPosition, FlagFeed, Samples, SourceOptions};
 
 use crate::cluster::ClusterArgs;
+use crate::files::{FLAGS, flag_grid, refuse_damage, token_rate};
 use crate::log::note;
 use crate::progress::{byte_counter, explaining_stalls, waiting};
 use crate::slice::SliceArgs;
@@ -39,9 +40,12 @@ fn out_of_place_help(at: i128, end: u64) -> String {
 #[command(group = clap::ArgGroup::new("samples"))]
 pub struct Feed {
     input: String,
-    /// Append a .npy file, or the .dada files of one observation. If their last feed was interrupted, go on with it
+    /// Append a .npy or .fil file, or the .dada, .vdif or .raw files of one observation. If their last feed was interrupted, go on with it
     #[arg(long, value_name = "FILE", num_args = 1.., group = "samples", required_unless_present_any = ["sky", "count", "close"])]
     from: Vec<PathBuf>,
+    /// The input that is told which samples of .vdif or .raw files are real, if the program has it
+    #[arg(long, value_name = "INPUT", default_value = FLAGS, requires = "from")]
+    flags: String,
     /// Feed the synthetic sky with this seed; for an input that is not antennas, noise
     #[arg(long, value_name = "SEED", group = "samples")]
     sky: Option<u64>,
@@ -98,21 +102,27 @@ impl Feed {
                 let close = async { client.source(&self.input, options).await?.close().await };
                 return waiting(&client, close).await.into_diagnostic();
             }
+            let stated = client.stated().into_diagnostic()?;
             // A file that will not do must not cost a running source its place.
             let samples = match (self.sky, self.count.map(|count| Samples::count(count, shape))) {
                 (_, Some(Some(counted))) => Ok(counted),
                 (_, Some(None)) => {
                     bail!(help = "use --from or --sky", "`{}` is {shape}, not a count", self.input)
                 }
-                (None, None) => Samples::files(&self.from, shape, &slice),
+                (None, None) => Samples::files(&self.from, shape, &slice, token_rate(&graph, input, &stated)),
                 (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
             };
             let mut samples = samples.into_diagnostic()?;
-            let stated = client.stated().into_diagnostic()?;
+            let grid = flag_grid(&graph, input, &self.flags);
+            let flags = grid.as_ref().map(|it| samples.flags(it, &slice)).transpose().into_diagnostic()?;
+            let flags = flags.flatten().zip(grid);
+            if flags.is_none() {
+                refuse_damage(samples.contents(), &self.input, &self.flags)?;
+            }
             if !self.burst.is_empty() {
                 samples = samples.with_bursts(&self.burst, &stated).into_diagnostic()?;
             }
-            if let Some(keys) = samples.unusual_band().filter(|_| stated.frequency.is_some()) {
+            if let Some(keys) = samples.contents().and_then(|it| it.unusual_band).filter(|_| stated.frequency.is_some()) {
                 bail!(
                     help = "mirror or shift the spectrum and correct the header, or take `frequency` out of the program",
                     "these files have {keys}, but the program's `frequency` is the middle of an upper sideband"
@@ -137,7 +147,7 @@ impl Feed {
                 Err(error @ Error::OutOfPlace { at, end }) => bail!(help = out_of_place_help(at, end), "{error}"),
                 feeding => feeding.into_diagnostic()?,
             };
-            for omission in feeding.samples().omissions() {
+            for omission in feeding.samples().contents().iter().flat_map(|it| &it.notes) {
                 note!("note: {omission}");
             }
             // A count that is run again goes on with its own numbers.
@@ -156,8 +166,20 @@ impl Feed {
                 let corrections = corrections.join(" -D ");
                 note!("note: for headers that agree with these files, submit with -D {corrections}");
             }
+            let mut flagging = None;
+            if let Some((flags, grid)) = flags {
+                let options = SourceOptions { slice: grid.covering(&slice), host: self.host, ..SourceOptions::default() };
+                let source = waiting(&client, client.source(&self.flags, options)).await.into_diagnostic()?;
+                flagging = Some(FlagFeed::begin(source, flags, grid.stretch(), &feeding).into_diagnostic()?);
+            }
             let bar = byte_counter(feeding.bytes_left());
-            let feed = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
+            let feed = async {
+                let samples = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
+                match flagging {
+                    Some(flags) => tokio::try_join!(samples, flags.run(self.close)).map(drop),
+                    None => samples.await,
+                }
+            };
             match explaining_stalls(&client, &bar, feed).await {
                 Err(error @ Error::Failed(Failure::Released { .. })) => bail!(help = RELEASED_HELP, "{error}"),
                 outcome => outcome.into_diagnostic(),

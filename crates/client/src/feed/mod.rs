@@ -8,6 +8,7 @@
 //! Zeros that stood in for the source take the place of its samples, and move none. So a file is appended to what
 //! the source itself has sent, and as much of it is left out as the zeros cover.
 
+mod flags;
 mod log;
 
 use std::ops::Range;
@@ -19,6 +20,7 @@ use retune_graph::overlap;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
+pub use self::flags::FlagFeed;
 pub(crate) use self::log::FeedLog;
 use crate::{Error, Result, Samples, Source};
 

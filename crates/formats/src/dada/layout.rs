@@ -1,11 +1,11 @@
 //! What a header says of how the bytes hold the samples, and how to turn those into tokens.
 
 use retune_graph::{Elem, Shape};
+use retune_strided::{self as strided, Axis, strides};
 
 use super::header::{Header, is_among};
 use crate::Problem;
 use crate::labels::CHANNEL;
-use crate::strided::{self, Axis, strides};
 
 /// For each axis of a sample: its letter in `ORDER`, the key with its length, and what programs call it.
 const AXES: [(char, &str, &[&str]); 4] = [

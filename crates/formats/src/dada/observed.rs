@@ -15,7 +15,7 @@ pub(super) struct Observed {
     pub stated: Stated,
     /// What the header has that says that the band is not an upper sideband around `FREQ`.
     pub unusual_band: Option<&'static str>,
-    bandwidth: Option<f64>,
+    pub bandwidth: Option<f64>,
     source: Option<String>,
 }
 

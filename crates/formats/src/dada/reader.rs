@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use retune_buffer::Buffer;
@@ -12,14 +11,15 @@ use super::header::Header;
 use super::layout::Layout;
 use super::observed::Observed;
 use crate::error::on_file;
-use crate::{Error, Problem, Stated};
+use crate::recording::{Contents, Recording, read_at};
+use crate::{Error, Problem};
 
 /// Any number of threads may read it at once.
 #[derive(Debug)]
 pub struct Reader {
     /// In order, with no gaps and no overlaps.
     segments: Vec<Segment>,
-    pub(crate) token_bytes: u64,
+    token_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -83,48 +83,36 @@ impl Reader {
         })
     }
 
-    /// Whether the first file begins with the rest of a sample that began in an earlier one.
-    pub fn begins_inside_sample(&self) -> bool {
-        self.segments.first().is_some_and(|first| first.bytes.start < self.bytes().start)
-    }
-
-    /// What the headers have that says that the band is not an upper sideband around `FREQ`, such as "a negative BW".
-    pub fn unusual_band(&self) -> Option<&'static str> {
-        self.segments.first()?.observed.unusual_band
-    }
-
-    /// How many bytes are left out because the recording that wrote them was interrupted before it committed them.
-    pub fn uncommitted_bytes(&self) -> u64 {
-        self.segments.last().map_or(0, |last| last.uncommitted_bytes)
-    }
-
-    pub fn tokens(&self) -> u64 {
-        (self.bytes().end - self.bytes().start) / self.token_bytes
-    }
-
-    /// What the headers say. The start is that of the recorder's first sample, so all files of one observation agree.
-    pub fn stated(&self) -> Stated {
-        self.segments.first().map(|first| first.observed.stated).unwrap_or_default()
-    }
-
-    /// Which sample of the whole observation our first token is.
-    pub fn first_sample(&self) -> u64 {
-        self.bytes().start / self.token_bytes
-    }
-
-    /// Fills `into` with whole tokens, from number `first` on.
-    pub fn read_into(&self, first: u64, into: &mut [u8]) -> Result<(), Error> {
-        let start = self.bytes().start + first * self.token_bytes;
-        let Some(layout) = self.segments.first().map(|it| &it.layout).filter(|it| !it.is_plain()) else {
-            return self.read_bytes(start, into);
+    /// The stated start is that of the recorder's first sample, so all files of one observation agree on it.
+    pub fn with_contents(self) -> (Reader, Contents) {
+        let (bytes, first) = (self.bytes(), self.segments.first());
+        let begins_inside_sample = first.is_some_and(|it| it.bytes.start < bytes.start);
+        let mut notes = Vec::new();
+        if begins_inside_sample {
+            notes.push("a file begins inside a sample, and that sample is left out".into());
+        }
+        if let bytes @ 1.. = self.segments.last().map_or(0, |last| last.uncommitted_bytes) {
+            notes.push(format!(
+                "the last {bytes} bytes are left out, since `retune read` has not committed them"
+            ));
+        }
+        let stated = first.map(|it| it.observed.stated).unwrap_or_default();
+        let contents = Contents {
+            tokens: (bytes.end - bytes.start) / self.token_bytes,
+            token_bytes: self.token_bytes as usize,
+            stated,
+            tokens_since_start: bytes.start / self.token_bytes,
+            place: Some((stated.observation_name(), bytes.start / self.token_bytes)),
+            unusual_band: first.and_then(|it| it.observed.unusual_band),
+            bandwidth: first
+                .and_then(|it| it.observed.bandwidth)
+                .map(|it| 1e6 * it)
+                .filter(|it| it.is_normal()),
+            begins_inside_sample,
+            notes,
+            ..Contents::default()
         };
-        let skipped = start as usize % layout.block_bytes;
-        let mut blocks = Buffer::new((skipped + into.len()).next_multiple_of(layout.block_bytes));
-        self.read_bytes(start - skipped as u64, &mut blocks)?;
-        let mut tokens = Buffer::new(blocks.len());
-        layout.decode(&blocks, &mut tokens);
-        into.copy_from_slice(&tokens[skipped..][..into.len()]);
-        Ok(())
+        (self, contents)
     }
 
     /// `start` is counted from the start of the observation.
@@ -135,8 +123,24 @@ impl Reader {
             let Some(shared) = overlap(&segment.bytes, &wanted) else { break };
             let into = &mut into[(shared.start - start) as usize..(shared.end - start) as usize];
             let offset = segment.offset + shared.start - segment.bytes.start;
-            on_file(&segment.path, || Ok(File::open(&segment.path)?.read_exact_at(into, offset)?))?;
+            read_at(&segment.path, offset, into)?;
         }
+        Ok(())
+    }
+}
+
+impl Recording for Reader {
+    fn read_into(&self, first: u64, into: &mut [u8]) -> Result<(), Error> {
+        let start = self.bytes().start + first * self.token_bytes;
+        let Some(layout) = self.segments.first().map(|it| &it.layout).filter(|it| !it.is_plain()) else {
+            return self.read_bytes(start, into);
+        };
+        let skipped = start as usize % layout.block_bytes;
+        let mut blocks = Buffer::new((skipped + into.len()).next_multiple_of(layout.block_bytes));
+        self.read_bytes(start - skipped as u64, &mut blocks)?;
+        let mut tokens = Buffer::new(blocks.len());
+        layout.decode(&blocks, &mut tokens);
+        into.copy_from_slice(&tokens[skipped..][..into.len()]);
         Ok(())
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use retune_buffer::Buffer;
 
-use crate::strided::{self, Axis, strides};
+use retune_strided::{self as strided, Axis, strides};
 
 /// Copying this much costs about as much as one more system call.
 const MIN_READ_BYTES: usize = 4096;

@@ -1,25 +1,34 @@
 //! Copies an array into one whose axes are in another order.
 
+mod interleave;
+mod squares;
+
 use std::cmp::Reverse;
+
+pub use self::interleave::interleave;
+use self::squares::Squares;
 
 /// The most cells that are copied as one tile. Both sides of a tile stay in the processor's cache.
 const TILE_CELLS: usize = 8192;
 
 /// One axis of a copy: its length, and its stride on each side, in cells.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Axis {
+pub struct Axis {
     pub len: usize,
     pub from: usize,
     pub to: usize,
 }
 
 /// The strides of an array in C order, where the last axis is the fastest.
-pub(crate) fn strides(lens: &[usize]) -> Vec<usize> {
+pub fn strides(lens: &[usize]) -> Vec<usize> {
     (1..=lens.len()).map(|next| lens[next..].iter().product()).collect()
 }
 
-pub(crate) fn copy(from: &[u8], to: &mut [u8], cell_bytes: usize, axes: &[Axis]) {
+pub fn copy(from: &[u8], to: &mut [u8], cell_bytes: usize, axes: &[Axis]) {
     let axes = &mut Vec::from_iter(axes.iter().copied().filter(|axis| axis.len != 1));
+    if let Some(squares) = (cell_bytes == 2).then(|| Squares::plan(axes)).flatten() {
+        return squares.copy(from.as_chunks().0, to.as_chunks_mut().0);
+    }
     match cell_bytes {
         1 => copy_in_tiles::<1>(from.as_chunks().0, to.as_chunks_mut().0, axes),
         2 => copy_in_tiles::<2>(from.as_chunks().0, to.as_chunks_mut().0, axes),
@@ -67,6 +76,31 @@ fn copy_in_order<const N: usize>(from: &[[u8; N]], to: &mut [[u8; N]], axes: &[A
         [axis, ref inner @ ..] => {
             (0..axis.len)
                 .for_each(|at| copy_in_order(&from[at * axis.from..], &mut to[at * axis.to..], inner));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_order_of_three_axes_is_copied_cell_by_cell() {
+        let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+        for (lens, cell_bytes) in [([43, 21, 2], 2), ([8, 8, 9], 2), ([3, 2, 1], 2), ([70, 65, 3], 4)] {
+            let (cells, from) = (lens.iter().product::<usize>(), strides(&lens));
+            let source = Vec::from_iter((0..cells * cell_bytes).map(|it| (it % 251) as u8));
+            for order in orders {
+                let to = strides(&order.map(|it| lens[it]));
+                let axes =
+                    [0, 1, 2].map(|at| Axis { len: lens[order[at]], from: from[order[at]], to: to[at] });
+                let mut result = vec![0; source.len()];
+                copy(&source, &mut result, cell_bytes, &axes);
+                for (at, cell) in result.chunks(cell_bytes).enumerate() {
+                    let origin: usize = axes.iter().map(|axis| at / axis.to % axis.len * axis.from).sum();
+                    assert_eq!(cell, &source[origin * cell_bytes..][..cell_bytes]);
+                }
+            }
         }
     }
 }

@@ -1,0 +1,68 @@
+//! What the readers of telescopes' files have in common.
+
+use std::fmt::Debug;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use retune_graph::Shape;
+
+use crate::error::on_file;
+use crate::{Error, Problem, Stated};
+
+/// The files of one observation. Any number of threads may read them at once.
+pub trait Recording: Debug + Send + Sync {
+    /// Fills `into` with whole tokens, from number `first` on.
+    fn read_into(&self, first: u64, into: &mut [u8]) -> Result<(), Error>;
+}
+
+/// What is learnt of a [`Recording`] when it is opened.
+#[derive(Debug, Default)]
+pub struct Contents {
+    pub tokens: u64,
+    pub token_bytes: usize,
+    /// Its rate is that of tokens. Its start is that of the token `tokens_since_start` before the first.
+    pub stated: Stated,
+    pub tokens_since_start: u64,
+    /// A name on which all files of the observation agree, and which of that observation's tokens is our first.
+    pub place: Option<(String, u64)>,
+    /// What the headers have that says that the band is not an upper sideband, such as "a negative BW".
+    pub unusual_band: Option<&'static str>,
+    /// The width of the band in hertz. It is negative if the channels fall, or for a lower sideband.
+    pub bandwidth: Option<f64>,
+    /// Whether a part of a sample comes before the first token, and is left out.
+    pub begins_inside_sample: bool,
+    /// What is left out or assumed, for the user to read.
+    pub notes: Vec<String>,
+    /// If the format can tell: for each of some equal runs of a token's elements, the tokens that are not real, in order.
+    pub holes: Vec<Vec<Range<u64>>>,
+    /// What the holes are, if there are any, for the user to read.
+    pub damage: Option<String>,
+}
+
+impl Stated {
+    /// Names an observation by as much as is stated of it.
+    pub(crate) fn observation_name(&self) -> String {
+        let numbers = [self.sample_rate, self.frequency].into_iter().flatten().map(|it| it.to_string());
+        Vec::from_iter(self.start.iter().map(ToString::to_string).chain(numbers)).join(" ")
+    }
+}
+
+/// Refuses a file whose samples are not the tokens that are `wanted`, but for axes of length 1.
+pub(crate) fn expect_token(found: &Shape, wanted: &Shape) -> Result<(), Problem> {
+    let axes = |shape: &Shape| Vec::from_iter(shape.axes.iter().filter(|it| it.len != 1).cloned());
+    if found.elem == wanted.elem && axes(found) == axes(wanted) {
+        return Ok(());
+    }
+    Err(Problem::Unfit(format!("its samples are {found}, but must be {wanted}; change the input's token")))
+}
+
+/// The file is opened for each read, as an observation can have more files than a process may keep open.
+pub(crate) fn read_at(path: &Path, offset: u64, into: &mut [u8]) -> Result<(), Error> {
+    on_file(path, || Ok(File::open(path)?.read_exact_at(into, offset)?))
+}
+
+pub(crate) fn unfit<T>(why: impl Into<String>) -> Result<T, Problem> {
+    Err(Problem::Unfit(why.into()))
+}
