@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It breaks P105. No sample is wrong or lost: the salvage file has the exact bytes.
+Fixed. It broke P105. No sample was wrong or lost: the salvage file had the exact bytes.
 
 ## How it showed
 
@@ -15,10 +15,15 @@ A stretch of an antenna's heaps comes 3 s late, at its natural pace, among that 
 An overdue packet is believed only if its antenna's packets run from it without a gap into a timely one, and it waits 0.4 s for that (`gateway/src/backlog.rs`).
 The gap closes only with the stretch's last packet. Any that came over 0.4 s before that one has been salvaged as doubted by then.
 
+## Fix
+
+What is believed has not changed, only how long a packet may wait for its evidence. If timely packets of its antenna ran without a gap across its arrival, it waits while more overdue ones come, for up to 10 s.
+A clock that has slipped back leaves a gap there, and gets no longer wait.
+
 ## Tests
 
 `a_late_stretch_that_comes_among_timely_packets_is_not_doubted` in `crates/gateway/tests/main/staged.rs`, and that scene.
 
 ## What was tried and failed
 
-No fix was tried. A clock that has slipped back sends no timely packets. So timely ones that run without a gap across an overdue packet's arrival could vouch for it.
+Timely packets could vouch for an overdue one outright, which would also cover a late stretch that has a loss in it. That was not built: a second sender of the same antenna, with a slow clock, would then be believed in every hole.

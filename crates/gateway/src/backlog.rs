@@ -15,6 +15,8 @@ use crate::ranges::RangeSet;
 /// How long a packet waits for its lane to catch up, and then for a sign of a wrong clock. Such a sign counts for as
 /// long afterwards.
 const MAX_WAIT: Duration = Duration::from_millis(400);
+/// A packet that came among timely ones waits as long as more overdue ones come, but no longer than this.
+const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(10);
 /// How many separate runs of bytes are remembered for a lane. A packet from before those is doubted.
 const MAX_RUNS: usize = 256;
 /// How many of a lane's waiting packets are searched for one that the network has repeated.
@@ -28,9 +30,13 @@ pub(crate) struct Backlog {
 
 #[derive(Default)]
 struct Lane {
-    /// The packets that have not led to one in time, in the order of arrival.
-    behind: VecDeque<QueuedPacket>,
-    /// Those that have, each with the time at which that was seen.
+    /// The packets that have not led to one in time, in the order of arrival. Each has the byte at which those in time
+    /// ended when it came.
+    behind: VecDeque<(u64, QueuedPacket)>,
+    /// Those of them that wait for the rest of a long stretch, and when the last overdue packet came.
+    extended: VecDeque<QueuedPacket>,
+    overdue_at: Duration,
+    /// Those that have led to one in time, each with the time at which that was seen.
     caught_up: VecDeque<(Duration, QueuedPacket)>,
     /// The bytes that have been heard and were not early, and those of them that came in time.
     heard: RangeSet,
@@ -65,11 +71,28 @@ impl Lane {
 
     fn pop_expired(&mut self, now: Duration) -> Option<QueuedPacket> {
         let has_expired = |since: Duration| since.saturating_add(MAX_WAIT) <= now;
-        while self.behind.front().is_some_and(|it| self.leads_to_one_in_time(it.span().range())) {
-            self.caught_up.extend(self.behind.pop_front().map(|it| (now, it)));
+        while self.extended.front().is_some_and(|it| self.leads_to_one_in_time(it.span().range())) {
+            self.caught_up.extend(self.extended.pop_front().map(|it| (now, it)));
+        }
+        while let Some(&(timely_end, ref packet)) = self.behind.front() {
+            if self.leads_to_one_in_time(packet.span().range()) {
+                self.caught_up.extend(self.behind.pop_front().map(|it| (now, it.1)));
+            } else if has_expired(packet.stamp.arrival)
+                && timely_end > 0
+                && self.in_time.covers(timely_end - 1..timely_end + 1)
+            {
+                // A clock that had slipped back would have left a gap there. This only postpones the judgement.
+                self.extended.extend(self.behind.pop_front().map(|it| it.1));
+            } else {
+                break;
+            }
         }
         let Some((_, mut packet)) = self.caught_up.pop_front_if(|it| has_expired(it.0)) else {
-            return self.behind.pop_front_if(|it| has_expired(it.stamp.arrival));
+            let has_ended = has_expired(self.overdue_at);
+            let extended =
+                self.extended.pop_front_if(|it| has_ended || it.stamp.arrival + MAX_EXTENDED_WAIT <= now);
+            return extended
+                .or_else(|| Some(self.behind.pop_front_if(|it| has_expired(it.1.stamp.arrival))?.1));
         };
         packet.stamp.is_behind = packet.span().start < self.suspect_end;
         Some(packet)
@@ -92,7 +115,10 @@ impl Backlog {
     pub fn push(&mut self, stamp: Stamp, span: Span) {
         self.sample_bytes += span.bytes.len();
         self.memory_bytes += EarlyQueue::cost(span);
-        self.lanes[span.lane].behind.push_back(QueuedPacket::new(Verdict::Place, stamp, span));
+        let lane = &mut self.lanes[span.lane];
+        let timely_end = lane.in_time.ranges().last().map_or(0, |it| it.end);
+        lane.behind.push_back((timely_end, QueuedPacket::new(Verdict::Place, stamp, span)));
+        lane.overdue_at = stamp.arrival;
     }
 
     /// Says whether a packet is overdue, before it is heard. The array `has_passed` it, or it `leaps` far beyond the array.
@@ -111,8 +137,11 @@ impl Backlog {
 
     /// Whether a packet that arrived before `time` still waits.
     pub fn has_older_than(&self, time: Duration) -> bool {
-        let oldest =
-            |lane: &Lane| Some(lane.caught_up.front().map(|it| &it.1).or(lane.behind.front())?.stamp.arrival);
+        let oldest = |lane: &Lane| {
+            Some(
+                lane.caught_up.front().map(|it| &it.1).or(lane.behind.front().map(|it| &it.1))?.stamp.arrival,
+            )
+        };
         self.memory_bytes > 0 && self.lanes.iter().filter_map(oldest).any(|it| it < time)
     }
 
@@ -123,7 +152,12 @@ impl Backlog {
     /// Notes a packet that is not early. `is_held` says whether the frames have the same bytes for its place.
     pub fn hear(&mut self, stamp: Stamp, span: Span, is_held: impl FnOnce() -> bool) {
         let lane = &mut self.lanes[span.lane];
-        let waiting = lane.caught_up.iter().map(|it| &it.1).chain(&lane.behind);
+        let waiting = lane
+            .caught_up
+            .iter()
+            .map(|it| &it.1)
+            .chain(&lane.extended)
+            .chain(lane.behind.iter().map(|it| &it.1));
         let is_copy = || is_held() || waiting.rev().take(MAX_COMPARED).any(|it| it.span() == span);
         let is_second = lane.heard.within(span.range()).next().is_some() && !is_copy();
         for runs in [&mut lane.heard].into_iter().chain((!stamp.is_behind).then_some(&mut lane.in_time)) {

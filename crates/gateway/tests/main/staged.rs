@@ -512,7 +512,6 @@ fn a_clock_that_repeats_timestamps_while_the_others_are_silent_is_not_taken_for_
 
 /// The antenna's timely packets go on without a gap while the late ones come, so its clock has not slipped.
 #[test]
-#[should_panic(expected = "left out of dumps")] // It stands for `open_bug("F29")`.
 fn a_late_stretch_that_comes_among_timely_packets_is_not_doubted() {
     let mut world = four_antennas(false);
     for _ in 0..SECOND {
@@ -525,4 +524,18 @@ fn a_late_stretch_that_comes_among_timely_packets_is_not_doubted() {
     assert!(salvage.len() as Tick >= SECOND);
     let doubted = salvage.values().filter(|cause| cause.is_doubted()).count();
     assert!(doubted == 0, "{doubted} right packets are left out of dumps");
+}
+
+/// Its packets fill the hole exactly, as those of the last test do. But no timely ones come meanwhile.
+#[test]
+fn a_clock_that_slips_back_into_a_long_hole_gets_no_longer_wait() {
+    let mut world = four_antennas(false);
+    world.silence([0], SECOND);
+    world.run(3 * SECOND).digitisers[0].error = -3 * SECOND;
+    world.run(SECOND).digitisers[0].error = 0;
+    world.run(2 * SECOND);
+    let mut salvage = world.finish().salvage;
+    salvage.retain(|it, _| it.label != it.taken);
+    assert_eq!(salvage.len() as Tick, SECOND);
+    assert!(salvage.values().filter(|cause| !cause.is_doubted()).count() as Tick <= 2 * WAIT + 1);
 }
