@@ -107,7 +107,9 @@ def write_vdif(path, threads=4, channels=2, bits=2, is_complex=False, edv=0, sta
     ids=["vlba", "split", "mwa", "chime", "one-bit"],
 )
 def test_telescopes_vdif_files_are_read(tmp_path, name, token, rate):
-    assert_read(sample(tmp_path, name), token, vdif_values(name, sample_rate=rate).reshape(-1, *lengths(token)))
+    assert_read(
+        sample(tmp_path, name), token, vdif_values(name, sample_rate=rate).reshape(-1, *lengths(token))
+    )
 
 
 def lengths(token):
@@ -129,7 +131,9 @@ VDIF_TOKEN = "i8[antenna=4, channel=2]"
 def test_vdif_frames_are_placed_by_their_headers(tmp_path):
     values, frames = write_vdif(tmp_path / "in.vdif")
     frames += frames[10:30]
-    assert_read(joined(tmp_path / "in.vdif", (frames[it] for it in RANDOM.permutation(120))), VDIF_TOKEN, values)
+    assert_read(
+        joined(tmp_path / "in.vdif", (frames[it] for it in RANDOM.permutation(120))), VDIF_TOKEN, values
+    )
 
 
 def test_vdif_stays_packed_in_a_token_of_bytes(tmp_path):
@@ -153,7 +157,9 @@ def damaged_vdif(path):
 
 def test_invalid_and_missing_vdif_frames_are_flagged_or_refused(tmp_path):
     values, flags = damaged_vdif(path := tmp_path / "in.vdif")
-    assert "9 of the frames are invalid or missing, the first at sample 0 of thread 1" in refusal(path, VDIF_TOKEN)
+    assert "9 of the frames are invalid or missing, the first at sample 0 of thread 1" in refusal(
+        path, VDIF_TOKEN
+    )
     assert_read(path, VDIF_TOKEN, values, flags, flags="u8[antenna=4]", stretch=64)
     pairs = values.reshape(-1, 2, 2, 2), flags.reshape(-1, 2, 2).min(axis=2)
     assert_read(path, "i8[antenna=2, pol=2, channel=2]", *pairs, flags="u8[antenna=2]", stretch=64)
@@ -192,7 +198,9 @@ def test_vdif_seconds_count_leap_seconds(site):
     program(site.folder, "ci8[pol=2, channel=1024]", parameters="sample_rate = 390625")
     site.retune("submit copy.toml")
     with vdif.open(data.SAMPLE_AROCHIME_VDIF, "rs", sample_rate=390625 * u.Hz) as file:
-        assert f"start={file.start_time.isot.rstrip('0')}Z" in site.retune("feed x --from sample_arochime.vdif")
+        assert f"start={file.start_time.isot.rstrip('0')}Z" in site.retune(
+            "feed x --from sample_arochime.vdif"
+        )
 
 
 @pytest.mark.parametrize(("edv", "parameters"), [(1, ""), (0, "sample_rate = 8000")])
@@ -204,7 +212,9 @@ def test_vdif_that_lacks_the_end_of_every_second_is_not_closed_up(tmp_path, edv,
 
 def test_the_ragged_ends_of_a_vdif_file_are_left_out_with_a_note(tmp_path):
     values, frames = write_vdif(tmp_path / "in.vdif")
-    said = assert_read(joined(tmp_path / "in.vdif", [*frames[1:98], frames[98][:50]]), VDIF_TOKEN, values[800:-800])
+    said = assert_read(
+        joined(tmp_path / "in.vdif", [*frames[1:98], frames[98][:50]]), VDIF_TOKEN, values[800:-800]
+    )
     assert all(words in said for words in ["first 800 samples", "last 800 samples", "last 50 bytes"])
 
 
@@ -264,7 +274,9 @@ def test_overlapping_samples_of_a_puppi_file_appear_once(tmp_path):
 def test_guppi_that_baseband_writes_is_read(tmp_path, keys, antennas, pols, channels):
     values = RANDOM.integers(-128, 128, (3 * 2048, antennas, pols, channels, 2))
     keys = keys | dict(npol=pols, nchan=antennas * channels, nants=antennas, samples_per_frame=2048)
-    with guppi.open(tmp_path / "in.raw", "ws", sample_rate=1 * u.MHz, time=START, squeeze=False, **keys) as file:
+    with guppi.open(
+        tmp_path / "in.raw", "ws", sample_rate=1 * u.MHz, time=START, squeeze=False, **keys
+    ) as file:
         file.write((values @ [1, 1j]).swapaxes(1, 2).reshape(len(values), pols, -1))
     assert_read(tmp_path / "in.raw", f"ci8[antenna={antennas}, pol={pols}, channel={channels}]", values)
 
@@ -295,7 +307,10 @@ def test_missing_guppi_blocks_and_dropped_packets_are_flagged_or_refused(tmp_pat
 
 @pytest.mark.parametrize(
     "keys",
-    [dict([it]) for it in dict(NBITS=4, NANTS=4, NPOL=3, BLOCSIZE=2399, OVERLAP=100, PKTFMT="VDIF", TBIN=2).items()],
+    [
+        dict([it])
+        for it in dict(NBITS=4, NANTS=4, NPOL=3, BLOCSIZE=2399, OVERLAP=100, PKTFMT="VDIF", TBIN=2).items()
+    ],
     ids=str,
 )
 def test_guppi_headers_that_cannot_be_heeded_are_refused(tmp_path, keys):
@@ -316,6 +331,21 @@ def test_guppi_files_are_joined_and_dated_by_their_packet_index(site):
     assert f"start={start.isot.rstrip('0')}Z" in site.retune("feed x --from 3.raw 1.raw 2.raw --close")
     site.finish(reader)
     np.testing.assert_array_equal(site.load("x.npy"), values)
+
+
+def test_feed_refuses_files_that_contradict_the_declared_band(site):
+    band = '{ middle = 1403e6, width = 6e6, sideband = "lower", order = "falling" }'
+    program(site.folder, "ci8[antenna=2, pol=2, channel=6]", band=band)
+    site.retune("submit copy.toml")
+
+    def feed(middle, width):
+        joined(site.folder / "in.raw", [raw_block(0, OBSFREQ=middle, OBSBW=width)])
+        return "feed x --from in.raw --slice channel=3..6"
+
+    assert "rising channels" in site.refusal(feed(1401.5, 3))
+    assert "a width of 6 MHz" in site.refusal(feed(1401.5, -6))
+    assert "middle at 1404.5 MHz" in site.refusal(feed(1404.5, -3))
+    assert "frequency" not in site.retune(feed(1401.5, -3))
 
 
 def write_filterbank(path, dtype=np.uint8, products=1, **keys):

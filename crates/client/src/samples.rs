@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use retune_buffer::Buffer;
 use retune_formats::{Burst, BurstError, Contents, FlagGrid, Noise, Reader, Sky, Stated};
-use retune_graph::{Elem, Name, Part, Region, Shape, Slice, StreamId};
+use retune_graph::{CHANNEL, DeclaredBand, Elem, Name, Part, Region, Shape, Slice, StreamId};
 
 use crate::endpoint::check_slice;
 use crate::{Error, Result};
@@ -92,6 +92,15 @@ impl Samples {
     pub fn contents(&self) -> Option<&Contents> {
         let Origin::File { reader, .. } = &self.origin else { return None };
         reader.contents()
+    }
+
+    /// What the files' headers have that contradicts the band of the whole input.
+    pub fn contradiction(&self, band: &DeclaredBand) -> Option<String> {
+        let holds_more = matches!(self.origin, Origin::File { holds_more: true, .. });
+        let (axis, held) =
+            (self.whole.axis(CHANNEL), if holds_more { &self.whole.whole() } else { &self.region });
+        let (taken, channels) = axis.map_or((0..1, 1), |it| (held.0[it].clone(), self.whole.axes[it].len));
+        self.contents()?.contradiction(band, taken, channels)
     }
 
     /// The flags of these samples, if their files say which are real. `slice` is the one that they were opened with.

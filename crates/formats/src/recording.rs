@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use retune_graph::Shape;
+use retune_graph::{ChannelOrder, DeclaredBand, Shape};
 
 use crate::error::on_file;
 use crate::{Error, Problem, Stated};
@@ -29,7 +29,9 @@ pub struct Contents {
     pub place: Option<(String, u64)>,
     /// What the headers have that says that the band is not an upper sideband, such as "a negative BW".
     pub unusual_band: Option<&'static str>,
-    /// The width of the band in hertz. It is negative if the channels fall, or for a lower sideband.
+    /// Whether the channels fall, or the band is a lower sideband, if the headers say.
+    pub is_inverted: Option<bool>,
+    /// In hertz, of either sign.
     pub bandwidth: Option<f64>,
     /// Whether a part of a sample comes before the first token, and is left out.
     pub begins_inside_sample: bool,
@@ -39,6 +41,43 @@ pub struct Contents {
     pub holes: Vec<Vec<Range<u64>>>,
     /// What the holes are, if there are any, for the user to read.
     pub damage: Option<String>,
+}
+
+impl Contents {
+    /// What the headers have that contradicts a band of so many `channels`, of which the files hold those `taken`.
+    pub fn contradiction(&self, band: &DeclaredBand, taken: Range<usize>, channels: usize) -> Option<String> {
+        let frequencies = Vec::from_iter(taken.map(|it| band.frequency(it, channels)));
+        let is_inverted = match band.channel_order() {
+            ChannelOrder::Rising => false,
+            ChannelOrder::Falling => true,
+            ChannelOrder::Fft | ChannelOrder::Shifted => band.sideband.sign() < 0.0,
+        };
+        let (count, step) = (frequencies.len() as f64, band.width / channels as f64);
+        let middle = frequencies.iter().sum::<f64>() / count;
+        // Recorders disagree on whether the middle is that of a channel or lies between two.
+        let slack = 1e-6 * middle.abs() + if channels > 1 { step / 2.0 } else { 0.0 };
+        if self.is_inverted == Some(!is_inverted) {
+            Some(
+                if is_inverted {
+                    "rising channels or an upper sideband"
+                } else {
+                    "falling channels or a lower sideband"
+                }
+                .into(),
+            )
+        } else if self.bandwidth.is_some()
+            && !frequencies.is_sorted_by(|one, next| (next < one) == is_inverted)
+        {
+            Some("channels in the order of their frequencies".into())
+        } else if let Some(width) = self.bandwidth.filter(|it| (it.abs() / (count * step) - 1.0).abs() > 1e-4)
+        {
+            Some(format!("a width of {} MHz", width.abs() / 1e6))
+        } else if let Some(found) = self.stated.frequency.filter(|it| (it - middle).abs() > slack) {
+            Some(format!("their middle at {} MHz", found / 1e6))
+        } else {
+            self.unusual_band.filter(|_| self.is_inverted != Some(true)).map(String::from)
+        }
+    }
 }
 
 impl Stated {

@@ -51,6 +51,7 @@ impl Reader {
             tokens,
             token_bytes: shape.bytes(),
             stated: header.stated(),
+            is_inverted: bandwidth.filter(|it| it.is_normal()).map(|it| it < 0.0),
             bandwidth: bandwidth.filter(|it| it.is_normal()),
             notes,
             ..Contents::default()

@@ -102,7 +102,7 @@ impl Feed {
                 let close = async { client.source(&self.input, options).await?.close().await };
                 return waiting(&client, close).await.into_diagnostic();
             }
-            let stated = client.stated().into_diagnostic()?;
+            let mut stated = client.stated().into_diagnostic()?;
             // A file that will not do must not cost a running source its place.
             let samples = match (self.sky, self.count.map(|count| Samples::count(count, shape))) {
                 (_, Some(Some(counted))) => Ok(counted),
@@ -121,6 +121,13 @@ impl Feed {
             }
             if !self.burst.is_empty() {
                 samples = samples.with_bursts(&self.burst, &stated).into_diagnostic()?;
+            }
+            if let Some(band) = graph[graph.inputs[input].stream].band {
+                if let Some(found) = samples.contradiction(&band) {
+                    bail!(help = "correct the input's `band`", "these files have {found}, but `{}` is {band}", self.input);
+                }
+                // The checks that follow are for a band that is not declared.
+                stated.frequency = None;
             }
             if let Some(keys) = samples.contents().and_then(|it| it.unusual_band).filter(|_| stated.frequency.is_some()) {
                 bail!(

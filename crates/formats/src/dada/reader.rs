@@ -97,6 +97,8 @@ impl Reader {
             ));
         }
         let stated = first.map(|it| it.observed.stated).unwrap_or_default();
+        let bandwidth =
+            first.and_then(|it| it.observed.bandwidth).map(|it| 1e6 * it).filter(|it| it.is_normal());
         let contents = Contents {
             tokens: (bytes.end - bytes.start) / self.token_bytes,
             token_bytes: self.token_bytes as usize,
@@ -104,10 +106,8 @@ impl Reader {
             tokens_since_start: bytes.start / self.token_bytes,
             place: Some((stated.observation_name(), bytes.start / self.token_bytes)),
             unusual_band: first.and_then(|it| it.observed.unusual_band),
-            bandwidth: first
-                .and_then(|it| it.observed.bandwidth)
-                .map(|it| 1e6 * it)
-                .filter(|it| it.is_normal()),
+            is_inverted: bandwidth.map(|it| it < 0.0),
+            bandwidth,
             begins_inside_sample,
             notes,
             ..Contents::default()

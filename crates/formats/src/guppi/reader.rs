@@ -110,6 +110,7 @@ impl Reader {
             stated,
             tokens_since_start: since_start.unwrap_or(0),
             place,
+            is_inverted: reader.format.bandwidth.map(|it| it < 0.0),
             bandwidth: reader.format.bandwidth,
             notes: scan.notes,
             damage: holes.first().map(|first| {

@@ -26,7 +26,7 @@ pub(super) struct Header {
     pub number: u32,
     pub station: u16,
     pub thread: u16,
-    pub is_lower_sideband: bool,
+    pub is_lower_sideband: Option<bool>,
     pub format: Format,
 }
 
@@ -67,7 +67,7 @@ impl Header {
             station: field(3, 0, 16) as u16,
             thread: field(3, 16, 10) as u16,
             // A writer that leaves out the tuning has left out the sideband too.
-            is_lower_sideband: extension == 3 && word(6) != 0 && field(7, 16, 1) == 0,
+            is_lower_sideband: (extension == 3 && word(6) != 0).then_some(field(7, 16, 1) == 0),
             format: Format {
                 header_bytes,
                 frame_bytes: 8 * field(2, 0, 24) as usize,

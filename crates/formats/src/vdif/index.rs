@@ -32,7 +32,7 @@ pub(super) struct Thread {
     /// Invalid frames of the stream's format. Anything in their headers may be wrong.
     pub invalid: Vec<Run>,
     station: Option<u16>,
-    pub is_lower_sideband: bool,
+    pub is_lower_sideband: Option<bool>,
 }
 
 pub(super) struct Index {
@@ -117,7 +117,7 @@ impl Index {
         }
         let thread = self.threads.entry(id).or_default();
         if header.is_valid {
-            thread.is_lower_sideband |= header.is_lower_sideband;
+            thread.is_lower_sideband = thread.is_lower_sideband.max(header.is_lower_sideband);
             if let Some(other) = thread.station.replace(station).filter(|&it| it != station) {
                 return unfit(format!(
                     "stations {other} and {station} both have a thread {id}; feed each station's file to its own --slice"

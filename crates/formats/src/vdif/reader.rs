@@ -84,8 +84,8 @@ impl Reader {
                 "the {end} {frame_tokens} samples are left out, since not all threads have them"
             ));
         }
-        let (ids, is_lower_sideband) =
-            (Vec::from_iter(threads.keys().copied()), threads.values().any(|it| it.is_lower_sideband));
+        let ids = Vec::from_iter(threads.keys().copied());
+        let are_lower = BTreeSet::from_iter(threads.values().filter_map(|it| it.is_lower_sideband));
         for (id, thread) in threads {
             self.threads.push(self.without_repeats(id, thread.valid)?);
         }
@@ -105,7 +105,8 @@ impl Reader {
                 Some((rate, first)) => (format!("VDIF at {rate}"), first),
                 None => (format!("VDIF in {first_second}"), since_start),
             }),
-            unusual_band: is_lower_sideband.then_some("threads of a lower sideband"),
+            is_inverted: are_lower.first().copied().filter(|_| are_lower.len() == 1),
+            unusual_band: are_lower.contains(&true).then_some("threads of a lower sideband"),
             begins_inside_sample: is_start_cut,
             notes,
             damage: damage(&ids, &holes, frame_tokens),
