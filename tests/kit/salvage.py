@@ -5,6 +5,7 @@ The files are parsed here, and not by retune, so that a mistake in writing them 
 
 import struct
 from collections import defaultdict
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
@@ -57,19 +58,21 @@ def salvaged_packets(folder):
 class Salvage:
     """All that the gateways under one folder have salvaged."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, locate=None):
+        """`locate` turns a packet's items into its position, skipped bytes, first antenna and number of antennas."""
+        self._locate = locate or itemgetter(POSITION, SKIPPED_BYTES, ANTENNA, ANTENNA_COUNT)
         self.packets, self._runs = set(salvaged_packets(folder)), defaultdict(list)
         for items, payload in map(parse_packet, self.packets):
             if POSITION in items:
                 self._add(items, np.frombuffer(payload, np.int8).astype(np.int16))
 
     def _add(self, items, values):
-        first, skipped, width = items[POSITION], items[SKIPPED_BYTES], items[ANTENNA_COUNT]
+        first, skipped, antenna, width = self._locate(items)
         padding = (skipped, -(skipped + len(values)) % (2 * width))
         samples = np.pad(values, padding, constant_values=ABSENT).reshape(-1, width, 2)
         for column in range(width):
             for bucket in _buckets(first, len(samples)):
-                self._runs[items[ANTENNA] + column, bucket].append((first, samples[:, column]))
+                self._runs[antenna + column, bucket].append((first, samples[:, column]))
 
     def holds(self, sent):
         """Which of these samples' bytes were salvaged, with the antenna and position that they were sent for."""
@@ -116,7 +119,7 @@ def _matches(sent, first, samples):
     return is_equal
 
 
-def assert_conserved(sent, samples, flags, folder, first=0, unheard=0):
+def assert_conserved(sent, samples, flags, folder, first=0, unheard=0, locate=None):
     """Demands that every sample sent is stored as real or salvaged, and that nothing real or salvaged is wrong.
 
     `samples` and `flags` are the stream from position `first` on. Whatever is not flagged as real must be zeros.
@@ -126,7 +129,7 @@ def assert_conserved(sent, samples, flags, folder, first=0, unheard=0):
     is_real = np.repeat(flags, len(samples) // max(len(flags), 1), axis=0).astype(bool)
     assert not samples[~is_real].any(), "samples that are flagged as missing are not zeros"
     real = np.where(is_real[..., None], samples.astype(np.int16), np.int16(ABSENT))
-    salvage, is_explained, lost = Salvage(folder), ~is_real, []
+    salvage, is_explained, lost = Salvage(folder, locate), ~is_real, []
     for item in sent:
         is_stored = _matches(item, first, real[:, item.antenna])
         if item.is_right:

@@ -37,14 +37,6 @@ impl SliceArgs {
         shape.check_slice(&slice).map_err(miette::Report::msg)?;
         Ok(Rectangle::of(shape, &slice))
     }
-
-    /// Gateways share an input along its first axis only.
-    pub fn first_axis(&self, input: &str, shape: &Shape) -> Result<Option<Range<usize>>> {
-        if let Some((axis, _)) = self.slice.iter().find(|(axis, _)| shape.axis(axis) != Some(0)) {
-            bail!("`{input}` is {shape}, and is fed in slices of its first axis, not of `{axis}`");
-        }
-        Ok(self.slice()?.0.into_values().next())
-    }
 }
 
 fn axis_range(word: &str) -> Result<(String, Range<usize>), String> {

@@ -54,7 +54,7 @@ impl FlagGrid {
     }
 
     /// How many places on an axis of the token one flag stands for.
-    fn span(&self, name: &str) -> usize {
+    pub fn span(&self, name: &str) -> usize {
         let len = |shape: &Shape| shape.axis(name).map_or(1, |it| shape.axes[it].len);
         len(&self.token) / len(&self.flags)
     }

@@ -13,6 +13,7 @@ mod gaussian;
 mod guppi;
 pub mod history;
 mod labels;
+pub mod layout;
 mod noise;
 pub mod npy;
 mod observation;

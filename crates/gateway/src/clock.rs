@@ -140,8 +140,11 @@ impl Clock {
     }
 
     pub fn report(&self, now: Duration, is_active: bool, placed: u64) -> Report {
-        let votes = self.votes.iter().enumerate().filter_map(|(lane, stamp)| {
-            let antennas = self.settings.antennas_of(lane);
+        // An antenna has one vote, which is that of its last packet, however many lanes it is divided among.
+        let lanes = self.settings.tiling.lanes_per_antenna();
+        let votes = self.votes.chunks(lanes).enumerate().filter_map(|(group, stamps)| {
+            let antennas = self.settings.antennas_of(group * lanes);
+            let stamp = stamps.iter().flatten().max_by_key(|it| it.arrival);
             stamp.map(|it| Vote { antennas, position: it.end, age: now.saturating_sub(it.arrival) })
         });
         let echo = self.leader.map(|Leader { epoch, skew, .. }| LeaderTime {

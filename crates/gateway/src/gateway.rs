@@ -75,6 +75,8 @@ impl Gateway {
     /// A standby that takes samples from position `first` on, which must begin a stretch.
     pub fn new(settings: Settings, first: u64) -> Gateway {
         assert!(settings.frame.is_multiple_of(settings.stretch) && first.is_multiple_of(settings.stretch));
+        assert!(settings.stretch.is_multiple_of(settings.alignment));
+        assert!(settings.tiling.order().is_none_or(|it| it.samples as u64 == settings.alignment));
         Gateway {
             window: Window::new(settings.clone(), first),
             clock: Clock::new(settings.clone(), first),
@@ -90,24 +92,34 @@ impl Gateway {
         }
     }
 
-    /// Places, queues or salvages a packet's samples. The caller must salvage a misfit, since only it has the packet.
-    pub fn handle_piece(&mut self, piece: Piece) -> Result<(), Misfit> {
-        let Piece { arrival, antenna, offset, .. } = piece;
+    /// Places, queues or salvages a packet's samples, and returns their lane. The caller must salvage a misfit, since
+    /// only it has the packet.
+    pub fn handle_piece(&mut self, piece: Piece) -> Result<usize, Misfit> {
+        let Piece { arrival, offset, .. } = piece;
         let settings = &self.settings;
         let (expected, may_be_further) = self.clock.expectation(arrival, self.window.placed());
         let expected = expected.max(self.window.floor());
         let max_ahead = if may_be_further { settings.longest_gap } else { 0 };
-        let timestamp = piece.timestamp.unwrap_near(settings.origin.saturating_add(expected), max_ahead);
+        let timestamp = piece.timestamp.unwrap_near(
+            settings.origin.saturating_add(expected.saturating_mul(settings.step)),
+            max_ahead.saturating_mul(settings.step),
+        );
         let span = piece.locate(settings, timestamp, expected).inspect_err(|_| {
             // A sender of this observation may end it, even if it sends for another slice of a multicast group.
-            let position = timestamp.checked_sub(settings.origin);
+            let position = timestamp.checked_sub(settings.origin).map(|it| it / settings.step);
             if position.is_some_and(|it| it.abs_diff(expected) <= settings.longest_gap) {
                 self.ending.hear_samples(arrival, piece.sender);
             }
         })?;
         if span.bytes.len() < piece.bytes.len() {
             let bytes = Bytes::copy_from_slice(&piece.bytes[..piece.bytes.len() - span.bytes.len()]);
-            self.window.push_salvage(Salvaged { cause: Cause::Late, timestamp, antenna, offset, bytes });
+            self.window.push_salvage(Salvaged {
+                cause: Cause::Late,
+                timestamp,
+                lane: span.lane,
+                offset,
+                bytes,
+            });
         }
         if !span.bytes.is_empty() {
             let is_last_of_heap = offset + piece.bytes.len() == piece.heap_bytes;
@@ -121,12 +133,12 @@ impl Gateway {
             self.clock.vote(span.lane, stamp);
             self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
         }
-        Ok(())
+        Ok(span.lane)
     }
 
-    /// Takes back the pieces of the heaps that begin at `antenna`, as far as they have not been sent on.
-    pub fn handle_misread(&mut self, antenna: usize) {
-        self.window.salvage_misread((antenna - self.settings.antennas.start) / self.settings.heap_antennas);
+    /// Takes back the pieces of a lane, as far as they have not been sent on.
+    pub fn handle_misread(&mut self, lane: usize) {
+        self.window.salvage_misread(lane);
     }
 
     /// Notes that a sender has said that its stream stops.
@@ -312,10 +324,9 @@ impl Gateway {
         self.clock.is_set()
     }
 
-    /// Whether the last packet of one of its antennas is held back because no majority has set the array clock.
-    pub fn is_holding_back(&self, antenna: usize) -> bool {
-        self.clock
-            .is_holding_back(self.now, (antenna - self.settings.antennas.start) / self.settings.heap_antennas)
+    /// Whether the last packet of a lane is held back because no majority has set the array clock.
+    pub fn is_holding_back(&self, lane: usize) -> bool {
+        self.clock.is_holding_back(self.now, lane)
     }
 
     /// The first position that it has not released.

@@ -36,6 +36,7 @@ mod salvage;
 mod settings;
 mod stops;
 mod takeover;
+mod tiling;
 mod window;
 
 pub use retune_array_clock::{REPORT_INTERVAL, Reply, Report};
@@ -47,3 +48,4 @@ pub use self::piece::{Misfit, Piece, Timestamp};
 pub use self::salvage::{Cause, Counts, Salvaged};
 pub use self::settings::Settings;
 pub use self::takeover::{Progress, SILENCE_TIMEOUT};
+pub use self::tiling::{Corner, Order, TiledAxis, Tiling};

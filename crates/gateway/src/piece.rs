@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::Settings;
+use crate::{Corner, Settings};
 
 /// The samples of one packet. A piece says for itself where it belongs, so no other packet can misplace it.
 #[derive(Clone, Copy, Debug)]
@@ -14,17 +14,16 @@ pub struct Piece<'a> {
     pub arrival: Duration,
     /// The timestamp of the first sample of its heap.
     pub timestamp: Timestamp,
-    /// The first antenna of its heap.
-    pub antenna: u64,
+    pub corner: Corner,
     /// The size of all the samples of its heap.
     pub heap_bytes: usize,
     /// Where `bytes` begin among those.
     pub offset: usize,
-    /// A part of the heap's `[sample][antenna]` array. It may begin and end within a sample.
+    /// A part of the heap's array. It may begin and end within a sample.
     pub bytes: &'a [u8],
 }
 
-/// A count of samples that was sent in a limited number of bits, and so may have wrapped.
+/// A count that was sent in a limited number of bits, and so may have wrapped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timestamp {
     pub value: u64,
@@ -34,14 +33,14 @@ pub struct Timestamp {
 /// Why a piece has no place in this gateway's stream.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Misfit {
-    #[error("antenna {antenna} begins no group of {heap_antennas} in {antennas:?}")]
-    Antenna { antenna: u64, heap_antennas: usize, antennas: Range<usize> },
-    #[error("its samples take {heap_bytes} bytes, which is no multiple of {stretch_bytes}")]
-    Length { heap_bytes: usize, stretch_bytes: u64 },
+    #[error("{axis} {start} begins no group of {heap} in {range:?}")]
+    Place { axis: String, start: u64, heap: usize, range: Range<usize> },
+    #[error("its samples take {heap_bytes} bytes, which is no multiple of {unit_bytes}")]
+    Length { heap_bytes: usize, unit_bytes: u64 },
     #[error("a packet reaches beyond the {heap_bytes} bytes of its heap's samples")]
     Overrun { heap_bytes: usize },
-    #[error("timestamp {timestamp} is no multiple of {stretch} after the origin, {origin}")]
-    Unaligned { timestamp: u64, stretch: u64, origin: u64 },
+    #[error("timestamp {timestamp} is no multiple of {unit} after the origin, {origin}")]
+    Unaligned { timestamp: u64, unit: u64, origin: u64 },
     #[error("timestamp {timestamp} is {ahead} samples ahead, which is over the longest gap")]
     TooFarAhead { timestamp: u64, ahead: u64 },
 }
@@ -81,33 +80,26 @@ impl<'a> Piece<'a> {
         timestamp: u64,
         expected: u64,
     ) -> Result<Span<'a>, Misfit> {
-        let &Settings { ref antennas, heap_antennas, stretch, origin, longest_gap, .. } = settings;
-        let &Piece { antenna, heap_bytes, offset, bytes, .. } = self;
-        let column =
-            usize::try_from(antenna).ok().filter(|it| antennas.contains(it)).map(|it| it - antennas.start);
-        let Some(column) = column.filter(|it| it.is_multiple_of(heap_antennas)) else {
-            return Err(Misfit::Antenna { antenna, heap_antennas, antennas: antennas.clone() });
-        };
-        let stretch_bytes = stretch * settings.cell_bytes();
-        let own_timestamp = timestamp.saturating_add(offset as u64 / settings.cell_bytes());
-        let ahead = own_timestamp.saturating_sub(origin).saturating_sub(expected);
-        let start =
-            (i128::from(timestamp) - i128::from(origin)) * i128::from(settings.cell_bytes()) + offset as i128;
-        if heap_bytes == 0 || !(heap_bytes as u64).is_multiple_of(stretch_bytes) {
-            Err(Misfit::Length { heap_bytes, stretch_bytes })
+        let &Settings { alignment, origin, step, longest_gap, .. } = settings;
+        let &Piece { corner, heap_bytes, offset, bytes, .. } = self;
+        let (lane, cell_bytes) = (settings.tiling.lane_at(corner)?, settings.cell_bytes());
+        let (unit, unit_bytes) = (alignment.saturating_mul(step), alignment * cell_bytes);
+        let distance = i128::from(timestamp.abs_diff(origin) / step);
+        let position = if timestamp < origin { -distance } else { distance };
+        let ahead = position + i128::from(offset as u64 / cell_bytes) - i128::from(expected);
+        let ahead = ahead.clamp(0, u64::MAX.into()) as u64;
+        let start = position * i128::from(cell_bytes) + offset as i128;
+        if heap_bytes == 0 || !(heap_bytes as u64).is_multiple_of(unit_bytes) {
+            Err(Misfit::Length { heap_bytes, unit_bytes })
         } else if offset.saturating_add(bytes.len()) > heap_bytes {
             Err(Misfit::Overrun { heap_bytes })
-        } else if !timestamp.abs_diff(origin).is_multiple_of(stretch) {
-            Err(Misfit::Unaligned { timestamp, stretch, origin })
+        } else if !timestamp.abs_diff(origin).is_multiple_of(unit) {
+            Err(Misfit::Unaligned { timestamp, unit, origin })
         } else if ahead > longest_gap || start > i128::from(i64::MAX) {
             Err(Misfit::TooFarAhead { timestamp, ahead })
         } else {
             let before_origin = (-start).clamp(0, bytes.len() as i128) as usize;
-            Ok(Span {
-                lane: column / heap_antennas,
-                start: start.max(0) as u64,
-                bytes: &bytes[before_origin..],
-            })
+            Ok(Span { lane, start: start.max(0) as u64, bytes: &bytes[before_origin..] })
         }
     }
 }

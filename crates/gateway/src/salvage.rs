@@ -45,14 +45,13 @@ pub struct Salvaged {
     pub cause: Cause,
     /// The unwrapped timestamp of the stretch or heap in which they begin.
     pub timestamp: u64,
-    /// The first antenna of their heap.
-    pub antenna: u64,
+    pub lane: usize,
     /// How many bytes after that timestamp they begin.
     pub offset: usize,
     pub bytes: Bytes,
 }
 
-/// What became of the pieces that a gateway was given. Samples are counted for each antenna.
+/// What became of the pieces that a gateway was given. Samples are counted for each antenna and lane.
 ///
 /// The counts from `late` on are those of [`Cause`]. Each counts packets, or runs of packets that had been joined.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -96,8 +95,8 @@ impl Salvage {
         let position = self.settings.stretch_start(span.start / self.settings.cell_bytes());
         self.push(Salvaged {
             cause,
-            timestamp: self.settings.origin.wrapping_add(position),
-            antenna: self.settings.antennas_of(span.lane).start as u64,
+            timestamp: self.settings.origin.wrapping_add(position.wrapping_mul(self.settings.step)),
+            lane: span.lane,
             offset: (span.start - position * self.settings.cell_bytes()) as usize,
             bytes: Bytes::copy_from_slice(span.bytes),
         });
@@ -105,7 +104,7 @@ impl Salvage {
 
     pub fn push(&mut self, salvaged: Salvaged) {
         let counts = &mut self.counts;
-        counts.salvaged_samples += salvaged.bytes.len().div_ceil(self.settings.sample_bytes) as u64;
+        counts.salvaged_samples += salvaged.bytes.len().div_ceil(self.settings.sample_bytes()) as u64;
         let cause = salvaged.cause;
         self.queue.push_back(salvaged);
         *match cause {

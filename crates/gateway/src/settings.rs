@@ -1,27 +1,24 @@
 //! A gateway's settings, and the geometry that follows from them.
-//!
-//! A *lane* is the part of the array that one heap covers: today, a group of antennas. A *cell* is one sample of one
-//! lane. The gateway treats each lane as a sequence of bytes, in which position `p` begins at byte `p * cell_bytes`.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::REPORT_INTERVAL;
+use crate::{REPORT_INTERVAL, Tiling};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The antennas that this gateway feeds.
-    pub antennas: Range<usize>,
-    /// How many antennas one heap has, side by side in each sample.
-    pub heap_antennas: usize,
-    /// The size of one sample of one antenna.
-    pub sample_bytes: usize,
-    /// How many samples one flag stands for. Heaps and frames are whole stretches.
+    pub tiling: Arc<Tiling>,
+    /// Heaps begin and end on multiples of this many samples. If they are reordered, it is their length.
+    pub alignment: u64,
+    /// How many samples one flag stands for. It is a multiple of the alignment, and frames are whole stretches.
     pub stretch: u64,
     /// The program's frame, in samples.
     pub frame: u64,
     /// The timestamp of position zero.
     pub origin: u64,
+    /// By how much the timestamp rises with each position.
+    pub step: u64,
     /// In samples a second. Without it, a clock that is ahead cannot be told from a right one.
     pub sample_rate: Option<f64>,
     /// How long a packet may trail the others.
@@ -41,16 +38,22 @@ impl Settings {
     }
 
     pub(crate) fn lanes(&self) -> usize {
-        self.antennas.len() / self.heap_antennas
+        self.tiling.lanes()
     }
 
     pub(crate) fn antennas_of(&self, lane: usize) -> Range<usize> {
-        let first = self.antennas.start + lane * self.heap_antennas;
-        first..first + self.heap_antennas
+        let count = self.tiling.heap_antennas();
+        let first = self.tiling.antennas().start + lane / self.tiling.lanes_per_antenna() * count;
+        first..first + count
     }
 
     pub(crate) fn cell_bytes(&self) -> u64 {
-        (self.heap_antennas * self.sample_bytes) as u64
+        self.tiling.cell_bytes() as u64
+    }
+
+    /// The size of one antenna's part of a cell, which is what the counts call a sample.
+    pub(crate) fn sample_bytes(&self) -> usize {
+        self.tiling.cell_bytes() / self.tiling.heap_antennas()
     }
 
     /// The size of one lane of one frame.

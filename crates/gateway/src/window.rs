@@ -95,7 +95,7 @@ impl Window {
     }
 
     pub fn counts(&self) -> Counts {
-        let samples = |bytes: u64| bytes.div_ceil(self.settings.sample_bytes as u64);
+        let samples = |bytes: u64| bytes.div_ceil(self.settings.sample_bytes() as u64);
         Counts {
             held_samples: samples(
                 self.held_bytes + (self.early.sample_bytes() + self.backlog.sample_bytes()) as u64,
@@ -369,7 +369,7 @@ impl Window {
         let mut real_samples = 0;
         for span in self.frames.all_spans(settings.bytes_of(&(self.floor..end))) {
             let whole = settings.stretches_within(&span.range());
-            real_samples += (whole.end - whole.start) * settings.heap_antennas as u64;
+            real_samples += (whole.end - whole.start) * settings.tiling.heap_antennas() as u64;
             self.held_bytes -= span.bytes.len() as u64;
             for gap in gaps(span.range(), self.real[span.lane].within(span.range())) {
                 let is_partial = settings.stretches_within(&gap).is_empty();
@@ -378,7 +378,8 @@ impl Window {
             }
         }
         let counts = &mut self.salvage.counts;
-        let samples = (end - self.floor).saturating_mul(settings.antennas.len() as u64);
+        let samples =
+            (end - self.floor).saturating_mul((settings.lanes() * settings.tiling.heap_antennas()) as u64);
         counts.real_samples += real_samples;
         counts.missing_samples = counts.missing_samples.saturating_add(samples - real_samples);
         self.floor = end;

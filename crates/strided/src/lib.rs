@@ -25,17 +25,35 @@ pub fn strides(lens: &[usize]) -> Vec<usize> {
 }
 
 pub fn copy(from: &[u8], to: &mut [u8], cell_bytes: usize, axes: &[Axis]) {
-    let axes = &mut Vec::from_iter(axes.iter().copied().filter(|axis| axis.len != 1));
-    if let Some(squares) = (cell_bytes == 2).then(|| Squares::plan(axes)).flatten() {
-        return squares.copy(from.as_chunks().0, to.as_chunks_mut().0);
+    Plan::new(cell_bytes, axes).copy(from, to);
+}
+
+/// A [`copy`] that is prepared once for many arrays.
+pub struct Plan {
+    cell_bytes: usize,
+    axes: Vec<Axis>,
+    squares: Option<Squares>,
+}
+
+impl Plan {
+    pub fn new(cell_bytes: usize, axes: &[Axis]) -> Plan {
+        let axes = Vec::from_iter(axes.iter().copied().filter(|axis| axis.len != 1));
+        Plan { cell_bytes, squares: (cell_bytes == 2).then(|| Squares::plan(&axes)).flatten(), axes }
     }
-    match cell_bytes {
-        1 => copy_in_tiles::<1>(from.as_chunks().0, to.as_chunks_mut().0, axes),
-        2 => copy_in_tiles::<2>(from.as_chunks().0, to.as_chunks_mut().0, axes),
-        4 => copy_in_tiles::<4>(from.as_chunks().0, to.as_chunks_mut().0, axes),
-        8 => copy_in_tiles::<8>(from.as_chunks().0, to.as_chunks_mut().0, axes),
-        16 => copy_in_tiles::<16>(from.as_chunks().0, to.as_chunks_mut().0, axes),
-        _ => unreachable!("no element has {cell_bytes} bytes"),
+
+    pub fn copy(&self, from: &[u8], to: &mut [u8]) {
+        if let Some(squares) = &self.squares {
+            return squares.copy(from.as_chunks().0, to.as_chunks_mut().0);
+        }
+        let axes = &mut self.axes.clone();
+        match self.cell_bytes {
+            1 => copy_in_tiles::<1>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+            2 => copy_in_tiles::<2>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+            4 => copy_in_tiles::<4>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+            8 => copy_in_tiles::<8>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+            16 => copy_in_tiles::<16>(from.as_chunks().0, to.as_chunks_mut().0, axes),
+            other => unreachable!("no element has {other} bytes"),
+        }
     }
 }
 

@@ -20,6 +20,13 @@ const BUGS: &[Bug] = &[
         broken: "if flag <= 1 {",
     },
     Bug {
+        name: "put an antenna's lanes in each other's places",
+        breaks: "exact",
+        file: "gateway/src/tiling.rs",
+        sound: "self.lanes.iter().zip(rows)",
+        broken: "self.lanes.iter().rev().zip(rows)",
+    },
+    Bug {
         name: "let a standby drop whatever is acknowledged",
         breaks: "conserved",
         file: "gateway/src/window.rs",

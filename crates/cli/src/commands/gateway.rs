@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::ClusterArgs;
+use crate::layout::LayoutArgs;
 use crate::log::STDOUT;
 use crate::progress::waiting;
 use crate::slice::SliceArgs;
@@ -48,10 +48,7 @@ pub struct Gateway {
     /// The input that is told which samples arrived
     #[arg(long, value_name = "INPUT", default_value = "arrived")]
     flags: String,
-    /// How many antennas each heap has, side by side in every sample
-    #[arg(long, value_name = "N", default_value = "1")]
-    heap_antennas: NonZeroUsize,
-    /// The timestamp of sample 0 [default: what an earlier gateway of these antennas had, or 0]
+    /// The timestamp of sample 0 [default: what an earlier gateway of this slice had, or else 0, or for VDIF `start`]
     #[arg(long, value_name = "TIMESTAMP")]
     origin: Option<u64>,
     /// How long a heap may trail the others before zeros take its place
@@ -97,6 +94,8 @@ pub struct Gateway {
     host: Option<String>,
     #[command(flatten)]
     slice: SliceArgs,
+    #[command(flatten)]
+    layout: LayoutArgs,
 }
 
 impl Gateway {
@@ -117,8 +116,8 @@ impl Gateway {
                 .map_or(1 << 32, |rate| (rate * USUAL_LONGEST_GAP) as u64);
             let options = GatewayOptions {
                 flags: self.flags,
-                antennas: self.slice.first_axis(&self.input, shape)?,
-                heap_antennas: self.heap_antennas.get(),
+                slice: self.slice.slice()?,
+                layout: self.layout.layout(shape)?,
                 host: self.host,
                 origin: self.origin,
                 wait: self.wait,

@@ -79,7 +79,7 @@ enum Command {
     /// Send a file or the synthetic sky to an input
     Feed(feed::Feed),
     /// Receive SPEAD over UDP from digitisers, and feed it to an input, or stand by for another gateway
-    Gateway(gateway::Gateway),
+    Gateway(Box<gateway::Gateway>),
     /// Record flagged zeros in place of an absent source, until it returns
     Fill(fill::Fill),
     /// Write an output to a file, until the stream ends

@@ -22,6 +22,8 @@ pub struct Counts {
     pub unstamped: u64,
     pub unknown: u64,
     pub misdescribed: u64,
+    /// Frames of VDIF that their sender has marked so.
+    pub invalid: u64,
     pub misfit: u64,
     /// What was wrong with the last misfit.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -44,9 +46,12 @@ pub struct SalvageCounts {
 impl Counts {
     pub(super) fn count_refusal(&mut self, refusal: &Refusal) {
         *match refusal {
-            Refusal::Malformed => &mut self.malformed_packets,
-            Refusal::Unstamped | Refusal::Unnamed => &mut self.unstamped,
-            Refusal::UnknownItems(_) | Refusal::TooManySenders => &mut self.unknown,
+            Refusal::Invalid => &mut self.invalid,
+            Refusal::Malformed | Refusal::NotVdif => &mut self.malformed_packets,
+            Refusal::Unstamped | Refusal::Unnamed | Refusal::Unplaced(_) => &mut self.unstamped,
+            Refusal::UnknownItems(_) | Refusal::OtherLayout(..) | Refusal::TooManySenders => {
+                &mut self.unknown
+            }
             Refusal::Misdescribed(_)
             | Refusal::MisdescribedBy(..)
             | Refusal::KnownMisdescribed(_)

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
+use retune_formats::layout::Fitted;
 use retune_formats::spead::Verdict;
 use retune_gateway::{Gateway as Machine, Summary, Supply};
 use retune_net::{Event, Limits, Listener, Right, Switchboard};
@@ -38,8 +39,8 @@ const MAX_CALLERS: usize = 64;
 pub(super) struct Links {
     board: Switchboard<Link, Envelope>,
     contact: Contact,
-    heap_antennas: usize,
-    /// How many such groups the slice has.
+    layout: u32,
+    /// How many heaps cover the slice.
     lanes: usize,
     /// Both are by the other gateway's id.
     calls: BTreeMap<u64, Call>,
@@ -59,8 +60,8 @@ struct Envelope {
     from: u64,
     /// A gateway of another slice may have been given the port of one that has exited.
     to: u64,
-    /// Bodies count in heaps' groups of antennas, so both gateways must have the same.
-    heap_antennas: usize,
+    /// A checksum of the layout. Bodies have bytes as heaps hold them, so both gateways must have the same.
+    layout: u32,
     checksum: u32,
 }
 
@@ -113,7 +114,12 @@ impl Body {
 }
 
 impl Links {
-    pub async fn open(access: &Access, options: &GatewayOptions, antennas: usize) -> Result<Links> {
+    pub async fn open(
+        access: &Access,
+        options: &GatewayOptions,
+        layout: &Fitted,
+        lanes: usize,
+    ) -> Result<Links> {
         let security = access.security.clone().always_encrypted();
         let address = match &options.link {
             Some(address) => *address,
@@ -139,15 +145,8 @@ impl Links {
         };
         let mut board = Switchboard::new(security, Message::VERSION, limits);
         board.listen(listener, Link::Caller, |_| Right::Feed);
-        let heap_antennas = options.heap_antennas;
-        Ok(Links {
-            board,
-            contact,
-            heap_antennas,
-            lanes: antennas / heap_antennas,
-            calls: BTreeMap::new(),
-            callers: BTreeMap::new(),
-        })
+        let layout = checksum(format!("{layout:?}").as_bytes());
+        Ok(Links { board, contact, layout, lanes, calls: BTreeMap::new(), callers: BTreeMap::new() })
     }
 
     pub fn contact(&self) -> Contact {
@@ -214,7 +213,7 @@ impl Links {
                 tracing::warn!(
                     address,
                     "another gateway is out of reach, so a standby salvages all that it hears; see --link, and give \
-                     both the same --heap-antennas"
+                     both the same --heap-antennas and layout"
                 );
             }
         }
@@ -245,7 +244,7 @@ impl Links {
     }
 
     fn is_expected(&self, link: Link, envelope: &Envelope) -> bool {
-        (envelope.to, envelope.heap_antennas) == (self.contact.id, self.heap_antennas)
+        (envelope.to, envelope.layout) == (self.contact.id, self.layout)
             && match link {
                 Link::Dialled(id) => envelope.from == id,
                 Link::Caller(_) => {
@@ -281,8 +280,8 @@ impl Links {
             (call.due, call.is_awaited) = (Instant::now() + LINK_TIMEOUT, true);
         }
         let body = postcard::to_stdvec(body).expect("it is plain data");
-        let (from, heap_antennas) = (self.contact.id, self.heap_antennas);
-        self.board.send(link, &Envelope { from, to, heap_antennas, checksum: checksum(&body) }, body.into());
+        let (from, layout) = (self.contact.id, self.layout);
+        self.board.send(link, &Envelope { from, to, layout, checksum: checksum(&body) }, body.into());
     }
 
     fn hang_up(&mut self, link: Link) {

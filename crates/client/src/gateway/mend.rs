@@ -16,10 +16,11 @@ use retune_protocol::view::{OPEN_END, SourceEntry};
 use tokio::time::sleep;
 
 use super::active::send_closed;
+use super::coverage::Coverage;
 use super::note::Note;
 use super::post::Inlet;
 use super::shared::Shared;
-use crate::{Client, Failure, Result, Retrieval, Retriever, SourceOptions, find_input};
+use crate::{Client, Failure, Result, Retriever, SourceOptions, find_input};
 
 /// Brings both inputs up to position `end`.
 pub(super) async fn mend(
@@ -27,12 +28,12 @@ pub(super) async fn mend(
     samples: &mut Inlet,
     flags: &mut Inlet,
     shared: &Shared,
-    antennas: &Range<usize>,
+    coverage: &Coverage,
     end: u64,
 ) -> Result<()> {
     let retriever = client.retriever().await?;
     let (receipts, strays) = (samples.source.receipts(), flags.source.stray_bytes());
-    let mut reading = FlagReader { retriever: &retriever, samples: samples.input, antennas, flags, strays };
+    let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays };
     // The flags follow as the samples are acknowledged. The disks may not hold all of those, and free none without flags.
     let mend_flags = async {
         let mut reached = 0;
@@ -61,19 +62,25 @@ async fn mend_samples(samples: &mut Inlet, shared: &Shared, end: u64) -> Result<
 /// If this absent source has a gateway's flags, gives it those of all the samples that the gateway left. A filler
 /// would flag them as zeros. Returns once those samples can grow no more, since they are being filled or have ended.
 pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangle) -> Result<()> {
-    let antennas = &part.first();
     let (run, graph) = client.run().await?;
     let (client, index) = (client.for_run(run), find_input(&graph, input)?.0);
     let open_fill = |entry: &SourceEntry| entry.fills.ranges().last().filter(|fill| fill.end == OPEN_END);
     let sources = client.view().sources;
-    let ours = || sources.iter().enumerate().filter(|(_, it)| it.range == *part);
-    let samples = ours().find(|(_, it)| Note::parse(&it.note).is_some_and(|note| note.flags == index));
-    let is_filling = ours().any(|(_, it)| it.input == index && open_fill(it).is_some());
-    let Some((id, &SourceEntry { input: samples, .. })) = samples.filter(|_| !is_filling) else {
-        return Ok(());
+    let flagged_by_us = |entry: &SourceEntry| {
+        let endpoint = graph
+            .inputs
+            .get(entry.input)
+            .filter(|_| Note::parse(&entry.note).is_some_and(|it| it.flags == index))?;
+        let slice = entry.range.slice(&graph[endpoint.stream].shape);
+        Coverage::new(&graph, &endpoint.name, input, slice).ok().filter(|it| it.rectangles()[1] == *part)
     };
+    let samples = sources.iter().enumerate().find_map(|(id, entry)| Some((id, flagged_by_us(entry)?)));
+    let is_filling =
+        sources.iter().any(|it| it.input == index && it.range == *part && open_fill(it).is_some());
+    let Some((id, ref coverage)) = samples.filter(|_| !is_filling) else { return Ok(()) };
 
-    let options = SourceOptions { range: Some(antennas.clone()), ..SourceOptions::default() };
+    let ([samples, _], [_, slice]) = (coverage.inputs, coverage.slices());
+    let options = SourceOptions { slice, ..SourceOptions::default() };
     let flags = &mut Inlet {
         input: index,
         source: client.open_source(input, options, StateMachine::standing_in).await?,
@@ -81,7 +88,7 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
     let (retriever, receipts) = (client.retriever().await?, flags.source.receipts());
     let complete = async {
         let strays = flags.source.stray_bytes();
-        let mut reading = FlagReader { retriever: &retriever, samples, antennas, flags, strays };
+        let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays };
         loop {
             // The samples' source may not count as absent before the stream has gone on, which needs these flags.
             let status = client.status().await?.run;
@@ -104,9 +111,7 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
 /// Sends the flags that the cluster lacks, as it reads them off the stored samples.
 struct FlagReader<'a> {
     retriever: &'a Retriever,
-    /// The index of their input.
-    samples: usize,
-    antennas: &'a Range<usize>,
+    coverage: &'a Coverage,
     flags: &'a mut Inlet,
     strays: VecDeque<(u64, Bytes)>,
 }
@@ -114,8 +119,9 @@ struct FlagReader<'a> {
 impl FlagReader<'_> {
     /// Goes on up to sample `end`. The samples in `filled` are zeros, which may not be stored yet.
     async fn reach(&mut self, end: u64, filled: &[Range<u64>]) -> Result<()> {
-        let (graph, source) = (self.retriever.graph(), &mut self.flags.source);
-        let stretch = graph[graph.inputs[self.flags.input].stream].rate.per;
+        let (Coverage { inputs: [samples, _], grid, slice }, source) =
+            (self.coverage, &mut self.flags.source);
+        let (stretch, width) = (grid.stretch(), source.shape().elements());
         let filled = filled.iter().map(|fill| fill.start / stretch..fill.end.div_ceil(stretch));
         let begun = source.position();
         while let next = source.position()
@@ -127,16 +133,12 @@ impl FlagReader<'_> {
                 source.send(stray).await?;
             } else if fill.contains(&next) {
                 let count = source.frame_rest().min(fill.end.min(until) - next);
-                source.send(vec![0; count as usize * self.antennas.len()].into()).await?;
+                source.send(vec![0; count as usize * width].into()).await?;
             } else {
                 let tokens = next * stretch..fill.start.min(until) * stretch;
-                let mut stored = stored(self.retriever, self.samples, self.antennas, tokens);
-                let sample_bytes = graph[graph.inputs[self.samples].stream].shape.bytes()
-                    / retune_protocol::frames::input_width(graph, self.samples);
+                let mut stored = self.retriever.input(*samples, tokens, grid.token().region(slice));
                 while let Some(tokens) = stored.next().await? {
-                    source
-                        .send(read_off(&tokens, stretch as usize, self.antennas.len(), sample_bytes))
-                        .await?;
+                    source.send(read_off(&tokens, self.coverage, width)).await?;
                 }
             }
         }
@@ -147,24 +149,19 @@ impl FlagReader<'_> {
     }
 }
 
-fn stored<'a>(
-    retriever: &'a Retriever,
-    input: usize,
-    antennas: &Range<usize>,
-    tokens: Range<u64>,
-) -> Retrieval<'a> {
-    let graph = retriever.graph();
-    let mut region = graph[graph.inputs[input].stream].shape.whole();
-    region.0[0] = antennas.clone();
-    retriever.input(input, tokens, region)
-}
-
-fn read_off(samples: &[u8], stretch: usize, antennas: usize, sample_bytes: usize) -> Bytes {
-    let flags = samples.chunks(stretch * antennas * sample_bytes).flat_map(|stretch| {
-        (0..antennas).map(move |antenna| {
-            let mut its = stretch.chunks(sample_bytes).skip(antenna).step_by(antennas).flatten();
-            u8::from(its.any(|&byte| byte != 0))
-        })
+/// Gives `width` flags for each stretch of `samples`.
+fn read_off(samples: &[u8], Coverage { grid, slice, .. }: &Coverage, width: usize) -> Bytes {
+    let (flag_of_each, element_bytes) = (grid.flag_of_each(slice), grid.token().elem.bytes());
+    let token_bytes = flag_of_each.len() * element_bytes;
+    let rows = samples.chunks(grid.stretch() as usize * token_bytes).flat_map(|stretch| {
+        let (mut any, mut row) = (vec![0; token_bytes], vec![0; width]);
+        for token in stretch.chunks(token_bytes) {
+            any.iter_mut().zip(token).for_each(|(any, byte)| *any |= byte);
+        }
+        for (element, &flag) in any.chunks(element_bytes).zip(&flag_of_each) {
+            row[flag] |= u8::from(element.iter().any(|&byte| byte != 0));
+        }
+        row
     });
-    flags.collect()
+    rows.collect()
 }

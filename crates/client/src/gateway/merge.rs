@@ -6,29 +6,32 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use retune_formats::spead::salvage::{self, Fragment, stream_tag};
-use retune_graph::{Region, Shape};
+use retune_graph::{Rectangle, Region};
+use retune_strided::strides;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::coverage::Coverage;
 use super::note::Note;
-use super::options::find_flags;
 use crate::{Client, Error, Result, Retriever};
 
 /// How long a dump waits for flags that have stopped short of their samples.
 const FLAGS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The salvaged samples for some tokens of an input.
-#[derive(Default)]
 pub struct SalvageMerge {
     /// By the position at which they begin, and then in the order of the files.
     patches: BTreeMap<(u64, usize), Patch>,
-    /// The flags of the dump's antennas, from the stretch `first_stretch` on.
+    /// The most tokens that one of them reaches over.
+    longest_patch: u64,
+    /// The flags that cover the dump, from the stretch `first_stretch` on, with `width` for each stretch.
     flags: Vec<u8>,
+    width: usize,
     first_stretch: u64,
-    stretch: u64,
-    antennas: Range<usize>,
-    /// For each byte of one antenna's sample, where the dump has it among that antenna's, if it has it.
-    places: Vec<Option<usize>>,
+    coverage: Coverage,
+    /// The dump's part of a token, and the index of each of its elements' flag.
+    region: Region,
+    flag_of_each: Vec<usize>,
     /// That of the next token to be filled.
     position: u64,
     merged_bytes: u64,
@@ -43,9 +46,17 @@ pub struct SalvageMerge {
 }
 
 struct Patch {
-    antennas: Range<usize>,
+    /// The axes along which its elements lie, slowest first. The first is time, and has no end.
+    axes: Vec<PatchAxis>,
     skipped_bytes: usize,
     bytes: Vec<u8>,
+}
+
+enum PatchAxis {
+    /// With its length, and the tokens that each step takes.
+    Time(usize, u64),
+    /// With its index in the token, and the patch's part of it.
+    Token(usize, Range<usize>),
 }
 
 impl SalvageMerge {
@@ -61,29 +72,40 @@ impl SalvageMerge {
         let note = sources.iter().filter(|it| it.input == input).find_map(|it| Note::parse(&it.note));
         // A later feed replaces the gateway's note, but most programs have only one input that can be the flags.
         let name = &graph.inputs[input].name;
-        let candidates = graph.inputs.iter().filter_map(|it| find_flags(graph, name, &it.name).ok());
-        let [flags] = Vec::from_iter(candidates.filter(|&it| note.is_none_or(|note| note.flags == it)))[..]
-        else {
+        let token = &graph[graph.inputs[input].stream].shape;
+        let slice = Rectangle::of_region(token, region).slice(token);
+        let candidates =
+            graph.inputs.iter().filter_map(|it| Coverage::new(graph, name, &it.name, slice.clone()).ok());
+        let candidates =
+            Vec::from_iter(candidates.filter(|it| note.is_none_or(|note| note.flags == it.inputs[1])));
+        let Ok::<[_; 1], _>([coverage]) = candidates.try_into() else {
             return Err(Error::Invalid(format!(
                 "no input is known to have a gateway's flags for `{name}`, so its holes are unknown"
             )));
         };
-        let [samples_stream, flags_stream] = [input, flags].map(|it| &graph[graph.inputs[it].stream]);
-        let stretch = flags_stream.rate.per;
+        let ([_, flags], stretch) = (coverage.inputs, coverage.grid.stretch());
+        let flag_region = coverage.grid.flags().region(&coverage.grid.covering(&slice));
         let mut merge = SalvageMerge {
+            patches: BTreeMap::new(),
+            longest_patch: 0,
+            flags: Vec::new(),
+            width: flag_region.elements(),
             first_stretch: tokens.start / stretch,
-            stretch,
+            region: region.clone(),
+            flag_of_each: coverage.grid.flag_of_each(&slice),
+            coverage,
             position: tokens.start,
-            antennas: region.0[0].clone(),
-            places: places(&samples_stream.shape, region),
-            ..SalvageMerge::default()
+            merged_bytes: 0,
+            doubted_packets: 0,
+            undecoded_packets: 0,
+            foreign_packets: 0,
+            unflagged_tokens: 0,
         };
-        let flagged = merge.await_flags(client, [input, flags], tokens.end).await?.max(tokens.start);
+        let flagged = merge.await_flags(client, tokens.end).await?.max(tokens.start);
         merge.unflagged_tokens = tokens.end - flagged;
         let stretches =
             merge.first_stretch..if flagged > tokens.start { flagged.div_ceil(stretch) } else { 0 };
-        let mut stored =
-            retriever.input(flags, stretches, Region([merge.antennas.clone()].into_iter().collect()));
+        let mut stored = retriever.input(flags, stretches, flag_region);
         while let Some(flags) = stored.next().await? {
             merge.flags.extend_from_slice(&flags);
         }
@@ -98,15 +120,20 @@ impl SalvageMerge {
 
     /// Returns the position, `end` at most, before which the flags are stored. A gateway that has died may have left
     /// samples without flags, so it waits only while samples are missing or flags keep coming.
-    async fn await_flags(&self, client: &Client, [samples, flags]: [usize; 2], end: u64) -> Result<u64> {
-        let stored = |input| client.stored(input, self.antennas.clone());
+    async fn await_flags(&self, client: &Client, end: u64) -> Result<u64> {
+        let ([samples, flags], [our_samples, our_flags]) = (self.coverage.inputs, self.coverage.rectangles());
         let mut last = None;
         loop {
-            let flagged = stored(flags).await?.saturating_mul(self.stretch).min(end);
+            let flagged = client
+                .stored(flags, our_flags.clone())
+                .await?
+                .saturating_mul(self.coverage.grid.stretch())
+                .min(end);
             if flagged == end || last == Some(flagged) {
                 return Ok(flagged);
             }
-            let is_complete = stored(samples).await? >= end.min(client.view().input_end(samples));
+            let is_complete = client.stored(samples, our_samples.clone()).await?
+                >= end.min(client.view().input_end(samples));
             last = is_complete.then_some(flagged);
             sleep(FLAGS_TIMEOUT).await;
         }
@@ -116,45 +143,64 @@ impl SalvageMerge {
         let Some(fragment) = Fragment::decode(datagram, tokens.start) else {
             return self.undecoded_packets += 1;
         };
-        let Fragment { position, first_antenna, antennas, skipped_bytes, bytes, .. } = fragment;
-        let cell_bytes = antennas.saturating_mul(self.places.len() as u64);
-        if fragment.stream != stream || skipped_bytes >= cell_bytes {
+        let Fragment { position, skipped_bytes, bytes, .. } = fragment;
+        let Some((axes, unit, unit_bytes)) =
+            self.axes_of(&fragment).filter(|it| fragment.stream == stream && skipped_bytes < it.2)
+        else {
             return self.foreign_packets += 1;
-        }
-        let end = position.saturating_add((skipped_bytes + bytes.len() as u64).div_ceil(cell_bytes));
-        if end <= tokens.start || tokens.end <= position {
+        };
+        let length = (skipped_bytes + bytes.len() as u64).div_ceil(unit_bytes) * unit;
+        if position.saturating_add(length) <= tokens.start || tokens.end <= position {
             return;
         }
         if fragment.is_doubted {
             self.doubted_packets += 1;
         } else {
-            let antennas = first_antenna as usize..(first_antenna + antennas) as usize;
-            let patch = Patch { antennas, skipped_bytes: skipped_bytes as usize, bytes: bytes.into() };
+            let patch = Patch { axes, skipped_bytes: skipped_bytes as usize, bytes: bytes.into() };
             self.patches.insert((position, self.patches.len()), patch);
+            self.longest_patch = self.longest_patch.max(length);
         }
+    }
+
+    /// Also returns the tokens and the bytes that one step along the first takes. It is `None` if they are not the input's.
+    fn axes_of(&self, fragment: &Fragment) -> Option<(Vec<PatchAxis>, u64, u64)> {
+        let (token, first) = (self.coverage.grid.token(), fragment.first_antenna as usize);
+        let mut stated =
+            [first..first + fragment.antennas as usize].into_iter().chain(fragment.ranges.clone());
+        let region =
+            Region(token.whole().0.into_iter().map(|whole| stated.next().unwrap_or(whole)).collect());
+        let usual = Vec::from_iter([None].into_iter().chain((0..token.axes.len()).map(Some)));
+        let (order, unit) = fragment.order.clone().unwrap_or((usual.clone(), 1));
+        let is_order = order.len() == usual.len() && usual.iter().all(|it| order.contains(it));
+        if !is_order || !token.whole().contains(&region) {
+            return None;
+        }
+        let inner = order.iter().map(|axis| {
+            axis.map_or(PatchAxis::Time(unit, 1), |it| PatchAxis::Token(it, region.0[it].clone()))
+        });
+        let axes = [PatchAxis::Time(usize::MAX, unit as u64)].into_iter().chain(inner).collect();
+        Some((axes, unit as u64, unit.checked_mul(region.elements() * token.elem.bytes())? as u64))
     }
 
     /// Fills the holes in the dump's next tokens.
     pub fn fill(&mut self, stored: &[u8]) -> Vec<u8> {
         let (first, mut tokens) = (self.position, stored.to_vec());
-        let (sample_bytes, kept_bytes) = (self.places.len(), self.kept_bytes());
-        let end = first + (tokens.len() / kept_bytes / self.antennas.len()) as u64;
-        // Each sample takes at least a byte, so no patch that begins earlier can reach these tokens.
-        let earliest = first.saturating_sub(Fragment::MAX_BYTES as u64);
+        let (elements, element_bytes) = (self.region.elements(), self.coverage.grid.token().elem.bytes());
+        let end = first + (tokens.len() / elements / element_bytes) as u64;
+        let strides = strides(&Vec::from_iter(self.region.0.iter().map(Range::len)));
         let mut is_filled = vec![false; tokens.len()];
-        for (&(start, _), patch) in self.patches.range((earliest, 0)..(end, 0)) {
+        for (&(start, _), patch) in
+            self.patches.range((first.saturating_sub(self.longest_patch), 0)..(end, 0))
+        {
             for (&byte, index) in patch.bytes.iter().zip(patch.skipped_bytes..) {
-                let (sample, group) = (index / sample_bytes, patch.antennas.len());
-                let (position, antenna) =
-                    (start + (sample / group) as u64, patch.antennas.start + sample % group);
-                if (first..end).contains(&position)
-                    && self.is_hole(position, antenna)
-                    && let Some(place) = self.places[index % sample_bytes]
+                if let Some((later, element)) = patch.locate(index / element_bytes, &self.region, &strides)
+                    && (first..end).contains(&(start + later))
+                    && self.is_hole(start + later, element)
                 {
-                    let cell =
-                        (position - first) as usize * self.antennas.len() + antenna - self.antennas.start;
-                    if !std::mem::replace(&mut is_filled[cell * kept_bytes + place], true) {
-                        tokens[cell * kept_bytes + place] = byte;
+                    let place = ((start + later - first) as usize * elements + element) * element_bytes
+                        + index % element_bytes;
+                    if !std::mem::replace(&mut is_filled[place], true) {
+                        tokens[place] = byte;
                         self.merged_bytes += 1;
                     }
                 }
@@ -166,26 +212,35 @@ impl SalvageMerge {
 
     /// How many samples of single antennas have been filled in.
     pub fn merged_samples(&self) -> u64 {
-        self.merged_bytes / self.kept_bytes() as u64
+        let token_bytes = self.region.elements() * self.coverage.grid.token().elem.bytes();
+        self.merged_bytes / (token_bytes / self.region.0[0].len()) as u64
     }
 
-    fn kept_bytes(&self) -> usize {
-        self.places.iter().flatten().count()
-    }
-
-    fn is_hole(&self, position: u64, antenna: usize) -> bool {
-        let row = (position / self.stretch - self.first_stretch) as usize * self.antennas.len();
-        self.antennas.contains(&antenna) && self.flags.get(row + antenna - self.antennas.start) == Some(&0)
+    fn is_hole(&self, position: u64, element: usize) -> bool {
+        let row = (position / self.coverage.grid.stretch() - self.first_stretch) as usize;
+        self.flags.get(row * self.width + self.flag_of_each[element]) == Some(&0)
     }
 }
 
-/// The value of [`SalvageMerge::places`].
-fn places(token: &Shape, region: &Region) -> Vec<Option<usize>> {
-    let mut is_kept = vec![true; token.elem.bytes()];
-    for (axis, range) in token.axes.iter().zip(&region.0).skip(1).rev() {
-        let inner = |index| is_kept.iter().map(move |&it| it && range.contains(&index));
-        is_kept = (0..axis.len).flat_map(inner).collect();
+impl Patch {
+    /// How many tokens after its start one of its elements belongs, and at which index of `region`, if it lies in that.
+    fn locate(&self, mut index: usize, region: &Region, strides: &[usize]) -> Option<(u64, usize)> {
+        let (mut later, mut element) = (0, 0);
+        let mut next = |len| {
+            let place = index % len;
+            index /= len;
+            place
+        };
+        for axis in self.axes.iter().rev() {
+            match *axis {
+                PatchAxis::Time(len, step) => later += next(len) as u64 * step,
+                PatchAxis::Token(axis, ref range) => {
+                    let place =
+                        Some(range.start + next(range.len())).filter(|it| region.0[axis].contains(it))?;
+                    element += (place - region.0[axis].start) * strides[axis];
+                }
+            }
+        }
+        Some((later, element))
     }
-    let mut next = 0..;
-    is_kept.into_iter().map(|is_kept| if is_kept { next.next() } else { None }).collect()
 }

@@ -10,6 +10,8 @@
 
 mod active;
 mod counts;
+mod coverage;
+mod decoder;
 mod link;
 mod listener;
 mod mend;
@@ -29,18 +31,20 @@ use std::net::{IpAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use retune_formats::spead::Decoder;
+use retune_formats::Stated;
+use retune_formats::layout::Packets;
 use retune_formats::spead::salvage::stream_tag;
 use retune_gateway::{Phase, SILENCE_TIMEOUT};
 use tokio::time::sleep;
 
 pub use self::counts::{Counts, SalvageCounts};
+use self::coverage::Coverage;
 use self::link::Links;
 use self::listener::Listener;
 pub(crate) use self::mend::complete_flags;
 pub use self::merge::SalvageMerge;
 pub use self::options::GatewayOptions;
-use self::options::{find_flags, settings};
+use self::options::settings;
 use self::post::{Inlets, Post, is_deposed, is_unanswered};
 use self::reporter::Reporter;
 use self::salvager::{SalvageOptions, Salvager};
@@ -49,7 +53,7 @@ use self::shared::Shared;
 pub use self::socket::bind;
 pub use self::subnet::Subnet;
 use self::verdict_file::VerdictFile;
-use crate::{Client, Error, Result, find_input};
+use crate::{Client, Error, Result};
 
 /// What a gateway is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,9 +90,13 @@ impl Gateway {
         let unix_epoch = UNIX_EPOCH.elapsed().unwrap_or_default();
         let (run, graph) = client.run().await?;
         let client = client.for_run(run);
-        let ((samples, token), flags) =
-            (find_input(&graph, input)?, find_flags(&graph, input, &options.flags)?);
-        let settings = settings(&graph, (samples, flags), client.stated()?.sample_rate, &options)?;
+        let (coverage, stated) =
+            (Coverage::new(&graph, input, &options.flags, options.slice.clone())?, client.stated()?);
+        let ([samples, _], token) = (coverage.inputs, coverage.grid.token().clone());
+        let layout =
+            options.layout.fit(&token, &stated).map_err(|error| Error::Invalid(error.to_string()))?;
+        let settings = settings(&graph, &coverage, &layout, stated.sample_rate, &options)?;
+        let mut decoder = options.decoder(&layout.packets, unix_epoch)?;
         if settings.sample_rate.is_none() {
             tracing::warn!("the program has no parameter `sample_rate`, so a wrong clock cannot be detected");
         }
@@ -97,12 +105,11 @@ impl Gateway {
         if working_bytes > retune_buffer::usage().resident {
             std::thread::spawn(move || retune_buffer::reserve(working_bytes));
         }
-        let path = salvager::new_path(options.salvage.as_deref(), input, &settings)?;
-        let decoding = options.decoder(token);
-        let (verdict_file, verdicts) = VerdictFile::open(&path, input, &settings, &decoding.layout);
-        let mut decoder = Decoder::with_epoch(decoding, unix_epoch);
+        let name = format!("{input}-{}", coverage.label());
+        let path = salvager::new_path(options.salvage.as_deref(), &name)?;
+        let (verdict_file, verdicts) = VerdictFile::open(&path, &name, &layout.packets);
         // Any descriptors that are in the socket already are newer than these.
-        decoder.handle_verdicts(Duration::ZERO, &verdicts);
+        decoder.spead().into_iter().for_each(|it| it.handle_verdicts(Duration::ZERO, &verdicts));
         let salvager = Salvager::start(SalvageOptions {
             path,
             max_file_bytes: options.max_salvage_bytes,
@@ -111,25 +118,26 @@ impl Gateway {
             stream: stream_tag(run.0, samples),
             epoch,
         });
-        let links = Links::open(&client.access, &options, settings.antennas.len()).await?;
-        let inputs = [(samples, input.into()), (flags, options.flags.clone())];
+        let links = Links::open(&client.access, &options, &layout, settings.tiling.lanes()).await?;
         let mut post = Post {
             client,
-            inputs,
+            names: [input.into(), options.flags.clone()],
+            coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),
             host: options.host.clone(),
         };
         let reporter = Reporter::new(&post, links.contact(), address);
 
-        let (role, inlets) = choose_role(&mut post, &reporter, options.origin).await?;
+        let (role, inlets) =
+            choose_role(&mut post, &reporter, options.origin, usual_origin(&layout.packets, &stated)).await?;
         let (Role::Active { first, .. } | Role::Standby { first }) = role;
         // A predecessor's gaps lie before that, and packets for them may still be on their way.
         let (gap, stretch) = (inlets.as_ref().map(|it| it.samples.source.position()), post.settings.stretch);
         let first = gap.map_or(first, |it| it - it % stretch);
-        let shared_antennas = if address.ip().is_multicast() { token.axes[0].len } else { 0 };
+        let shared_token = address.ip().is_multicast().then_some(token);
         let shared =
-            Arc::new(Shared::new(post.settings.clone(), first, decoder, salvager, shared_antennas, epoch));
+            Arc::new(Shared::new(post.settings.clone(), first, decoder, salvager, shared_token, epoch));
         if let Some(inlets) = &inlets {
             post.activate(inlets, &shared);
         }
@@ -174,18 +182,31 @@ impl Gateway {
     }
 }
 
+/// The timestamp of sample zero, unless the operator or an earlier gateway has said otherwise.
+fn usual_origin(packets: &Packets, stated: &Stated) -> Option<u64> {
+    match packets {
+        Packets::Spead(_) => Some(0),
+        Packets::Vdif(decoder) => decoder.timestamp(stated.start?),
+    }
+}
+
 /// Settles the origin, and opens the sources unless another gateway of the slice runs.
 async fn choose_role(
     post: &mut Post,
     reporter: &Reporter,
     origin: Option<u64>,
+    usual_origin: Option<u64>,
 ) -> Result<(Role, Option<Inlets>)> {
     let stretch = post.settings.stretch;
     loop {
         let (progress, is_alone) = reporter.probe().await?;
         // Before any source is opened, so that a mistake does not cost a running gateway its place.
         let noted = post.noted_origin();
-        post.settings.origin = origin.or(noted).unwrap_or(0);
+        post.settings.origin = origin.or(noted).or(usual_origin).ok_or_else(|| {
+            Error::Invalid(
+                "VDIF needs the time of sample 0, from the year 2000 on; submit with -D start=TIME".into(),
+            )
+        })?;
         post.check_origin(noted)?;
         // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.
         if let Some(progress) = progress.filter(|it| noted.is_some() && (it.is_live() || !is_alone)) {

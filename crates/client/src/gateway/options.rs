@@ -1,17 +1,18 @@
 //! A gateway's options, and how they are checked against the program.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use retune_formats::spead::{DecoderOptions, Layout};
+use retune_formats::layout::{Fitted, Layout, Packets};
+use retune_formats::spead::{self, DecoderOptions};
 use retune_gateway::Settings;
-use retune_graph::{Elem, Graph, Shape};
-use retune_protocol::frames::input_width;
+use retune_graph::{Graph, Slice};
 
 use super::Subnet;
-use crate::{Error, Result, SourceOptions, find_input};
+use super::coverage::Coverage;
+use super::decoder::Decoder;
+use crate::{Error, Result, SourceOptions};
 
 const MIN_QUEUE_BYTES: usize = 16 << 20;
 
@@ -20,12 +21,12 @@ const MIN_QUEUE_BYTES: usize = 16 << 20;
 pub struct GatewayOptions {
     /// The input that takes the flags.
     pub flags: String,
-    /// Along the input's first axis. All of it, if not given.
-    pub antennas: Option<Range<usize>>,
-    pub heap_antennas: usize,
+    pub slice: Slice,
+    pub layout: Layout,
     /// See [`SourceOptions::host`].
     pub host: Option<String>,
-    /// The timestamp of sample zero. If not given, what an earlier gateway of these antennas had, or zero.
+    /// The timestamp of sample zero. If not given, what an earlier gateway of this slice had. Failing that it is
+    /// zero, or for VDIF the program's `start`.
     pub origin: Option<u64>,
     /// How long a heap may trail the others.
     pub wait: Duration,
@@ -70,75 +71,73 @@ impl GatewayOptions {
 
     /// The memory that a second of samples would fill, within what the gateway may use.
     pub(super) fn working_bytes(&self, settings: &Settings) -> usize {
-        let token_bytes = settings.antennas.len() * settings.sample_bytes;
+        let token_bytes = settings.tiling.lanes() * settings.tiling.cell_bytes();
         let most = self.buffer_bytes + self.source_bytes() + self.queue_bytes();
         most.min((settings.sample_rate.unwrap_or(0.0) * token_bytes as f64) as usize)
     }
 
-    /// `token` is the input's, which has been checked to have a first axis.
-    pub(super) fn decoder(&self, token: &Shape) -> DecoderOptions {
-        let mut sample = token.clone();
-        sample.axes[0].len = self.heap_antennas;
-        DecoderOptions {
-            layout: Layout { covers_array: sample == *token, sample },
-            wait: self.wait,
-            buffer_bytes: self.queue_bytes(),
-            joins_heaps: self.joins_heaps,
-            requires_descriptors: self.requires_descriptors,
+    /// `epoch` is the Unix time from which arrivals count.
+    pub(super) fn decoder(&self, packets: &Packets, epoch: Duration) -> Result<Decoder> {
+        let refuse = |option, why| Err(Error::Invalid(format!("{option} is only for {why}")));
+        match packets.clone() {
+            Packets::Spead(layout) if layout.items.is_none() || !self.joins_heaps => {
+                let options = DecoderOptions {
+                    layout,
+                    wait: self.wait,
+                    buffer_bytes: self.queue_bytes(),
+                    joins_heaps: self.joins_heaps,
+                    requires_descriptors: self.requires_descriptors,
+                };
+                Ok(Decoder::Spead(spead::Decoder::with_epoch(options, epoch).into()))
+            }
+            Packets::Vdif(_) if self.close => refuse("--close", "SPEAD, since VDIF has no end of stream"),
+            Packets::Vdif(_) if self.requires_descriptors => refuse("--require-descriptors", "SPEAD"),
+            Packets::Vdif(decoder) if !self.joins_heaps => Ok(Decoder::Vdif(decoder.into())),
+            _ => refuse("--join-heaps", "the plain layout"),
         }
     }
-}
-
-pub(super) fn find_flags(graph: &Graph, samples: &str, flags: &str) -> Result<usize> {
-    let axis = find_input(graph, samples)?.1.axes.first();
-    let found = graph.input(flags).filter(|&input| {
-        let stream = &graph[graph.inputs[input].stream];
-        let fits = axis.is_some_and(|axis| stream.shape.axes.as_slice() == std::slice::from_ref(axis));
-        flags != samples && fits && stream.shape.elem == Elem::U8 && stream.rate.count == 1
-    });
-    found.ok_or_else(|| {
-        Error::Invalid(format!(
-            "lost samples must be flagged, so the program needs an input `{flags}` with a u8 for each place on \
-             the first axis of `{samples}`; programs/live.toml shows how"
-        ))
-    })
 }
 
 /// The origin is left at zero, since it may have to be learnt from the cluster.
 pub(super) fn settings(
     graph: &Graph,
-    (samples, flags): (usize, usize),
+    coverage: &Coverage,
+    layout: &Fitted,
     sample_rate: Option<f64>,
     options: &GatewayOptions,
 ) -> Result<Settings> {
-    let (stream, stretch) =
-        (&graph[graph.inputs[samples].stream], graph[graph.inputs[flags].stream].rate.per);
-    let (width, frame) = (input_width(graph, samples), graph.frame);
-    let antennas = options.antennas.clone().unwrap_or(0..width);
+    let (stream, stretch, frame) =
+        (&graph[graph.inputs[coverage.inputs[0]].stream], coverage.grid.stretch(), graph.frame);
+    let alignment = match layout.order {
+        Some((_, samples)) => samples as u64,
+        None if layout.has_known_length => 1,
+        None => stretch,
+    };
     let problem = if (stream.rate.count, stream.rate.per) != (1, 1) {
         format!("a gateway feeds a token for each position, and `{}` has rate {}", stream.name, stream.rate)
     } else if !frame.is_multiple_of(stretch) {
         format!(
             "a flag stands for {stretch} samples, so make the program's frame, now {frame}, a multiple of that"
         )
-    } else if antennas.is_empty() || antennas.end > width {
-        format!("`{}` is {}, whose first axis has no {antennas:?}", stream.name, stream.shape)
-    } else if !antennas.len().is_multiple_of(options.heap_antennas) {
-        format!("{} antennas do not make whole heaps of {}", antennas.len(), options.heap_antennas)
+    } else if !stretch.is_multiple_of(alignment) {
+        let flags = &options.flags;
+        format!(
+            "a flag must stand for whole heaps, so make `every` of `{flags}`, now {stretch}, a multiple of {alignment}"
+        )
     } else {
-        let &GatewayOptions { heap_antennas, wait, longest_gap, close, .. } = options;
-        let sample_bytes = stream.shape.bytes() / width;
+        let &GatewayOptions { wait, longest_gap, buffer_bytes, close, .. } = options;
+        let (tiling, step) = (coverage.tiling(layout)?, layout.step);
         return Ok(Settings {
-            antennas,
-            heap_antennas,
-            sample_bytes,
+            tiling,
+            alignment,
             stretch,
             frame,
             origin: 0,
+            step,
             wait,
             longest_gap,
             sample_rate,
-            buffer_bytes: options.buffer_bytes,
+            buffer_bytes,
             close,
         });
     };

@@ -6,6 +6,7 @@ use retune_gateway::Settings;
 use tokio::time::timeout;
 
 use super::Role;
+use super::coverage::Coverage;
 use super::note::Note;
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
 
@@ -14,8 +15,9 @@ const DEPOSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Post {
     pub client: Client,
-    /// The samples and then the flags: each input's index and name.
-    pub inputs: [(usize, String); 2],
+    /// Those of the inputs that take the samples and the flags.
+    pub names: [String; 2],
+    pub coverage: Coverage,
     pub settings: Settings,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
@@ -36,9 +38,8 @@ pub(super) struct Inlets {
 impl Post {
     pub fn noted_origin(&self) -> Option<u64> {
         let sources = self.client.view().sources;
-        let ours = sources
-            .iter()
-            .find(|it| it.input == self.inputs[0].0 && it.range == self.settings.antennas.clone().into());
+        let ([input, _], [part, _]) = (self.coverage.inputs, self.coverage.rectangles());
+        let ours = sources.iter().find(|it| it.input == input && it.range == part);
         Some(Note::parse(&ours?.note)?.origin)
     }
 
@@ -53,16 +54,17 @@ impl Post {
 
     /// Fences whoever had them.
     pub async fn open_inlets(&self) -> Result<Inlets> {
-        let open = async |(input, name): &(usize, String)| {
+        let open = async |which: usize| {
+            let (input, name) = (self.coverage.inputs[which], &self.names[which]);
             let options = SourceOptions {
-                range: Some(self.settings.antennas.clone()),
+                slice: self.coverage.slices()[which].clone(),
                 unacknowledged_bytes: self.unacknowledged_bytes,
                 host: self.host.clone(),
                 ..SourceOptions::default()
             };
-            Ok::<_, Error>(Inlet { input: *input, source: self.client.source(name, options).await? })
+            Ok::<_, Error>(Inlet { input, source: self.client.source(name, options).await? })
         };
-        let (mut samples, flags) = tokio::try_join!(open(&self.inputs[0]), open(&self.inputs[1]))?;
+        let (mut samples, flags) = tokio::try_join!(open(0), open(1))?;
         let noted = Note::parse(samples.source.note());
         self.check_origin(noted.map(|note| note.origin))?;
         let note = Note { origin: self.settings.origin, flags: flags.input };
@@ -75,7 +77,7 @@ impl Post {
         if flags.reach() > samples.reach().div_ceil(stretch).max(filled) {
             // Or else another gateway took over and wrote, between the opening of the two.
             let error =
-                Error::Invalid(format!("`{}` has flags for samples that were never fed", self.inputs[1].1));
+                Error::Invalid(format!("`{}` has flags for samples that were never fed", self.names[1]));
             return Err(or_deposed(error, samples.source.receipts().failure()).await);
         }
         Ok(Inlets { samples, flags })

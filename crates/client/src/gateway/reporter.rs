@@ -32,8 +32,8 @@ pub(super) struct Reporter {
 impl Reporter {
     pub fn new(post: &Post, contact: Contact, listening: SocketAddr) -> Reporter {
         let template = GatewayReport {
-            inputs: post.inputs.each_ref().map(|(input, _)| *input),
-            antennas: post.settings.antennas.clone(),
+            inputs: post.coverage.inputs,
+            parts: post.coverage.rectangles(),
             holds_samples: false,
             is_active: false,
             contact,

@@ -68,7 +68,7 @@ struct OpenFile {
 }
 
 /// A name for a new salvage file in `folder`, which is created if need be. The default is the current folder.
-pub(super) fn new_path(folder: Option<&Path>, input: &str, settings: &Settings) -> Result<PathBuf> {
+pub(super) fn new_path(folder: Option<&Path>, slice: &str) -> Result<PathBuf> {
     let prepare = |folder: &Path| {
         let check = || -> io::Result<PathBuf> {
             std::fs::create_dir_all(folder)?;
@@ -87,9 +87,8 @@ pub(super) fn new_path(folder: Option<&Path>, input: &str, settings: &Settings) 
         }),
         (prepared, _) => prepared,
     }?;
-    let (start, end) = (settings.antennas.start, settings.antennas.end);
     let (time, random) = (Timestamp::now().strftime("%Y%m%dT%H%M%SZ"), rand::random::<u32>());
-    Ok(folder.join(format!("salvage-{input}-{start}-{end}-{time}-{random:08x}.pcap")))
+    Ok(folder.join(format!("salvage-{slice}-{time}-{random:08x}.pcap")))
 }
 
 impl Salvager {
@@ -126,16 +125,25 @@ impl Salvager {
         settings: &Settings,
         spare_bytes: usize,
     ) {
-        let cell_bytes = settings.heap_antennas * settings.sample_bytes;
+        let Settings { tiling, origin, step, .. } = settings;
+        let (ranges, order) =
+            (tiling.ranges_of(salvaged.lane), tiling.order().map(|it| (it.axes.clone(), it.samples)));
+        // The bytes of a reordered heap have a time only as a whole.
+        let unit = order.as_ref().map_or(1, |it| it.1);
+        let unit_bytes = unit * tiling.cell_bytes();
+        let first =
+            (salvaged.timestamp.wrapping_sub(*origin).cast_signed() / step.cast_signed()).cast_unsigned();
         let offsets = (salvaged.offset..).step_by(Fragment::MAX_BYTES);
         for (bytes, offset) in salvaged.bytes.chunks(Fragment::MAX_BYTES).zip(offsets) {
-            let timestamp = salvaged.timestamp.wrapping_add((offset / cell_bytes) as u64);
+            let samples = (offset / unit_bytes * unit) as u64;
             let fragment = Fragment {
-                timestamp,
-                first_antenna: salvaged.antenna,
-                position: timestamp.wrapping_sub(settings.origin),
-                skipped_bytes: (offset % cell_bytes) as u64,
-                antennas: settings.heap_antennas as u64,
+                timestamp: salvaged.timestamp.wrapping_add(samples.wrapping_mul(*step)),
+                first_antenna: ranges[0].start as u64,
+                position: first.wrapping_add(samples),
+                skipped_bytes: (offset % unit_bytes) as u64,
+                antennas: ranges[0].len() as u64,
+                ranges: ranges[1..].into(),
+                order: order.clone(),
                 stream: self.file.options.stream,
                 is_doubted: salvaged.cause.is_doubted(),
                 bytes,

@@ -4,11 +4,13 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use retune_formats::spead::{self, Arrival, Decoder, Handler, Refusal, Verdict};
+use retune_formats::spead::{self, Arrival, Handler, Refusal, Verdict};
 use retune_gateway::{Gateway as Machine, Piece, Settings, Timestamp};
+use retune_graph::Shape;
 use tokio::sync::Notify;
 
 use super::counts::Counts;
+use super::decoder::Decoder;
 use super::salvager::Salvager;
 use super::unusable::UnusableSenders;
 
@@ -32,14 +34,21 @@ pub(super) struct State {
     pub machine: Machine,
     pub salvager: Salvager,
     settings: Settings,
-    /// If other slices may share the socket, as in a multicast group, how many antennas the input has. Otherwise 0.
-    shared_antennas: usize,
-    /// Who last sent each antenna of the slice.
-    senders: Vec<SocketAddr>,
-    /// For each antenna, whether a piece has been taken since its pieces were last taken back as misread.
-    has_pieces: Vec<bool>,
+    /// The input's token, if other slices may share the socket, as in a multicast group.
+    shared_token: Option<Shape>,
+    lanes: Vec<Lane>,
     counts: Counts,
     unusable: UnusableSenders,
+}
+
+/// What is known of the heaps of one part of the slice.
+struct Lane {
+    /// The first that they have.
+    antenna: usize,
+    /// Who sent the last.
+    sender: SocketAddr,
+    /// Whether a piece has been taken since its pieces were last taken back as misread.
+    has_pieces: bool,
 }
 
 impl Monitor {
@@ -65,15 +74,19 @@ impl Shared {
         first: u64,
         decoder: Decoder,
         salvager: Salvager,
-        shared_antennas: usize,
+        shared_token: Option<Shape>,
         epoch: Instant,
     ) -> Shared {
+        let lane = |lane| Lane {
+            antenna: settings.tiling.ranges_of(lane)[0].start,
+            sender: UNKNOWN_SENDER,
+            has_pieces: false,
+        };
         let state = State {
             machine: Machine::new(settings.clone(), first),
             salvager,
-            shared_antennas,
-            senders: vec![UNKNOWN_SENDER; settings.antennas.len()],
-            has_pieces: vec![false; settings.antennas.len()],
+            shared_token,
+            lanes: (0..settings.tiling.lanes()).map(lane).collect(),
             counts: Counts::default(),
             unusable: UnusableSenders::default(),
             settings,
@@ -101,18 +114,19 @@ impl Shared {
     }
 
     pub fn verdicts(&self) -> Vec<Verdict> {
-        self.decoder().verdicts()
+        self.decoder().spead().map_or_else(Vec::new, |it| it.verdicts())
     }
 
     /// Takes another gateway's verdicts. Then it salvages the samples that any verdict puts in doubt, so that they
     /// are neither supplied nor stored.
     pub fn learn(&self, verdicts: &[Verdict]) {
         let (mut decoder, mut state, now) = (self.decoder(), self.lock(), self.now());
+        let (Some(decoder), State { lanes, machine, .. }) = (decoder.spead(), &mut *state) else { return };
         decoder.handle_verdicts(now, verdicts);
-        for (index, antenna) in state.settings.antennas.clone().enumerate() {
-            if state.has_pieces[index] && decoder.may_have_misread(state.senders[index], antenna as u64) {
-                state.has_pieces[index] = false;
-                state.machine.handle_misread(antenna);
+        for (index, lane) in lanes.iter_mut().enumerate() {
+            if lane.has_pieces && decoder.may_have_misread(lane.sender, lane.antenna as u64) {
+                lane.has_pieces = false;
+                machine.handle_misread(index);
             }
         }
         state.save_salvage(now);
@@ -166,8 +180,8 @@ impl State {
     /// Passes what the machine has salvaged on to the file.
     pub fn save_salvage(&mut self, time: Duration) {
         while let Some(salvaged) = self.machine.poll_salvage() {
-            let sender = self.senders[salvaged.antenna as usize - self.settings.antennas.start];
-            self.unusable.note_salvage(Arrival { sender, time }, &salvaged);
+            let Lane { sender, antenna, .. } = self.lanes[salvaged.lane];
+            self.unusable.note_salvage(Arrival { sender, time }, salvaged.cause, antenna);
             self.salvager.save_samples(
                 Arrival { sender, time },
                 &salvaged,
@@ -185,24 +199,25 @@ impl State {
 
 impl Handler for State {
     fn piece(&mut self, piece: spead::Piece) -> Result<(), Refusal> {
-        let spead::Piece { arrival: Arrival { sender, time }, timestamp, antenna, offset, bytes, .. } = piece;
-        let Settings { antennas, heap_antennas, sample_bytes, stretch, .. } = &self.settings;
+        let spead::Piece { arrival: Arrival { sender, time }, timestamp, corner, offset, bytes, .. } = piece;
+        let Settings { tiling, alignment, .. } = &self.settings;
         // A heap of no stated size reaches at least to the end of the stretch in which this packet ends.
-        let stretch_bytes = *stretch as usize * heap_antennas * sample_bytes;
-        let heap_bytes =
-            piece.heap_bytes.unwrap_or((offset + bytes.len()).max(1).next_multiple_of(stretch_bytes));
+        let least_bytes =
+            || (offset + bytes.len()).max(1).next_multiple_of(*alignment as usize * tiling.cell_bytes());
+        let heap_bytes = piece.heap_bytes.unwrap_or_else(least_bytes);
         let timestamp = Timestamp { value: timestamp.value, bits: timestamp.bits };
-        let piece = Piece { sender, arrival: time, timestamp, antenna, heap_bytes, offset, bytes };
-        let antenna = antenna as usize;
+        let piece = Piece { sender, arrival: time, timestamp, corner, heap_bytes, offset, bytes };
+        let is_within =
+            |token: &Shape| token.axes.iter().zip(corner).all(|(axis, start)| start < axis.len as u64);
         match self.machine.handle_piece(piece) {
-            Ok(()) => {
-                self.senders[antenna - antennas.start] = sender;
-                self.has_pieces[antenna - antennas.start] = true;
-                if self.machine.is_holding_back(antenna) {
-                    self.unusable.note_held_back(Arrival { sender, time }, antenna);
+            Ok(index) => {
+                let lane = &mut self.lanes[index];
+                (lane.sender, lane.has_pieces) = (sender, true);
+                if self.machine.is_holding_back(index) {
+                    self.unusable.note_held_back(Arrival { sender, time }, lane.antenna);
                 }
             }
-            Err(_) if antenna < self.shared_antennas && !antennas.contains(&antenna) => {
+            Err(_) if self.shared_token.as_ref().is_some_and(is_within) && !tiling.contains(corner) => {
                 self.counts.other_slices += 1
             }
             Err(misfit) => return Err(Refusal::Misfit(misfit.to_string())),
@@ -216,7 +231,7 @@ impl Handler for State {
 
     fn refuse(&mut self, arrival: Arrival, datagram: &[u8], refusal: &Refusal) {
         self.counts.count_refusal(refusal);
-        self.unusable.note_refusal(arrival, refusal, self.senders.contains(&arrival.sender));
+        self.unusable.note_refusal(arrival, refusal, self.lanes.iter().any(|it| it.sender == arrival.sender));
         self.context(arrival, datagram);
     }
 

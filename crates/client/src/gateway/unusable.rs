@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use retune_formats::spead::{Arrival, Refusal};
-use retune_gateway::{Cause, Salvaged};
+use retune_gateway::Cause;
 use retune_protocol::gateway::UnusableSender;
 
 /// This and [`LIFETIME`] also bound how fast the log grows.
@@ -39,8 +39,10 @@ impl UnusableSenders {
     pub fn note_refusal(&mut self, arrival: Arrival, refusal: &Refusal, is_digitiser: bool) {
         let (may_be_stray, warning) = match refusal {
             // A digitiser may send other news beside its samples.
-            Refusal::UnknownItems(_) if is_digitiser => return,
-            Refusal::Misfit(_) | Refusal::Malformed => (is_digitiser, ""),
+            Refusal::UnknownItems(_) | Refusal::OtherLayout(..) if is_digitiser => return,
+            Refusal::Misfit(_) | Refusal::Malformed | Refusal::NotVdif | Refusal::Invalid => {
+                (is_digitiser, "")
+            }
             Refusal::Misdescribed(_) | Refusal::MisdescribedBy(..) if is_digitiser => {
                 (false, ", so its earlier samples may have been misread")
             }
@@ -59,7 +61,7 @@ impl UnusableSenders {
         }
     }
 
-    pub fn note_salvage(&mut self, arrival: Arrival, &Salvaged { cause, antenna, .. }: &Salvaged) {
+    pub fn note_salvage(&mut self, arrival: Arrival, cause: Cause, antenna: usize) {
         let (problem, cure) = match cause {
             Cause::Late | Cause::Behind => {
                 ("come after their place has closed", "check its clock, --origin and --wait")

@@ -6,8 +6,9 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use retune_formats::spead::{Layout, Verdict};
-use retune_gateway::{REPORT_INTERVAL, Settings};
+use retune_formats::layout::Packets;
+use retune_formats::spead::Verdict;
+use retune_gateway::REPORT_INTERVAL;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -29,17 +30,9 @@ struct Contents {
 
 impl VerdictFile {
     /// Also returns what the slice's last gateway left. The file lies beside the `salvage` file.
-    pub fn open(
-        salvage: &Path,
-        input: &str,
-        settings: &Settings,
-        layout: &Layout,
-    ) -> (Arc<Self>, Vec<Verdict>) {
-        let (start, end) = (settings.antennas.start, settings.antennas.end);
-        let (path, sample) = (
-            salvage.with_file_name(format!("refused-{input}-{start}-{end}.json")),
-            layout.sample.to_string(),
-        );
+    pub fn open(salvage: &Path, slice: &str, packets: &Packets) -> (Arc<Self>, Vec<Verdict>) {
+        let path = salvage.with_file_name(format!("refused-{slice}.json"));
+        let sample = if let Packets::Spead(layout) = packets { layout.to_string() } else { String::new() };
         let mut verdicts = Vec::new();
         match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Contents>(&bytes)?)) {
             Ok(mut contents) if contents.sample == sample => {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::joiner::{Heap, Joiner};
 use super::packet::{DESCRIPTOR, Number, Packet, STOP, STREAM_CONTROL};
 use super::senders::Senders;
-use super::{Arrival, Datagram, FIRST_ANTENNA, Layout, Refusal, TIMESTAMP, Verdict, footprint};
+use super::{Arrival, Corner, Datagram, Layout, Refusal, Verdict, footprint};
 
 /// The longest that packets are held for descriptors, which the network may have put behind them.
 const MAX_GRACE: Duration = Duration::from_millis(100);
@@ -38,8 +38,7 @@ pub struct Piece<'a> {
     pub arrival: Arrival,
     /// The timestamp of the first sample of its heap.
     pub timestamp: Number,
-    /// The first antenna of its heap.
-    pub antenna: u64,
+    pub corner: Corner,
     /// The size of all the samples of its heap, if the sender has said.
     pub heap_bytes: Option<usize>,
     /// Where `bytes` begin among those.
@@ -184,7 +183,9 @@ impl Decoder {
     /// Whether all the descriptors of the packet's heap have now been read. It is `None` if none are known of.
     fn read_descriptors(&mut self, arrival: Arrival, packet: &Packet, datagram: &[u8]) -> Option<bool> {
         let mut heap = *packet;
-        if !packet.is_whole() && (packet.has(DESCRIPTOR) || packet.samples_extent().is_none()) {
+        if !packet.is_whole()
+            && (packet.has(DESCRIPTOR) || packet.samples_extent(&self.options.layout).is_none())
+        {
             self.metadata.remove_contradicted(arrival, packet, datagram);
             heap = self.metadata.add(arrival, packet, datagram)?.joined();
         }
@@ -264,12 +265,16 @@ impl Decoder {
         let items = || heap.pointers().map(|it| it.id).filter(|&id| id > STREAM_CONTROL);
         let is_explained =
             heap.has(DESCRIPTOR) || heap.has(STREAM_CONTROL) || heap.end() <= 2 * size_of::<u64>();
-        if !has_start || heap.samples_extent().is_some() {
+        if !has_start || heap.samples_extent(&self.options.layout).is_some() {
             Err(Refusal::Unstamped)
-        } else if is_explained && items().all(|id| [TIMESTAMP, FIRST_ANTENNA].contains(&id)) {
+        } else if is_explained && items().all(|id| self.options.layout.places_by(id)) {
             Ok(())
         } else {
-            Err(Refusal::UnknownItems(items().take(MAX_LISTED_ITEMS).collect()))
+            let found = items().take(MAX_LISTED_ITEMS).collect();
+            Err(match &self.options.layout.items {
+                Some(items) => Refusal::OtherLayout(items.samples, found),
+                None => Refusal::UnknownItems(found),
+            })
         }
     }
 }

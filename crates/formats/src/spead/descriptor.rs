@@ -11,7 +11,7 @@ use retune_graph::Shape;
 use serde::{Deserialize, Serialize};
 
 use super::packet::{DESCRIPTOR, Number, Packet, big_endian};
-use super::{FIRST_ANTENNA, Refusal, SAMPLE_ITEMS, TIMESTAMP};
+use super::{Layout, Refusal, Stored};
 use crate::npy::{Header, describe};
 
 pub(super) const NAME: u64 = 0x10;
@@ -29,15 +29,6 @@ const PYSPEAD_AXIS_BYTES: usize = 8;
 const MAX_TYPE_BYTES: usize = 200;
 
 const BYTE: Scalar = Scalar { kind: 'u', bits: 8, is_big_endian: false };
-
-/// How the heaps of a stream hold their samples.
-#[derive(Clone, Debug)]
-pub struct Layout {
-    /// One sample of one heap: the input's token, with only the heap's antennas. Time is the heap's slowest axis.
-    pub sample: Shape,
-    /// Whether one heap has all the input's antennas, and so need not name them.
-    pub covers_array: bool,
-}
 
 /// What a sender has said of its items. Each is `None` until it is described.
 #[derive(Clone, Default)]
@@ -119,9 +110,9 @@ impl Description {
             };
             let found = ItemType::parse(&descriptor);
             let item = match id.value {
-                TIMESTAMP => Item::Timestamp,
-                FIRST_ANTENNA => Item::Antenna,
-                id if SAMPLE_ITEMS.contains(&id) => Item::Samples,
+                id if id == layout.timestamp_item() => Item::Timestamp,
+                id if id == layout.antenna_item() => Item::Antenna,
+                id if layout.sample_items().contains(&id) => Item::Samples,
                 _ => continue,
             };
             match item {
@@ -154,9 +145,10 @@ impl Description {
         Ok(self.samples.clone().transpose()?.flatten())
     }
 
-    /// The packet's timestamp or antenna, whichever `id` is, if the packet has it.
-    pub fn number(&self, packet: &Packet, id: u64) -> Result<Option<Number>, Refusal> {
-        let integer = if id == TIMESTAMP { &self.timestamp } else { &self.antenna }.clone().transpose()?;
+    /// The packet's timestamp or antenna, if it has the item `id`.
+    pub fn number(&self, packet: &Packet, item: Item, id: u64) -> Result<Option<Number>, Refusal> {
+        let integer =
+            if item == Item::Timestamp { &self.timestamp } else { &self.antenna }.clone().transpose()?;
         let number = packet.number(id, integer.map(|it| it.bits));
         match integer.zip(number) {
             Some((Integer { bits, is_signed: true }, number)) if number.value >> (bits - 1) == 1 => {
@@ -183,7 +175,11 @@ fn check_integer(item: Item, found: Option<ItemType>) -> Result<Integer, Fault> 
 /// Takes the input's own axes, or those of a sample run together, or a flat array of its numbers or of bytes.
 /// Time may not be run together with the antennas alone, since heaps of fewer antennas are described just so.
 fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usize>, Fault> {
-    let mut expected = ItemType::from_numpy(&describe(&layout.sample)).expect("it is a NumPy header");
+    let mut expected = ItemType::of(&layout.sample);
+    let stored = layout.items.as_ref().map(|it| &it.stored);
+    if let Some(stored) = stored.filter(|it| it.is_reordered || it.packed_bits.is_some()) {
+        return check_stored(found, ItemType::of(&Shape::new(layout.sample.elem, &[])), stored);
+    }
     let flat_sample = [expected.axes.iter().copied().product()];
     let fits = |it: &&ItemType| match &it.axes[..] {
         [] | [_] => it.scalar == expected.scalar || it.scalar == BYTE,
@@ -198,6 +194,29 @@ fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usiz
             expected.axes.insert(0, None);
             Err(misdescribed(Item::Samples, found, expected))
         }
+    }
+}
+
+/// Takes just the axes that the layout gives a heap, or a flat array of its numbers or of bytes.
+fn check_stored(found: Option<ItemType>, element: ItemType, stored: &Stored) -> Result<Option<usize>, Fault> {
+    let (scalar, axes) = match stored.packed_bits {
+        Some(bits) => (
+            Scalar { kind: 'i', bits: bits as u64, is_big_endian: bits > 8 },
+            vec![stored.bytes.map(|it| (8 * it / bits) as u64)],
+        ),
+        None => {
+            let lens = stored.lens.iter().filter(|it| **it != Some(1)).map(|len| len.map(|it| it as u64));
+            (element.scalar, lens.chain(element.axes).collect())
+        }
+    };
+    let expected = ItemType { scalar, axes, is_fortran_order: false };
+    let fits = |it: &&ItemType| match it.axes[..] {
+        [] | [_] => it.scalar == expected.scalar || it.scalar == BYTE,
+        _ => it.axes == expected.axes && it.scalar == expected.scalar && !it.is_fortran_order,
+    };
+    match found.as_ref().filter(fits) {
+        Some(found) => Ok(found.bytes()),
+        None => Err(misdescribed(Item::Samples, found, expected)),
     }
 }
 
@@ -228,6 +247,10 @@ impl ItemType {
     /// A type with more axes is not read, which bounds what is remembered of a sender.
     const MAX_AXES: usize = 16;
 
+    fn of(shape: &Shape) -> ItemType {
+        ItemType::from_numpy(&describe(shape)).expect("it is a NumPy header")
+    }
+
     fn parse(descriptor: &Packet) -> Option<ItemType> {
         let field = |id| descriptor.values(id).next().unwrap_or(Some(&[]));
         let address_bytes = usize::from(descriptor.address_bits / 8);
@@ -245,8 +268,8 @@ impl ItemType {
 
     /// It is `None` if an axis varies.
     fn bytes(&self) -> Option<usize> {
-        let scalar_bytes = self.scalar.bits as usize / 8;
-        self.axes.iter().try_fold(scalar_bytes, |bytes, &len| Some(bytes.saturating_mul(len? as usize)))
+        let bits = self.axes.iter().try_fold(self.scalar.bits, |bits, &len| Some(bits.saturating_mul(len?)));
+        bits.map(|it| it.div_ceil(8) as usize)
     }
 
     fn from_numpy(header: &str) -> Option<ItemType> {

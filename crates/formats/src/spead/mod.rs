@@ -6,6 +6,7 @@
 mod decoder;
 mod descriptor;
 mod joiner;
+mod layout;
 mod naming;
 mod packet;
 mod refusal;
@@ -18,7 +19,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use self::decoder::{Decoder, DecoderOptions, Handler, Piece};
-pub use self::descriptor::{Fault, Layout};
+pub use self::descriptor::Fault;
+pub use self::layout::{Corner, Items, Layout};
+pub(crate) use self::layout::{MAX_PLACED_AXES, Stored};
 pub use self::packet::Number;
 pub use self::refusal::Refusal;
 pub use self::sender::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES, Packetizer};

@@ -1,4 +1,4 @@
-//! The antenna of a heap that does not name one.
+//! The antenna of a heap that does not name one. Only the plain layout allows that.
 //!
 //! In SPEAD an item keeps its value until it is sent again, and spead2 by default sends only what has changed. But a
 //! lost heap may have named another antenna. So a heap inherits its sender's antenna only if every heap since the
@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use super::packet::{Number, Packet};
-use super::{FIRST_ANTENNA, TIMESTAMP};
+use super::{FIRST_ANTENNA, Layout, TIMESTAMP};
 
 /// How many heaps are remembered, and so how far they may be reordered without breaking the chain.
 const MAX_RECENT: usize = 64;
@@ -42,13 +42,13 @@ impl Naming {
 
     /// Looks at a heap as it arrives, and returns whether it is the first to name no antenna. That one should be held
     /// for a moment: if the sender has an antenna whose name was lost, another heap of the same time will follow.
-    pub fn preview(&mut self, heap: &Packet) -> bool {
+    pub fn preview(&mut self, heap: &Packet, layout: &Layout) -> bool {
         if heap.has(FIRST_ANTENNA) {
             // Some senders leave the item out for antenna 0 only.
             let unnamed = self.first_unnamed.take();
             self.is_shared |= unnamed.is_some_and(|it| Some(it.0) == heap.number(TIMESTAMP, None));
         } else if heap.may_be_whole()
-            && let Some(timestamp) = heap.samples_extent().and(heap.number(TIMESTAMP, None))
+            && let Some(timestamp) = heap.samples_extent(layout).and(heap.number(TIMESTAMP, None))
         {
             let is_first = self.first_unnamed.is_none();
             let first = *self.first_unnamed.get_or_insert_with(|| (timestamp, fingerprint(heap)));

@@ -1,6 +1,6 @@
 //! One packet of SPEAD version 4. Any flavour with 64-bit item pointers is read, and flavour 64-48 is written.
 
-use super::SAMPLE_ITEMS;
+use super::Layout;
 
 pub(super) const PADDING: u64 = 0;
 const HEAP_NUMBER: u64 = 1;
@@ -121,8 +121,8 @@ impl<'a> Packet<'a> {
     }
 
     /// The extent of the samples, if the packet points to any.
-    pub fn samples_extent(&self) -> Option<(usize, Option<usize>)> {
-        SAMPLE_ITEMS.iter().find_map(|&id| self.extents(id).next())
+    pub fn samples_extent(&self, layout: &Layout) -> Option<(usize, Option<usize>)> {
+        layout.sample_items().iter().find_map(|&id| self.extents(id).next())
     }
 
     /// The value of each addressed item with this id, or `None` if it is not all in this packet.

@@ -16,6 +16,15 @@ pub enum Refusal {
     /// With the ids of the items that the heap has instead.
     #[error("its heaps have no samples (item 0x3300), but the items [{}]", hexadecimal(.0))]
     UnknownItems(Vec<u64>),
+    /// The same in a layout other than the plain one, with the id that its samples have.
+    #[error("its heaps have no samples (item {:#x}), but the items [{}]", .0, hexadecimal(.1))]
+    OtherLayout(u64, Vec<u64>),
+    #[error("its packets lack the item {0:#x}, by which the layout places them")]
+    Unplaced(u64),
+    #[error("its packets are not each one frame of VDIF")]
+    NotVdif,
+    #[error("it marks its frames as invalid")]
+    Invalid,
     #[error(transparent)]
     Misdescribed(#[from] Fault),
     /// It has no descriptors of its own, and this socket of its host sends wrong ones and no samples.
@@ -47,8 +56,15 @@ impl Refusal {
             Refusal::UnknownItems(_) => {
                 "send the timestamp as item 0x1600, the first antenna as 0x3101 and the samples as 0x3300"
             }
+            Refusal::OtherLayout(..) => "check the sender against --layout",
+            Refusal::Unplaced(_) => {
+                "send that item as an immediate with every heap (in spead2, `get_heap(data=\"all\")`), and repeat \
+                 the item pointers in every packet"
+            }
+            Refusal::NotVdif => "send one frame in each datagram, or shut it out with --senders",
+            Refusal::Invalid => "check that digitiser",
             Refusal::Misdescribed { .. } => {
-                "send that item as the input needs it, or change the input's type or --heap-antennas"
+                "send that item as the input needs it, or change the input's type, --heap-antennas or --layout"
             }
             Refusal::MisdescribedBy(..) => {
                 "send that item as the input needs it. If those descriptors were not meant for this sender, send \
@@ -61,7 +77,7 @@ impl Refusal {
             }
             Refusal::Undescribed => "send the descriptors again, and best every few seconds",
             Refusal::Misfit(_) => {
-                "check the sender against --slice, --heap-antennas, --origin and --longest-gap"
+                "check the sender against --slice, --layout, --heap-antennas, --origin and --longest-gap"
             }
             Refusal::TooManySenders => "send from a fixed port, and shut out strangers with --senders",
         }

@@ -5,6 +5,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -17,6 +18,11 @@ use crate::error::{Error, Problem, on_file};
 
 /// The immediates of a fragment, in the order of its fields.
 const FRAGMENT_ITEMS: [u64; 7] = [TIMESTAMP, FIRST_ANTENNA, 0x7100, 0x7101, 0x7102, 0x7103, 0x7104];
+/// Only a fragment of a reordered heap has these: its length in time, and its axes with one hexadecimal digit each.
+const HEAP_SAMPLES: u64 = 0x7105;
+const HEAP_ORDER: u64 = 0x7106;
+/// From here on are the start and the end of each of [`Fragment::ranges`].
+const RANGES: u64 = 0x7110;
 /// Fragments are numbered from here, far from the heaps of senders, with which a reader would try to join them.
 const FIRST_FRAGMENT: u64 = 1 << (ADDRESS_BITS - 1);
 
@@ -27,10 +33,10 @@ pub const HEADER_BYTES: u64 = 24;
 /// What each datagram takes besides itself: the headers of pcap, Ethernet, IPv4 and UDP.
 pub const RECORD_BYTES: u64 = 16 + 14 + 20 + 8;
 
-/// Consecutive samples of one group of antennas, as a heap in one packet. Only the low 48 bits of each number are kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Consecutive bytes of the heaps of one part of the array, as a heap in one packet. Only the low 48 bits of each number are kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fragment<'a> {
-    /// The timestamp of the sample in which `bytes` begin.
+    /// The timestamp of the sample in which `bytes` begin. In a reordered heap, the whole heap stands for that sample.
     pub timestamp: u64,
     pub first_antenna: u64,
     /// The position of that sample in the stream.
@@ -43,6 +49,10 @@ pub struct Fragment<'a> {
     pub stream: u64,
     /// Whether the gateway had reason to think that the timestamp or the layout is wrong.
     pub is_doubted: bool,
+    /// Its part of the token's axes after the first. It has all of any later ones.
+    pub ranges: Vec<Range<usize>>,
+    /// As in [`Fitted::order`](crate::layout::Fitted::order).
+    pub order: Option<(Vec<Option<usize>>, usize)>,
     pub bytes: &'a [u8],
 }
 
@@ -55,7 +65,12 @@ impl<'a> Fragment<'a> {
         let Fragment { timestamp, first_antenna, position, skipped_bytes, antennas, stream, .. } = *self;
         let values =
             [timestamp, first_antenna, position, skipped_bytes, antennas, stream, self.is_doubted.into()];
-        let immediates = Vec::from_iter(FRAGMENT_ITEMS.into_iter().zip(values));
+        let mut immediates = Vec::from_iter(FRAGMENT_ITEMS.into_iter().zip(values));
+        if let Some((axes, samples)) = &self.order {
+            let digits = axes.iter().fold(0, |digits, axis| digits << 4 | axis.map_or(1, |it| it as u64 + 2));
+            immediates.extend([(HEAP_SAMPLES, *samples as u64), (HEAP_ORDER, digits)]);
+        }
+        immediates.extend((RANGES..).zip(self.ranges.iter().flat_map(|it| [it.start as u64, it.end as u64])));
         whole_heap(FIRST_FRAGMENT + index, &immediates, &[(SAMPLES, self.bytes)])
     }
 
@@ -66,7 +81,14 @@ impl<'a> Fragment<'a> {
             FRAGMENT_ITEMS.map(|id| packet.immediate(id));
         let lost_bits = u64::BITS - ADDRESS_BITS;
         let ahead = (position?.wrapping_sub(near) << lost_bits).cast_signed() >> lost_bits;
+        let size = |id| packet.immediate(id).map(|it| it as usize);
+        let axes = size(HEAP_ORDER).map(|digits| {
+            let digits = (0..ADDRESS_BITS / 4).rev().map(|at| (digits >> (4 * at)) % 16);
+            digits.filter(|&it| it > 0).map(|it| it.checked_sub(2)).collect()
+        });
         Some(Fragment {
+            ranges: (RANGES..).step_by(2).map_while(|id| Some(size(id)?..size(id + 1)?)).collect(),
+            order: axes.zip(size(HEAP_SAMPLES)),
             timestamp: timestamp?,
             first_antenna: first_antenna?,
             position: near.wrapping_add_signed(ahead),

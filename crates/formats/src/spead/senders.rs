@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use super::descriptor::{Description, Fault};
+use super::descriptor::{Description, Fault, Item};
 use super::naming::Naming;
 use super::packet::Packet;
 use super::verdicts::Verdicts;
-use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal, TIMESTAMP};
+use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal};
 
 const MAX_SENDERS: usize = 1 << 14;
 /// When the table is full, a sender that has been silent for this long is forgotten, unless it would then be misread.
@@ -45,7 +45,8 @@ impl Sender {
     /// Whether packets that are about to arrive may change the meaning of this one. They may be a new sender's
     /// descriptors, or show that it sends for more antennas than it has named.
     pub fn should_hold(&mut self, packet: &Packet, options: &DecoderOptions) -> bool {
-        (!options.layout.covers_array && self.naming.preview(packet))
+        let layout = &options.layout;
+        (!layout.covers_array && layout.items.is_none() && self.naming.preview(packet, layout))
             || (!self.description.describes_samples()
                 && self.heard_at < self.first_heard_at + options.grace())
     }
@@ -84,7 +85,7 @@ impl Senders {
         let Some(sender) = self.table.get_mut(&address) else { return true };
         sender.has_unread_descriptors = !sender.description.update(arrival.time, heap, &self.options.layout);
         self.verdicts.review(arrival, &sender.description);
-        if !sender.has_sent_samples && heap.samples_extent().is_none() {
+        if !sender.has_sent_samples && heap.samples_extent(&self.options.layout).is_none() {
             let first = Arrival { sender: address, time: sender.first_heard_at };
             self.describers.insert(address.ip(), (first, sender.description.clone()));
         }
@@ -112,20 +113,6 @@ impl Senders {
         })
     }
 
-    /// Returns the sender, unless another gateway's verdict refuses it.
-    fn admit(
-        &mut self,
-        address: SocketAddr,
-        antenna: Option<u64>,
-        is_described: bool,
-    ) -> Result<&mut Sender, Refusal> {
-        if let Some(fault) = self.known_fault(address, antenna, is_described) {
-            return Err(Refusal::KnownMisdescribed(fault.clone()));
-        }
-        antenna.into_iter().for_each(|antenna| self.verdicts.remove_antenna(address, antenna));
-        self.table.get_mut(&address).ok_or(Refusal::TooManySenders)
-    }
-
     /// An undescribed sender is taken for a refused one of the same host and antenna that only others have heard.
     fn known_fault(&self, address: SocketAddr, antenna: Option<u64>, is_described: bool) -> Option<&Fault> {
         self.verdicts.fault(address).or_else(|| {
@@ -145,11 +132,12 @@ impl Senders {
         arrival: Arrival,
         packet: &Packet<'a>,
     ) -> Result<Option<Piece<'a>>, Refusal> {
-        let DecoderOptions { layout: Layout { ref sample, covers_array }, requires_descriptors, .. } =
-            self.options;
+        let DecoderOptions { ref layout, requires_descriptors, .. } = self.options;
+        let (&Layout { ref sample, covers_array, .. }, is_plain) = (layout, layout.items.is_none());
+        let (timestamp_item, antenna_item) = (layout.timestamp_item(), layout.antenna_item());
         let sample_bytes = sample.bytes();
         let sender = self.table.get_mut(&arrival.sender).ok_or(Refusal::TooManySenders)?;
-        let extent = packet.samples_extent();
+        let extent = packet.samples_extent(layout);
         if extent.is_some() && !std::mem::replace(&mut sender.has_sent_samples, true) {
             self.describers.retain(|_, (it, _)| it.sender != arrival.sender);
         }
@@ -165,23 +153,28 @@ impl Senders {
         }
         sender.has_borrowed_fault = borrowed.is_some() && description.faults().next().is_some();
 
-        let antenna = description.number(packet, FIRST_ANTENNA).map(|named| match named {
+        let antenna = description.number(packet, Item::Antenna, antenna_item).map(|named| match named {
             Some(named) => {
                 sender.naming.name(packet.heap_number, named.value);
                 Some(named.value)
             }
             None if covers_array => Some(0),
-            None if packet.may_be_whole() && !packet.has(FIRST_ANTENNA) => sender.naming.inherit(packet),
+            None if is_plain && packet.may_be_whole() && !packet.has(antenna_item) => {
+                sender.naming.inherit(packet)
+            }
             None => None,
         });
         if packet.offset > 0 {
-            sender.repeats_pointers =
-                extent.is_some() && packet.immediate(TIMESTAMP).is_some() && matches!(antenna, Ok(Some(_)));
+            sender.repeats_pointers = extent.is_some()
+                && packet.immediate(timestamp_item).is_some()
+                && matches!(antenna, Ok(Some(_)));
         }
         let Some((start, end)) = extent else { return Ok(None) };
 
-        let (named, is_described) =
-            (antenna.as_ref().ok().copied().flatten(), description.describes_samples());
+        let (named, is_described) = (
+            antenna.as_ref().ok().copied().flatten().and_then(|it| layout.antenna(it).ok()),
+            description.describes_samples(),
+        );
         let described_bytes = description.check().map_err(|fault| {
             named.into_iter().for_each(|antenna| self.verdicts.add_antenna(arrival.sender, antenna));
             match borrowed {
@@ -189,21 +182,34 @@ impl Senders {
                 None => Refusal::Misdescribed(fault),
             }
         })?;
-        let timestamp = description.number(packet, TIMESTAMP);
-        let sender =
-            if self.verdicts.is_empty() { sender } else { self.admit(arrival.sender, named, is_described)? };
+        let timestamp = description.number(packet, Item::Timestamp, timestamp_item);
+        // Another gateway's verdict may refuse it.
+        let sender = if self.verdicts.is_empty() {
+            sender
+        } else if let Some(fault) = self.known_fault(arrival.sender, named, is_described) {
+            return Err(Refusal::KnownMisdescribed(fault.clone()));
+        } else {
+            named.into_iter().for_each(|antenna| self.verdicts.remove_antenna(arrival.sender, antenna));
+            self.table.get_mut(&arrival.sender).ok_or(Refusal::TooManySenders)?
+        };
         if !is_described && (sender.has_unread_descriptors || requires_descriptors) {
             return Err(Refusal::Undescribed);
         }
         sender.was_checked = is_described;
-        let timestamp = timestamp?.ok_or(Refusal::Unstamped)?;
-        let unnamed = || if packet.has(FIRST_ANTENNA) { Refusal::Unstamped } else { Refusal::Unnamed };
-        let antenna = antenna?.ok_or_else(unnamed)?;
+        let lacking = |item| match item {
+            _ if packet.has(item) => Refusal::Unstamped,
+            _ if !is_plain => Refusal::Unplaced(item),
+            FIRST_ANTENNA => Refusal::Unnamed,
+            _ => Refusal::Unstamped,
+        };
+        let timestamp = timestamp?.ok_or_else(|| lacking(timestamp_item))?;
+        let corner =
+            layout.corner(layout.antenna(antenna?.ok_or_else(|| lacking(antenna_item))?)?, packet)?;
         let known_bytes = end.unwrap_or(packet.end()).saturating_sub(start);
         let heap_bytes = end.map(|_| known_bytes).or(described_bytes.map(|it| it.max(known_bytes)));
         let samples = (known_bytes / sample_bytes) as u64;
         let is_continuous = sender.naming.is_continuous(packet.heap_number, timestamp, samples);
-        if !(is_continuous || covers_array || packet.has(FIRST_ANTENNA)) {
+        if !(is_continuous || covers_array || packet.has(antenna_item)) {
             return Err(Refusal::Unnamed);
         }
         if let Some((found, described)) = heap_bytes.zip(described_bytes).filter(|(found, it)| found != it) {
@@ -211,10 +217,11 @@ impl Senders {
                 "its samples take {found} bytes, and are described as {described}"
             )));
         }
+        let heap_bytes = layout.heap_bytes(heap_bytes)?;
         let within = |address: usize| address.clamp(packet.offset, packet.end()) - packet.offset;
         let bytes =
             &packet.payload[within(start)..within(start.saturating_add(heap_bytes.unwrap_or(usize::MAX)))];
         let offset = packet.offset.saturating_sub(start).min(heap_bytes.unwrap_or(usize::MAX));
-        Ok(Some(Piece { arrival, timestamp, antenna, heap_bytes, offset, bytes }))
+        Ok(Some(Piece { arrival, timestamp, corner, heap_bytes, offset, bytes }))
     }
 }

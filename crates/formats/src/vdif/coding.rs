@@ -2,12 +2,9 @@
 
 use std::array::from_fn;
 
-use retune_graph::{Elem, Shape};
+use retune_graph::{BYTE, Elem, Shape};
 
 use super::header::Format;
-
-/// The axis of a token whose samples stay packed, for the stage `unpack`.
-const BYTE: &str = "byte";
 
 /// A *cell* is one thread's part of one token.
 #[derive(Clone, Copy, Debug)]

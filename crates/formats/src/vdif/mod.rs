@@ -1,8 +1,10 @@
 //! The VLBI Data Interchange Format: frames of one thread's samples, each with a header that says when they were taken.
 
 mod coding;
+mod decoder;
 mod header;
 mod index;
 mod reader;
 
+pub use decoder::Decoder;
 pub(crate) use reader::Reader;

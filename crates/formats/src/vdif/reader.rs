@@ -139,8 +139,7 @@ impl Reader {
         if let Some(likeliest) = format.sample_rates().next() {
             let whole = format.sample_rates().filter(|it| it.is_multiple_of(format.samples()));
             let stated = Vec::from_iter(whole.map(|it| it / format.samples()).filter(|&it| it >= least));
-            let confirmed =
-                expected.filter(|it| stated.contains(it) && counted.is_none_or(|count| count == *it));
+            let confirmed = expected.filter(|it| stated.contains(it) && counted == Some(*it));
             return confirmed.or(stated.first().copied()).map(Some).ok_or_else(|| {
                 Problem::Unfit(format!(
                     "its headers state {likeliest} samples a second, which does not fit frames of {} samples \

@@ -84,7 +84,7 @@ struct Found {
 impl Handler for Found {
     fn piece(&mut self, piece: Piece) -> Result<(), Refusal> {
         if !piece.bytes.is_empty() {
-            self.pieces.push((piece.timestamp.value, piece.antenna, piece.offset, piece.bytes.into()));
+            self.pieces.push((piece.timestamp.value, piece.corner[0], piece.offset, piece.bytes.into()));
         }
         self.timestamp_bits = piece.timestamp.bits;
         Ok(())
@@ -120,7 +120,7 @@ impl Found {
 
 fn options() -> DecoderOptions {
     DecoderOptions {
-        layout: Layout { sample: Shape::new(Elem::Ci8, &[("antenna", 1)]), covers_array: false },
+        layout: Layout { sample: Shape::new(Elem::Ci8, &[("antenna", 1)]), covers_array: false, items: None },
         wait: Duration::from_millis(200),
         buffer_bytes: 1 << 20,
         joins_heaps: false,
@@ -234,7 +234,7 @@ fn what_retune_sends_is_decoded_packet_by_packet() {
         };
         packetizer.token(index, &token(index), index == 0, keep).unwrap();
     }
-    let layout = Layout { sample: whole.sliced(&slice), covers_array: false };
+    let layout = Layout { sample: whole.sliced(&slice), covers_array: false, items: None };
     let found =
         decode(DecoderOptions { layout, requires_descriptors: true, ..options() }, sent.into_iter().rev());
     assert_eq!(found.refusals, []);

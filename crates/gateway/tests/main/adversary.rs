@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::digitiser::*;
+use crate::layout::Layout;
 use crate::oracle::{Oracle, Tally};
 use crate::world::{Network, Setup, World};
 
@@ -26,16 +27,18 @@ impl Adversary {
         self.pick(&[1, 3, WAIT - 1, WAIT + 1, 3 * WAIT, 10 * WAIT])
     }
 
-    fn setup(&mut self, seed: u64) -> Setup {
+    fn setup(&mut self, seed: u64, layout: Layout) -> Setup {
+        let lanes = layout.lanes_per_antenna();
         let false_rate = if seed.is_multiple_of(2) { 50.0 } else { f64::INFINITY };
         Setup {
             seed,
-            widths: (0..self.dice.random_range(1..=3)).map(|_| self.pick(&[1, 1, 2, 3, 4])).collect(),
+            layout,
+            widths: (0..self.dice.random_range(1..=3)).map(|_| lanes * self.pick(&[1, 1, 2, 3, 4])).collect(),
             standbys: self.pick(&[0, 0, 1, 2]),
             frame: self.pick(&[1, 2, 3, 5]) * STRETCH,
-            origin: self.pick(&[1 << 24, (1 << 32) - position(2 * SECOND)]),
+            origin: self.pick(&[1 << 24, (1 << 32) - layout.step() * position(2 * SECOND)]),
             behind: self.pick(&[0, 0, 40, 400]),
-            buffer_packets: self.pick(&[250, 1_000_000]),
+            buffer_packets: lanes * self.pick(&[250, 1_000_000]),
             // Crystals are off by up to 100 parts in a million.
             rate_factor: self.pick(&[1.0, 1.0, 1.0, 1.0, 1.0, 1.0001, 1.0001, 0.9999, 0.9999, false_rate]),
             close: self.dice.random_bool(0.3),
@@ -159,9 +162,9 @@ fn demand_output(world: &mut World, invariant: &'static str) {
     }
 }
 
-fn run(seed: u64, has_delays: bool) -> Oracle {
+fn run(seed: u64, has_delays: bool, layout: Layout) -> Oracle {
     let mut adversary = Adversary { dice: ChaCha8Rng::seed_from_u64(seed) };
-    let mut world = World::new(adversary.setup(seed));
+    let mut world = World::new(adversary.setup(seed, layout));
     // Delays have dice of their own, so that each seed has the same other faults with them and without.
     let mut delayer = Adversary { dice: ChaCha8Rng::seed_from_u64(seed.rotate_left(32) + 1) };
     for _ in 0..adversary.dice.random_range(3..=40) {
@@ -188,22 +191,37 @@ fn run(seed: u64, has_delays: bool) -> Oracle {
 
 #[test]
 fn no_seed_breaks_an_invariant() {
-    run_seeds(false);
+    run_seeds(false, Layout::Plain);
 }
 
 #[test]
 fn no_seed_breaks_an_invariant_on_delayed_paths() {
-    run_seeds(true);
+    run_seeds(true, Layout::Plain);
 }
 
-fn run_seeds(has_delays: bool) {
+#[test]
+fn no_seed_breaks_an_invariant_with_heaps_of_one_polarisation() {
+    run_seeds(true, Layout::Digitiser);
+}
+
+#[test]
+fn no_seed_breaks_an_invariant_with_channel_major_heaps() {
+    run_seeds(true, Layout::FEngine);
+}
+
+#[test]
+fn no_seed_breaks_an_invariant_with_frames_shorter_than_a_stretch() {
+    run_seeds(true, Layout::Vdif);
+}
+
+fn run_seeds(has_delays: bool, layout: Layout) {
     let seeds = std::env::var("GATEWAY_SEEDS").map_or(USUAL_SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("a range, such as 0..50000");
         first.parse().unwrap()..end.parse().unwrap()
     });
     let (mut tally, mut failures) = (Tally::new(), vec![]);
     for seed in seeds.clone() {
-        let mut oracle = std::panic::catch_unwind(|| run(seed, has_delays))
+        let mut oracle = std::panic::catch_unwind(|| run(seed, has_delays, layout))
             .unwrap_or_else(|_| panic!("seed {seed} panicked"));
         if !oracle.is_outvoted && !oracle.is_misled {
             oracle.count("all premises held");

@@ -3,6 +3,7 @@
 mod adversary;
 mod digitiser;
 mod evidence;
+mod layout;
 mod oracle;
 mod pieces;
 mod process;

@@ -16,6 +16,8 @@ pub type Tally = BTreeMap<String, u64>;
 #[derive(Default)]
 pub struct Oracle {
     pub antennas: usize,
+    /// So many of those share one vote, which is wrong if any of their clocks is.
+    pub lanes_per_antenna: usize,
     /// The position that the digitisers have really reached.
     pub truth: Tick,
     /// Whether the sample rate is false, or most clocks have been ahead at once.
@@ -65,10 +67,10 @@ impl Oracle {
         *least = (*least).min(if is_clock_set { lead } else { 0 });
         if lead > 0 || lead <= -WAIT {
             let suspects = &mut self.suspects[usize::from(lead > 0)];
-            suspects.insert(samples.antenna, self.truth);
+            suspects.insert(samples.antenna / self.lanes_per_antenna, self.truth);
             let recent =
                 suspects.values().filter(|then| self.truth - *then <= WAIT + self.longest_round_trip);
-            let are_most = 2 * recent.count() > self.antennas;
+            let are_most = 2 * recent.count() > self.antennas / self.lanes_per_antenna;
             self.is_outvoted |= lead > 0 && are_most;
             self.is_misled |= lead < 0 && (are_most || !is_clock_set);
         }

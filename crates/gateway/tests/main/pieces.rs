@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use retune_gateway::{Cause, Gateway, Misfit, Piece, Settings, Timestamp};
 
 use crate::digitiser::address;
+use crate::layout::plain;
 
 const ORIGIN: u64 = 1000;
 /// A heap has 12 samples of 2 antennas, and so crosses the ends of frames.
@@ -16,9 +17,9 @@ const CELL_BYTES: usize = 4;
 
 fn active_gateway() -> Gateway {
     let settings = Settings {
-        antennas: 4..10,
-        heap_antennas: 2,
-        sample_bytes: 2,
+        tiling: plain(4..10, 2, 2),
+        alignment: 4,
+        step: 1,
         stretch: 4,
         frame: 16,
         origin: ORIGIN,
@@ -39,7 +40,7 @@ fn piece(timestamp: u64, antenna: u64, offset: usize, bytes: &[u8]) -> Piece<'_>
         sender: address(0),
         arrival: Duration::ZERO,
         timestamp,
-        antenna,
+        corner: [antenna, 0, 0, 0],
         heap_bytes: HEAP_BYTES,
         offset,
         bytes,
@@ -92,7 +93,7 @@ fn each_byte_of_shuffled_and_overlapping_pieces_is_stored_or_salvaged() {
             kept[lane][position * CELL_BYTES..][..CELL_BYTES].fill(is_whole);
         }
         while let Some(salvaged) = gateway.poll_salvage() {
-            let lane = (salvaged.antenna as usize - 4) / 2;
+            let lane = salvaged.lane;
             let start = (salvaged.timestamp - ORIGIN) as usize * CELL_BYTES + salvaged.offset;
             let bytes = start..start + salvaged.bytes.len();
             assert_eq!(salvaged.bytes, lanes[lane][bytes.clone()]);
@@ -157,7 +158,7 @@ fn misfits_are_returned_and_take_no_memory_and_have_no_vote() {
     let mut gateway = active_gateway();
     let mut misfit = |piece| gateway.handle_piece(piece).unwrap_err();
     for antenna in [0, 5, 10, u64::MAX] {
-        assert!(matches!(misfit(piece(ORIGIN, antenna, 0, &[1])), Misfit::Antenna { .. }));
+        assert!(matches!(misfit(piece(ORIGIN, antenna, 0, &[1])), Misfit::Place { .. }));
     }
     for heap_bytes in [0, 17, usize::MAX] {
         assert!(matches!(misfit(Piece { heap_bytes, ..piece(ORIGIN, 4, 0, &[1]) }), Misfit::Length { .. }));
@@ -180,9 +181,9 @@ fn misread_samples_are_salvaged_unless_they_have_been_sent_on() {
         gateway.handle_piece(piece(ORIGIN + 12 * heap, antenna, 0, &[1; HEAP_BYTES])).unwrap();
     }
     assert_eq!(gateway.poll_closed(0..u64::MAX).unwrap().positions, 0..16);
-    gateway.handle_misread(6);
+    gateway.handle_misread(1);
     let salvaged = gateway.poll_salvage().unwrap();
-    assert_eq!((salvaged.cause, salvaged.antenna, salvaged.bytes.len()), (Cause::Misread, 6, 8 * CELL_BYTES));
+    assert_eq!((salvaged.cause, salvaged.lane, salvaged.bytes.len()), (Cause::Misread, 1, 8 * CELL_BYTES));
     assert_eq!(drain(&mut gateway, 16).1, [1, 1, 0, 0, 1, 1].repeat(2));
     assert_eq!((gateway.poll_salvage(), gateway.counts().held_samples), (None, 0));
 }

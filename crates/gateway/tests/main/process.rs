@@ -11,7 +11,7 @@ use retune_gateway::{
 use crate::digitiser::*;
 use crate::oracle::Place;
 use crate::slice::Slice;
-use crate::world::Surroundings;
+use crate::world::{Setup, Surroundings};
 
 /// The most packets that a socket holds, and the most that are read in one tick.
 const SOCKET_PACKETS: usize = 400;
@@ -40,6 +40,7 @@ struct Block {
 pub struct Process {
     pub id: usize,
     pub slice: usize,
+    first_antenna: usize,
     pub gateway: Gateway,
     pub paused_until: Tick,
     pub deaf_until: Tick,
@@ -62,10 +63,11 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(id: usize, slice: usize, gateway: Gateway) -> Process {
+    pub fn new(id: usize, (slice, first_antenna): (usize, usize), gateway: Gateway) -> Process {
         Process {
             id,
             slice,
+            first_antenna,
             first: ticks(gateway.floor()),
             gateway,
             paused_until: 0,
@@ -105,7 +107,7 @@ impl Process {
 
     pub fn kill(mut self, around: &mut Surroundings) {
         self.gateway.salvage_all();
-        let memory = self.take_salvage(around.setup.origin);
+        let memory = self.take_salvage(&around.setup);
         around.oracle.crashed.extend(memory.into_iter().map(|it| it.1));
     }
 
@@ -162,20 +164,20 @@ impl Process {
                     } else {
                         self.heard_while_active.push(samples);
                     }
-                    let offset = samples.label.rem_euclid(HEAP);
-                    let timestamp = around
-                        .setup
-                        .origin
-                        .strict_add_signed((samples.label - offset) * PACKET_SAMPLES as i64);
+                    let Setup { layout, origin, .. } = around.setup;
+                    let (offset, bits) = (samples.label.rem_euclid(layout.heap()), layout.timestamp_bits());
+                    let timestamp = origin.strict_add_signed(
+                        (samples.label - offset) * (PACKET_SAMPLES * layout.step()) as i64,
+                    );
                     if timestamp == 1 << 32 {
                         around.oracle.count("timestamps wrapped");
                     }
                     let piece = Piece {
                         sender: address(samples.antenna),
                         arrival: time(arrival),
-                        timestamp: Timestamp { value: timestamp % (1 << 32), bits: 32 },
-                        antenna: samples.antenna as u64,
-                        heap_bytes: HEAP as usize * PACKET_BYTES,
+                        timestamp: Timestamp { value: timestamp & u64::MAX >> (64 - bits), bits },
+                        corner: layout.corner(samples.antenna),
+                        heap_bytes: layout.heap() as usize * PACKET_BYTES,
                         offset: offset as usize * PACKET_BYTES,
                         bytes: &samples.encode(),
                     };
@@ -287,12 +289,12 @@ impl Process {
                 if flags[column] == 0 {
                     oracle.judge_zeros((antenna, start), &self.timely);
                 }
+                let cells = tokens
+                    .chunks(SAMPLE_BYTES)
+                    .skip(position(start - positions.start) as usize * width + column);
+                let cells = Vec::from_iter(cells.step_by(width).take(position(STRETCH) as usize));
                 for tick in start..start + STRETCH {
-                    let cells = tokens
-                        .chunks(SAMPLE_BYTES)
-                        .skip(position(tick - positions.start) as usize * width + column);
-                    let bytes =
-                        cells.step_by(width).take(PACKET_SAMPLES as usize).collect::<Vec<_>>().concat();
+                    let bytes = around.setup.layout.packet(&cells, (tick - start) as usize);
                     if flags[column] == 0 {
                         oracle.demand("exact", bytes.iter().all(|it| *it == 0), (antenna, tick));
                     } else {
@@ -337,23 +339,24 @@ impl Process {
     }
 
     fn write_salvage(&mut self, around: &mut Surroundings) {
-        for (cause, samples) in self.take_salvage(around.setup.origin) {
+        for (cause, samples) in self.take_salvage(&around.setup) {
             around.oracle.save(cause, samples);
         }
     }
 
     /// Splits what the gateway has salvaged into packets, and checks that it says rightly where each belongs.
-    fn take_salvage(&mut self, origin: u64) -> Vec<(Cause, Samples)> {
+    fn take_salvage(&mut self, setup: &Setup) -> Vec<(Cause, Samples)> {
         let mut packets = vec![];
         while let Some(salvaged) = self.gateway.poll_salvage() {
-            let first =
-                ticks(salvaged.timestamp) - ticks(origin) + salvaged.offset.div_ceil(PACKET_BYTES) as Tick;
+            let counted = salvaged.timestamp.wrapping_sub(setup.origin).cast_signed();
+            let first = counted / (PACKET_SAMPLES * setup.layout.step()) as Tick
+                + salvaged.offset.div_ceil(PACKET_BYTES) as Tick;
             // A standby may have supplied only a part of a packet, and a part does not count as saving it.
             let skipped = salvaged.offset.next_multiple_of(PACKET_BYTES) - salvaged.offset;
             let whole = salvaged.bytes.get(skipped..).unwrap_or_default().chunks_exact(PACKET_BYTES);
             for (label, bytes) in (first..).zip(whole) {
                 let samples = Samples::decode(bytes);
-                assert_eq!((samples.antenna as u64, samples.label), (salvaged.antenna, label));
+                assert_eq!((samples.antenna, samples.label), (self.first_antenna + salvaged.lane, label));
                 packets.push((salvaged.cause, samples));
             }
         }

@@ -23,9 +23,9 @@ struct Array {
 impl Array {
     fn new(origin: u64) -> Array {
         let settings = Settings {
-            antennas: 0..4,
-            heap_antennas: 1,
-            sample_bytes: 1,
+            tiling: crate::layout::plain(0..4, 1, 1),
+            alignment: HEAP,
+            step: 1,
             stretch: HEAP,
             frame: 16 * HEAP,
             origin,
@@ -52,7 +52,7 @@ impl Array {
             sender: address(port),
             arrival: Duration::from_millis(self.millis),
             timestamp: Timestamp { value: timestamp, bits: 48 },
-            antenna,
+            corner: [antenna, 0, 0, 0],
             heap_bytes: HEAP as usize,
             offset: 0,
             bytes: &[1; HEAP as usize],

@@ -8,6 +8,7 @@ use retune_array_clock::ArrayClock;
 use retune_gateway::{Gateway, Settings};
 
 use crate::digitiser::*;
+use crate::layout::Layout;
 use crate::oracle::Oracle;
 use crate::process::Process;
 use crate::slice::Slice;
@@ -16,6 +17,7 @@ use crate::slice::Slice;
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub seed: u64,
+    pub layout: Layout,
     /// The number of antennas in each slice.
     pub widths: Vec<usize>,
     pub standbys: usize,
@@ -71,6 +73,7 @@ impl Setup {
     pub fn of(widths: &[usize]) -> Setup {
         Setup {
             seed: 0,
+            layout: Layout::Plain,
             widths: widths.into(),
             standbys: 0,
             frame: HEAP,
@@ -86,6 +89,7 @@ impl Setup {
 impl World {
     pub fn new(setup: Setup) -> World {
         let mut oracle = Oracle::default();
+        oracle.lanes_per_antenna = setup.layout.lanes_per_antenna();
         oracle.is_outvoted = setup.rate_factor > 1.001;
         let slices = setup.widths.iter().map(|width| {
             oracle.antennas += width;
@@ -120,7 +124,8 @@ impl World {
     }
 
     pub fn elect_leader(&mut self) {
-        self.around.controller = Some((ArrayClock::new(self.digitisers.len()), self.around.now));
+        let antennas = self.digitisers.len() / self.around.setup.layout.lanes_per_antenna();
+        self.around.controller = Some((ArrayClock::new(antennas), self.around.now));
     }
 
     pub fn gateways_of(&self, slice: usize) -> usize {
@@ -134,9 +139,9 @@ impl World {
             return;
         }
         let settings = Settings {
-            antennas: slice.antennas.clone(),
-            heap_antennas: 1,
-            sample_bytes: SAMPLE_BYTES,
+            tiling: setup.layout.tiling(&slice.antennas),
+            alignment: setup.layout.alignment(),
+            step: setup.layout.step(),
             stretch: position(STRETCH),
             frame: position(setup.frame),
             origin: setup.origin,
@@ -147,7 +152,11 @@ impl World {
             close: setup.close,
         };
         let first = if is_alone { slice.end } else { slice.reported.1 };
-        let mut process = Process::new(self.next_id, index, Gateway::new(settings, position(first)));
+        let mut process = Process::new(
+            self.next_id,
+            (index, slice.antennas.start),
+            Gateway::new(settings, position(first)),
+        );
         if is_alone {
             process.open(slice, &mut self.around);
         }

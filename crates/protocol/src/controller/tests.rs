@@ -152,7 +152,7 @@ fn gateway_report(votes: usize, unusable_senders: usize) -> Request {
     let vote = retune_array_clock::Vote { antennas: 0..1, position: 0, age: Duration::ZERO };
     Request::Gateway(Box::new(GatewayReport {
         inputs: [0, 0],
-        antennas: 0..1,
+        parts: [(0..1).into(), (0..1).into()],
         holds_samples: true,
         is_active: true,
         contact: Contact { id: 1, address: String::new(), is_member: false },

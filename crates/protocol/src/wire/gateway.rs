@@ -3,10 +3,10 @@
 //! The leader keeps reports only in memory, and answers them even while its control store hangs.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use retune_array_clock as clock;
+use retune_graph::Rectangle;
 use retune_rights::limits::{
     MAX_COUNT_NAME_BYTES, MAX_GATEWAY_COUNTS, MAX_GATEWAY_TEXT_BYTES, MAX_UNUSABLE_SENDERS,
 };
@@ -16,9 +16,9 @@ use crate::wire::bounds::{Checked, at_most, encoded_bytes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GatewayReport {
-    /// The inputs that take its samples and its flags. Together with `antennas`, they identify its *slice*.
+    /// The inputs that take its samples and its flags, and its part of each. They identify its *slice*.
     pub inputs: [usize; 2],
-    pub antennas: Range<usize>,
+    pub parts: [Rectangle; 2],
     /// Whether it has samples that are not acknowledged. Its slice does not count as absent meanwhile.
     pub holds_samples: bool,
     /// Whether it writes the slice. Otherwise it is a standby.
@@ -107,7 +107,7 @@ impl GatewayReport {
         // The clock visits each antenna of each vote.
         let voters =
             self.votes().iter().map(|vote| vote.antennas.len().max(1)).fold(0, usize::saturating_add);
-        at_most("the number of antennas that vote", voters, self.antennas.len())?;
+        at_most("the number of antennas that vote", voters, self.parts[0].first().len())?;
         check_text(&self.contact.address)?;
         let Some(Health { listening, counts, unusable }) = &self.health else { return Ok(()) };
         at_most("the number of a gateway's counts", counts.len(), MAX_GATEWAY_COUNTS)?;

@@ -95,7 +95,8 @@ fn a_type_is_taken_only_if_its_bytes_mean_what_they_would_without_it() {
 
 #[test]
 fn the_refusal_of_big_endian_samples_says_what_was_found_and_what_is_needed() {
-    let layout = Layout { sample: Shape::new(Elem::Ci16, &[("antenna", 1)]), covers_array: false };
+    let layout =
+        Layout { sample: Shape::new(Elem::Ci16, &[("antenna", 1)]), covers_array: false, items: None };
     let refusals = |its_type| {
         let options = DecoderOptions { layout: layout.clone(), ..options() };
         decode(options, [described(Heap::new(1, 0, 0), SAMPLES, its_type).whole()]).refusals

@@ -39,9 +39,11 @@ fn a_fragment_is_an_ordinary_heap_and_keeps_a_position_beyond_48_bits() {
         antennas: 1,
         stream: 9,
         is_doubted: true,
+        ranges: vec![0..2, 16..32],
+        order: Some((vec![Some(2), None, Some(1), Some(0)], 256)),
         bytes,
     };
-    assert_eq!(Fragment::decode(&fragment.encode(1), position + 100), Some(fragment));
+    assert_eq!(Fragment::decode(&fragment.encode(1), position + 100), Some(fragment.clone()));
     assert_eq!(decode(options(), [fragment.encode(1)]).exact_heaps(), 1.0);
     assert_eq!(Fragment::decode(&Heap::new(1, 0, 0).whole(), 0), None);
 }

@@ -27,7 +27,7 @@ impl Ingest {
         report: GatewayReport,
     ) -> Result<GatewayReply, RequestError> {
         let [samples, flags] =
-            report.inputs.map(|input| find_source(seen, input, &report.antennas.clone().into()));
+            [0, 1].map(|which| find_source(seen, report.inputs[which], &report.parts[which]));
         let (samples, flags) = (samples?, flags?);
         let run = seen.current(None)?;
         let progress = samples.zip(flags).map(|(samples, flags)| slice_progress(seen, run, [samples, flags]));

@@ -21,10 +21,11 @@ pub struct Gateways {
     clocks: BTreeMap<usize, ArrayClock>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct SliceId {
     inputs: [usize; 2],
-    antennas: (usize, usize),
+    /// Of the samples, along each axis up to the last that is cut.
+    ranges: Vec<(usize, usize)>,
 }
 
 /// What one gateway last said.
@@ -46,9 +47,9 @@ impl Entry {
 impl Gateways {
     /// Keeps a report, and returns the other gateways of its slice.
     pub fn register(&mut self, now: Time, link: Link, report: GatewayReport) -> Vec<Peer> {
-        let GatewayReport { inputs, antennas, is_active, contact, health, .. } = report;
-        let slice = SliceId { inputs, antennas: (antennas.start, antennas.end) };
-        let key = (slice, contact.id);
+        let GatewayReport { inputs, parts: [part, _], is_active, contact, health, .. } = report;
+        let slice = SliceId { inputs, ranges: part.ranges().map(|it| (it.start, it.end)).collect() };
+        let key = (slice.clone(), contact.id);
         let previous = self.entries.remove(&key);
         if previous.is_none() {
             self.make_room(now);
@@ -63,14 +64,14 @@ impl Gateways {
     fn make_room(&mut self, now: Time) {
         self.entries.retain(|_, entry| !entry.has_expired(now));
         if self.entries.len() >= MAX_GATEWAYS
-            && let Some((&oldest, _)) = self.entries.iter().min_by_key(|(_, entry)| entry.heard_at)
+            && let Some((oldest, _)) = self.entries.iter().min_by_key(|(_, entry)| entry.heard_at)
         {
-            self.entries.remove(&oldest);
+            self.entries.remove(&oldest.clone());
         }
     }
 
     fn peers(&self, now: Time, slice: SliceId) -> Vec<Peer> {
-        let entries = self.entries.range((slice, 0)..=(slice, u64::MAX)).map(|(_, entry)| entry);
+        let entries = self.entries.range((slice.clone(), 0)..=(slice, u64::MAX)).map(|(_, entry)| entry);
         let mut entries: Vec<&Entry> = entries.filter(|entry| !entry.has_expired(now)).collect();
         entries.sort_by_key(|entry| now - entry.heard_at);
         let peers = entries.into_iter().take(MAX_GATEWAY_PEERS).map(|entry| Peer {
@@ -101,7 +102,7 @@ impl Gateways {
             let health = entry.health.as_ref()?;
             Some(GatewayStatus {
                 input: graph.inputs.get(slice.inputs[0])?.name.clone(),
-                range: slice.antennas,
+                range: slice.ranges[0],
                 active: entry.is_active,
                 listening: health.listening.clone(),
                 link: entry.contact.address.clone(),
@@ -128,7 +129,7 @@ mod tests {
     fn report(id: u64, antennas: Range<usize>) -> GatewayReport {
         GatewayReport {
             inputs: [0, 1],
-            antennas,
+            parts: [antennas.clone().into(), antennas.into()],
             holds_samples: false,
             is_active: false,
             contact: Contact { id, address: format!("gateway{id}:7148"), is_member: false },

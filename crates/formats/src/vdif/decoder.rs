@@ -1,0 +1,156 @@
+//! From datagrams, each of which is one frame, to pieces of samples. It remembers nothing of earlier frames.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use retune_graph::{BYTE, CHANNEL, Elem, Shape};
+
+use super::coding::Coding;
+use super::header::{Format, Header, epoch_start};
+use crate::recording::expect_token;
+use crate::spead::{Arrival, Corner, Handler, Number, Piece, Refusal};
+use crate::time::elapsed_seconds;
+
+/// The VDIF Transport Protocol puts a serial number of this size before each frame.
+const SERIAL_BYTES: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct Decoder {
+    /// One thread's part of the input's token.
+    cell: Shape,
+    pols: u64,
+    /// The index of each by its id.
+    stations: BTreeMap<u16, u64>,
+    threads: BTreeMap<u16, u64>,
+    /// Tokens a second.
+    rate: u64,
+    /// Timestamps count tokens from this second, which is the first of 2000.
+    zero: u64,
+    /// The last format that was found to fit, which saves checking each frame's.
+    coding: Option<Coding>,
+    cells: Vec<u8>,
+}
+
+impl Decoder {
+    /// The token's antennas and polarisations are the threads of each station in turn. With no `threads`, ids are from 0.
+    pub(crate) fn new(
+        token: &Shape,
+        stations: BTreeMap<u16, u64>,
+        mut threads: BTreeMap<u16, u64>,
+        rate: Option<f64>,
+    ) -> Result<Decoder, String> {
+        let feed_axes = 1 + usize::from(token.axis("pol") == Some(1));
+        let fits = match (token.elem, &token.axes[feed_axes..]) {
+            (Elem::I8 | Elem::Ci8, []) => true,
+            (Elem::I8 | Elem::Ci8, [last]) => last.name == CHANNEL,
+            (Elem::U8, [last]) => last.name == BYTE,
+            _ => false,
+        };
+        let mut cell = token.clone();
+        cell.axes[..feed_axes].iter_mut().for_each(|it| it.len = 1);
+        let feeds = token.elements() / cell.elements();
+        if threads.is_empty() {
+            threads = (0..=u16::MAX).zip(0..).take(feeds / stations.len().max(1)).collect();
+        }
+        let rate = rate.filter(|it| it.fract() == 0.0);
+        let rate = rate.ok_or("VDIF needs the parameter `sample_rate`, as a whole number")? as u64;
+        if !fits {
+            Err("VDIF gives i8 or ci8[antenna, pol, channel], or u8[antenna, pol, byte]; `pol` and `channel` may be left out".into())
+        } else if stations.is_empty() {
+            Err("VDIF needs --stations, or another station's threads could be taken for the input's".into())
+        } else if stations.len() * threads.len() != feeds {
+            Err(format!(
+                "it has {} stations of {} threads, and needs {feeds} threads in all",
+                stations.len(),
+                threads.len()
+            ))
+        } else {
+            let (pols, zero) = ((feeds / token.axes[0].len) as u64, elapsed_seconds(epoch_start(0)) as u64);
+            Ok(Decoder { cell, pols, stations, threads, rate, zero, coding: None, cells: Vec::new() })
+        }
+    }
+
+    /// A frame's length along each axis of the token.
+    pub(crate) fn heap(&self) -> Vec<usize> {
+        self.cell.axes.iter().map(|it| it.len).collect()
+    }
+
+    /// The timestamp of the token nearest to a time, unless VDIF cannot have that time.
+    pub fn timestamp(&self, time: Timestamp) -> Option<u64> {
+        let seconds = u64::try_from(elapsed_seconds(time)).ok()?.checked_sub(self.zero)?;
+        let rest = (f64::from(time.subsec_nanosecond()) * self.rate as f64 / 1e9).round();
+        seconds.checked_mul(self.rate)?.checked_add(rest as u64)
+    }
+
+    pub fn handle_datagram(&mut self, arrival: Arrival, datagram: &[u8], handler: &mut impl Handler) {
+        if let Err(refusal) = self.piece(arrival, datagram).and_then(|piece| handler.piece(piece)) {
+            handler.refuse(arrival, datagram, &refusal);
+        }
+    }
+
+    fn piece(&mut self, arrival: Arrival, datagram: &[u8]) -> Result<Piece<'_>, Refusal> {
+        let frame_at = |start| {
+            let frame: &[u8] = datagram.get(start..)?;
+            let header = Header::parse(frame).filter(|it| it.format.frame_bytes == frame.len())?;
+            Some((header, &frame[header.format.header_bytes..]))
+        };
+        let (header, payload) = frame_at(0).or_else(|| frame_at(SERIAL_BYTES)).ok_or(Refusal::NotVdif)?;
+        if !header.is_valid {
+            return Err(Refusal::Invalid);
+        }
+        let coding = match self.coding.filter(|it| it.format == header.format) {
+            Some(coding) => coding,
+            None => *self.coding.insert(self.check(header.format).map_err(Refusal::Misfit)?),
+        };
+        let timestamp =
+            Number { value: self.timestamp_of(&header, coding).map_err(Refusal::Misfit)?, bits: 64 };
+        let corner = self.corner(&header).map_err(Refusal::Misfit)?;
+        self.cells.resize(payload.len() * coding.growth(), 0);
+        coding.decode(payload, &mut self.cells);
+        Ok(Piece {
+            arrival,
+            timestamp,
+            corner,
+            heap_bytes: Some(self.cells.len()),
+            offset: 0,
+            bytes: &self.cells,
+        })
+    }
+
+    fn check(&self, format: Format) -> Result<Coding, String> {
+        let (coding, rate) = (Coding::new(format, &self.cell)?, self.rate);
+        expect_token(&coding.token(&[]), &self.cell).map_err(|problem| problem.to_string())?;
+        let samples_a_token = format.samples() / coding.frame_tokens();
+        // The other reading cannot be told from a program that states the band's width for the rate of real samples.
+        match format.sample_rates().next() {
+            Some(stated) if stated != rate.saturating_mul(samples_a_token) => Err(format!(
+                "its headers need a sample_rate of {}, not {rate}",
+                stated as f64 / samples_a_token as f64
+            )),
+            _ if !rate.is_multiple_of(coding.frame_tokens()) => Err(format!(
+                "a second at a sample_rate of {rate} is not whole frames of {}",
+                coding.frame_tokens()
+            )),
+            _ => Ok(coding),
+        }
+    }
+
+    fn timestamp_of(&self, header: &Header, coding: Coding) -> Result<u64, String> {
+        let (number, rate) = (u64::from(header.number), self.rate);
+        let within = Some(number * coding.frame_tokens()).filter(|&it| it < rate);
+        let timestamp =
+            within.and_then(|it| (header.elapsed() - self.zero).checked_mul(rate)?.checked_add(it));
+        timestamp.ok_or_else(|| format!("frame {number} lies beyond its second at a sample_rate of {rate}"))
+    }
+
+    fn corner(&self, &Header { station, thread, .. }: &Header) -> Result<Corner, String> {
+        let station = self
+            .stations
+            .get(&station)
+            .ok_or_else(|| format!("station {station} is not among --stations"))?;
+        let thread =
+            self.threads.get(&thread).ok_or_else(|| format!("thread {thread} is not among --threads"))?;
+        let feed = station * self.threads.len() as u64 + thread;
+        Ok([feed / self.pols, feed % self.pols, 0, 0])
+    }
+}
