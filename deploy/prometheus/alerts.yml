@@ -32,6 +32,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The packets of {{ $labels.sender }} cannot be used: {{ $labels.cause }}; {{ $labels.cure }}"}
 
+      - alert: RetuneSamplesMissing
+        expr: min without (instance, gateway, range) (avg_over_time(retune_antenna_arrived_ratio[1m])) < 0.99
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of the samples of antenna {{ $labels.antenna }} arrive"}
+
       - alert: RetuneSamplesUnsaved
         expr: max without (instance, count) (retune_gateway_counts_total{count="unsaved"}) > 0
         labels: {severity: critical}

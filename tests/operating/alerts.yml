@@ -15,6 +15,7 @@ tests:
       - {series: 'retune_epoch{job="retune", instance="a"}', values: 1x18 2 3}
       - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="late"}', values: 0+9x20}
       - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="unsaved"}', values: 0x20}
+      - {series: 'retune_antenna_arrived_ratio{job="retune", instance="a", gateway="g", antenna="3"}', values: 1x9 0 1x9}
     promql_expr_test:
       - {expr: 'max_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
 
@@ -38,6 +39,8 @@ tests:
       - {series: 'retune_gateway_unusable_sender{job="retune", instance="a", gateway="g", sender="d"}', values: 1x120}
       - {series: 'retune_gateway_unusable_sender{job="retune", instance="b", gateway="h", sender="d"}', values: 1x120}
       - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="unsaved"}', values: 5x120}
+      - {series: 'retune_antenna_arrived_ratio{job="retune", instance="a", gateway="g", antenna="3"}', values: 0.9x120}
+      - {series: 'retune_antenna_arrived_ratio{job="retune", instance="b", gateway="g", antenna="3"}', values: 0.9x120}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -47,6 +50,7 @@ tests:
           - {labels: '{alertname="RetuneStoreFilling"}', value: 1}
           - {labels: '{alertname="RetuneInputStopped"}', value: 1}
           - {labels: '{alertname="RetuneUnusableSender"}', value: 1}
+          - {labels: '{alertname="RetuneSamplesMissing"}', value: 1}
           - {labels: '{alertname="RetuneSamplesUnsaved"}', value: 1}
           - {labels: '{alertname="RetuneOutputLate"}', value: 1}
           - {labels: '{alertname="RetuneSingleCopies"}', value: 1}

@@ -1,11 +1,15 @@
 """The dashboard, in Chromium. Each test leaves a screenshot in its folder."""
 
+import json
 import os
 import shutil
 import signal
+import socket
+import subprocess
 
 import pytest
 from deployment import DEFINES, PATIENCE, ROOT, wait_for
+from edge_tools import heap
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=PATIENCE * 1000)
@@ -124,3 +128,38 @@ def test_privileged_it_lists_the_candidates_of_a_burst_search(site, visit):
     expect(page.locator("#candidates tbody td:nth-child(2)")).to_have_text("5")
     expect(page.locator("#candidates tbody td:nth-child(3)")).to_have_text("1.0")
     page.screenshot(path=site.folder / "candidates.png", full_page=True)
+
+
+def test_privileged_an_antenna_whose_samples_do_not_arrive_is_named(site, visit):
+    site.up_with_credentials("--nodes", 2)
+    (site.folder / "live.toml").write_text("""
+        frame = 64
+        inputs = { antennas = "ci8[antenna=4]", arrived = { token = "u8[antenna=4]", every = 64 } }
+        stages = { copy = { from = "antennas" }, mean = { from = "arrived", over = 1 } }
+        outputs = { samples = "copy", real = "mean" }
+    """)
+    site.run("submit", "live.toml")
+    gateway = site.start("gateway", "antennas", "--listen", "127.0.0.1:0", "--wait", 2, stdout=subprocess.PIPE)
+    port, page = int(json.loads(gateway.stdout.readline())["listening"].split(":")[1]), visit("watch")
+    numbers = iter(range(10**6))
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+
+        def while_sending(what, look):
+            def send_and_look():
+                number = next(numbers)
+                for antenna in (0, 1, 3):
+                    packet = heap(number + 1, {0x1600: 64 * number, 0x3101: antenna}, bytes(128))
+                    sender.sendto(packet, ("127.0.0.1", port))
+                return look()
+
+            wait_for(what, send_and_look)
+
+        def shares():
+            lines = site.http("GET", "metrics").text.splitlines()
+            return [float(it.split()[-1]) for it in lines if it.startswith("retune_antenna_arrived_ratio")]
+
+        while_sending("the metric", lambda: shares() == [1, 1, 0, 1])
+        while_sending("the status", lambda: "0% of antenna 2 arrive" in site.run("status"))
+        while_sending("the warning", lambda: "antenna 2: 0%" in page.locator("#waiting").inner_text())
+        while_sending("the squares", lambda: page.locator("#gateways i.good").count() == 3)
+        page.screenshot(path=site.folder / "gateways.png", full_page=True)

@@ -13,7 +13,8 @@ use crate::mark::Mark;
 use crate::takeover::{Observation, Takeover};
 use crate::window::Window;
 use crate::{
-    Cause, Closed, Counts, Misfit, Piece, Progress, Reply, Report, Salvaged, Settings, Summary, Supply,
+    Arrivals, Cause, Closed, Counts, Misfit, Piece, Progress, Reply, Report, Salvaged, Settings, Summary,
+    Supply,
 };
 
 /// How long a standby that is told to stop stays for the cluster to get its samples, which the active gateway may lack.
@@ -342,6 +343,10 @@ impl Gateway {
     /// The memory that frames and early packets take.
     pub fn memory_bytes(&self) -> usize {
         self.window.memory_bytes()
+    }
+
+    pub fn arrivals(&self) -> Arrivals {
+        self.window.arrivals()
     }
 
     pub fn counts(&self) -> Counts {

@@ -21,6 +21,7 @@
 //!
 //! journal/gateway-that-does-not-guess.md has the reasons, and the designs that lost.
 
+mod arrivals;
 mod backlog;
 mod clock;
 mod closed;
@@ -41,6 +42,7 @@ mod window;
 
 pub use retune_array_clock::{REPORT_INTERVAL, Reply, Report};
 
+pub use self::arrivals::Arrivals;
 pub use self::closed::Closed;
 pub use self::gateway::{Gateway, Phase};
 pub use self::link::{Summary, Supply};

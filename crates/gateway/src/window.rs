@@ -14,7 +14,7 @@ use crate::mark::Mark;
 use crate::piece::Span;
 use crate::ranges::{RangeSet, gaps};
 use crate::salvage::Salvage;
-use crate::{Cause, Closed, Counts, Salvaged, Settings, Summary, Supply};
+use crate::{Arrivals, Cause, Closed, Counts, Salvaged, Settings, Summary, Supply};
 
 /// The most holes that a summary lists, and the most real ranges. Each lane has an equal share.
 pub(crate) const MAX_SUMMARY_RANGES: usize = 1 << 14;
@@ -41,6 +41,8 @@ pub(crate) struct Window {
     real: Vec<RangeSet>,
     /// For each lane, the latest bytes that a standby has supplied.
     supplied: Vec<RangeSet>,
+    /// For each lane, how many of the released positions it had.
+    real_positions: Vec<u64>,
     /// How many bytes have arrived in the frames from the floor on.
     held_bytes: u64,
     supplied_bytes: u64,
@@ -61,6 +63,7 @@ impl Window {
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
+            real_positions: vec![0; settings.lanes()],
             held_bytes: 0,
             supplied_bytes: 0,
             settings,
@@ -92,6 +95,14 @@ impl Window {
         self.frames.count() * self.settings.frame_bytes()
             + self.early.memory_bytes()
             + self.backlog.memory_bytes()
+    }
+
+    pub fn arrivals(&self) -> Arrivals {
+        Arrivals {
+            tiling: self.settings.tiling.clone(),
+            floor: self.floor,
+            real_positions: self.real_positions.clone(),
+        }
     }
 
     pub fn counts(&self) -> Counts {
@@ -369,6 +380,7 @@ impl Window {
         let mut real_samples = 0;
         for span in self.frames.all_spans(settings.bytes_of(&(self.floor..end))) {
             let whole = settings.stretches_within(&span.range());
+            self.real_positions[span.lane] += whole.end - whole.start;
             real_samples += (whole.end - whole.start) * settings.tiling.heap_antennas() as u64;
             self.held_bytes -= span.bytes.len() as u64;
             for gap in gaps(span.range(), self.real[span.lane].within(span.range())) {

@@ -55,3 +55,6 @@ export const counted = (count, thing) => `${count.toLocaleString("en")} ${thing}
 export function positionsPerSecond(program, rate) {
   return rate / program.inputs.reduce((sum, input) => sum + program.streams[input.stream].bytes_per_position, 0);
 }
+
+export const sourceName = ({ input, range, other_axes }) =>
+  [input, range.join(".."), ...Object.entries(other_axes).map(([axis, ends]) => `${axis}=${ends.join("..")}`)].join(" ");

@@ -1,8 +1,9 @@
 // Asks how things stand once a second, and hands the answer to each panel.
 
 import { showCandidates } from "./candidates.js";
-import { $, ask, counted, delay, html, order, pill } from "./common.js";
+import { $, ask, counted, delay, html, order, pill, sourceName } from "./common.js";
 import { showFigures } from "./figures.js";
+import { gatewayTroubles, showGateways } from "./gateways.js";
 import { showGraph } from "./graph.js";
 import { showNodes } from "./nodes.js";
 import { showTimeline } from "./timeline.js";
@@ -11,8 +12,6 @@ import { showWaterfall } from "./waterfall.js";
 const STATE_TONES = { running: "good", loading: "blue", halted: "bad" };
 const MAX_NAMED = 8;
 
-const sourceName = ({ input, range, other_axes }) =>
-  [input, range.join(".."), ...Object.entries(other_axes).map(([axis, ends]) => `${axis}=${ends.join("..")}`)].join(" ");
 const AT_EASE = {
   idle: "No program is running. Start one with retune submit.",
   ended: "The stream has ended.",
@@ -50,7 +49,7 @@ function showHeader(status, mayControl) {
   $("#tune").textContent = run?.tuning ? "Pause tuner" : "Release tuner";
   $("#tune").onclick = () => order($("#tune"), run.tuning ? "tune/pause" : "tune/release");
   $("#switch").onclick = () => order($("#switch"), "switch", "Move to the best plan that differs from this one?");
-  const troubles = [...waiting_for.map(what => `Waiting for ${what}`), ...absences(status)];
+  const troubles = [...waiting_for.map(what => `Waiting for ${what}`), ...absences(status), ...gatewayTroubles(run)];
   if (troubles.length) showWaiting(state === "halted" ? "bad" : "warn", troubles);
   else showWaiting(state === "running" ? "good" : "", [AT_EASE[state] ?? "On time. Nothing is being waited for."]);
 }
@@ -81,6 +80,7 @@ async function refresh() {
   showNodes(status.nodes, session.right === "control");
   showWaterfall(program, status.run, history);
   showCandidates(program, status);
+  showGateways(status.run);
   showTimeline(why);
   showClients(status.run);
 }

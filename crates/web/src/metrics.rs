@@ -108,7 +108,7 @@ impl Page {
 
     fn gateways(&self, gateways: &[GatewayStatus]) {
         let names = |it: &GatewayStatus| {
-            [it.input.clone(), format!("{}..{}", it.range.0, it.range.1), it.link.clone()]
+            [it.input.clone(), format!("{}..{}{}", it.range.0, it.range.1, it.other_axes), it.link.clone()]
         };
         for (name, help, read) in OF_GATEWAY {
             self.add(
@@ -126,6 +126,14 @@ impl Page {
         });
         let labels = ["input", "range", "gateway", "count"];
         self.add("gateway_counts_total", "The counts of packets and samples that it prints.", labels, counts);
+        let shares = gateways.iter().filter(|it| it.active).flat_map(|it| {
+            it.arrived.iter().zip(it.range.0..).map(move |(&share, antenna)| {
+                let [input, range, gateway] = names(it);
+                ([input, range, gateway, antenna.to_string()], share.into())
+            })
+        });
+        let help = "The fraction of an antenna's samples of the last five seconds that arrived.";
+        self.add("antenna_arrived_ratio", help, ["input", "range", "gateway", "antenna"], shares);
         let senders = gateways.iter().flat_map(|it| {
             it.unusable_senders.iter().cloned().map(move |sender| {
                 let [input, range, gateway] = names(it);

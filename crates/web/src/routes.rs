@@ -36,6 +36,7 @@ const PAGES: &[(&str, &str, &str)] = &[
     page!("/candidates.js", "candidates.js", "text/javascript"),
     page!("/common.js", "common.js", "text/javascript"),
     page!("/figures.js", "figures.js", "text/javascript"),
+    page!("/gateways.js", "gateways.js", "text/javascript"),
     page!("/graph.js", "graph.js", "text/javascript"),
     page!("/nodes.js", "nodes.js", "text/javascript"),
     page!("/timeline.js", "timeline.js", "text/javascript"),

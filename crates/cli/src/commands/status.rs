@@ -107,6 +107,9 @@ fn summary(run: &RunStatus) -> Vec<String> {
     lines
 }
 
+/// An antenna is named if less of it arrives. The dashboard and the alert have the same limit.
+const POOR_SHARE: f32 = 0.99;
+
 fn gateway_trouble(gateway: &GatewayStatus) -> impl Iterator<Item = String> {
     let name = format!("the gateway of {} at {}", slice_name(gateway), gateway.link);
     let unsaved = gateway.counts.get("unsaved").filter(|&&count| count > 0);
@@ -115,11 +118,20 @@ fn gateway_trouble(gateway: &GatewayStatus) -> impl Iterator<Item = String> {
         gateway.unusable_senders.iter().map(move |UnusableSender { sender, cause, cure, .. }| {
             format!("{name} cannot use the sender {sender}: {cause}; {cure}")
         });
-    senders.chain(unsaved)
+    let poor = Vec::from_iter(gateway.arrived.iter().zip(gateway.range.0..).filter(|it| *it.0 < POOR_SHARE));
+    let worst = poor.iter().min_by(|one, other| one.0.total_cmp(other.0)).filter(|_| gateway.active);
+    let lacking = worst.map(|&(share, antenna)| {
+        let (count, all, percent) = (poor.len(), gateway.arrived.len(), (100.0 * share).floor());
+        format!(
+            "{} lacks samples of {count} of {all} antennas; {percent}% of antenna {antenna} arrive",
+            slice_name(gateway)
+        )
+    });
+    senders.chain(unsaved).chain(lacking)
 }
 
 fn slice_name(gateway: &GatewayStatus) -> String {
-    format!("{} {}..{}", gateway.input, gateway.range.0, gateway.range.1)
+    format!("{} {}..{}{}", gateway.input, gateway.range.0, gateway.range.1, gateway.other_axes)
 }
 
 fn gateways(gateways: &[GatewayStatus]) -> String {

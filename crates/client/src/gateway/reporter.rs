@@ -1,9 +1,11 @@
 //! A gateway's reports to the controller. The replies have the array clock, the slice's progress and its other gateways.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use retune_gateway::{Phase, Progress, REPORT_INTERVAL, SILENCE_TIMEOUT};
+use retune_gateway::{Arrivals, Phase, Progress, REPORT_INTERVAL, SILENCE_TIMEOUT};
 use retune_protocol::gateway::{self, Contact, GatewayReply, GatewayReport, Health, Peer};
 use retune_protocol::request::{Reply, Request};
 use tokio::sync::watch;
@@ -16,6 +18,8 @@ use crate::{Client, Error, Result};
 
 /// One report in so many has the counts.
 const REPORTS_PER_HEALTH: usize = 5;
+/// The antennas' shares are taken over so many of those, which is five seconds.
+const HEALTHS_PER_SHARE: usize = 20;
 /// A gateway that is connected, and has been silent for this long, is taken for dead and not for paused.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -27,6 +31,8 @@ pub(super) struct Reporter {
     stretch: u64,
     /// Those of the last reply, and when that came.
     peers: watch::Sender<(Vec<Peer>, Instant)>,
+    /// Those of the last reports of health, oldest first.
+    arrivals: Mutex<VecDeque<Arrivals>>,
 }
 
 impl Reporter {
@@ -41,7 +47,14 @@ impl Reporter {
             health: None,
         };
         let peers = watch::Sender::new((Vec::new(), Instant::now()));
-        Reporter { client: post.client.clone(), template, listening, stretch: post.settings.stretch, peers }
+        Reporter {
+            client: post.client.clone(),
+            template,
+            listening,
+            stretch: post.settings.stretch,
+            peers,
+            arrivals: Mutex::default(),
+        }
     }
 
     /// The other gateways of the slice that have finished opening.
@@ -64,6 +77,7 @@ impl Reporter {
         let health = has_health.then(|| shared.counts()).map(|counts| Health {
             listening: self.listening.to_string(),
             counts: counts.by_name(),
+            arrived: self.recent_shares(shared),
             unusable: counts.unusable_senders,
         });
         let (asked_at, report) = shared.change(|machine, now| {
@@ -76,6 +90,18 @@ impl Reporter {
             shared.change(|machine, now| machine.handle_reply(asked_at, now, clock, self.progress(&reply)));
         }
         Ok(self.progress(&reply))
+    }
+
+    fn recent_shares(&self, shared: &Shared) -> Vec<f32> {
+        let (now, mut recent) =
+            (shared.lock().machine.arrivals(), self.arrivals.lock().expect("no holder panics"));
+        let mut shares = now.shares_since(recent.front().unwrap_or(&now));
+        shares.truncate(Health::MAX_ANTENNAS);
+        if recent.len() == HEALTHS_PER_SHARE {
+            recent.pop_front();
+        }
+        recent.push_back(now);
+        shares
     }
 
     /// Returns only if a standby is refused, as when the run has ended. An active gateway learns that from its sources.

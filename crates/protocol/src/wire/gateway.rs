@@ -47,7 +47,14 @@ pub struct Health {
     pub listening: String,
     /// The counts that it also prints, by name.
     pub counts: BTreeMap<String, u64>,
+    /// For each of its antennas, the fraction of the samples of the last seconds that it had. It is empty if the stream
+    /// has not gone on.
+    pub arrived: Vec<f32>,
     pub unusable: Vec<UnusableSender>,
+}
+
+impl Health {
+    pub const MAX_ANTENNAS: usize = 2048;
 }
 
 /// A sender whose recent packets could not be put in the stream.
@@ -109,7 +116,8 @@ impl GatewayReport {
             self.votes().iter().map(|vote| vote.antennas.len().max(1)).fold(0, usize::saturating_add);
         at_most("the number of antennas that vote", voters, self.parts[0].first().len())?;
         check_text(&self.contact.address)?;
-        let Some(Health { listening, counts, unusable }) = &self.health else { return Ok(()) };
+        let Some(Health { listening, counts, arrived, unusable }) = &self.health else { return Ok(()) };
+        at_most("the number of a gateway's antennas", arrived.len(), Health::MAX_ANTENNAS)?;
         at_most("the number of a gateway's counts", counts.len(), MAX_GATEWAY_COUNTS)?;
         at_most("the number of unusable senders", unusable.len(), MAX_UNUSABLE_SENDERS)?;
         for name in counts.keys() {

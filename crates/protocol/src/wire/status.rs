@@ -98,6 +98,7 @@ pub struct GatewayStatus {
     pub input: String,
     /// Its antennas.
     pub range: (usize, usize),
+    pub other_axes: OtherAxes,
     /// Whether it writes those antennas. Otherwise it is a standby.
     pub active: bool,
     /// Where it takes packets, and where other gateways reach it. Gateways that share a multicast group differ only
@@ -106,6 +107,8 @@ pub struct GatewayStatus {
     pub link: String,
     pub report_age_seconds: f64,
     pub counts: BTreeMap<String, u64>,
+    /// As in [`Health::arrived`](super::gateway::Health::arrived).
+    pub arrived: Vec<f32>,
     pub unusable_senders: Vec<UnusableSender>,
 }
 

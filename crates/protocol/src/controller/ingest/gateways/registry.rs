@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use retune_array_clock::{self as clock, ArrayClock};
-use retune_graph::Graph;
+use retune_graph::{Graph, Rectangle};
 use retune_rights::limits::{MAX_GATEWAY_PEERS, MAX_GATEWAYS};
 
 use crate::wire::gateway::{Contact, GatewayReport, Health, Peer};
-use crate::wire::status::GatewayStatus;
+use crate::wire::status::{GatewayStatus, OtherAxes};
 use crate::{Link, Time};
 
 /// A gateway whose connection has closed is forgotten this long after its last report.
 const LIFETIME: Duration = Duration::from_secs(60);
+
+/// The shares of so many antennas take no more room in a status than one unusable sender may.
+const ANTENNAS_PER_SENDER: usize = 256;
 
 /// It lasts for one run and one term of leadership. A new leader learns all of it again from the next reports.
 #[derive(Default)]
@@ -30,6 +33,7 @@ struct SliceId {
 
 /// What one gateway last said.
 struct Entry {
+    part: Rectangle,
     contact: Contact,
     is_active: bool,
     health: Option<Health>,
@@ -56,7 +60,7 @@ impl Gateways {
         }
         let peers = self.peers(now, slice);
         let health = health.or(previous.and_then(|entry| entry.health));
-        self.entries.insert(key, Entry { contact, is_active, health, heard_at: now, link: Some(link) });
+        self.entries.insert(key, Entry { part, contact, is_active, health, heard_at: now, link: Some(link) });
         peers
     }
 
@@ -103,6 +107,8 @@ impl Gateways {
             Some(GatewayStatus {
                 input: graph.inputs.get(slice.inputs[0])?.name.clone(),
                 range: slice.ranges[0],
+                other_axes: OtherAxes::of(graph, slice.inputs[0], &entry.part),
+                arrived: health.arrived.iter().take(ANTENNAS_PER_SENDER * senders_each).copied().collect(),
                 active: entry.is_active,
                 listening: health.listening.clone(),
                 link: entry.contact.address.clone(),
