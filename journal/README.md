@@ -53,6 +53,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The gateway](gateway.md): one process decides once what arrived, and its decision is input.
 - [A gateway that does not guess](gateway-that-does-not-guess.md): one array clock, salvage, and what the adversary found that the model had missed. It replaces the rules of the entry above.
 - [Decoding and salvage](gateway-decoding.md): what a packet must say of itself, and where the gateway's lines went.
+- [Layouts and readers](layouts.md): a lane keeps its bytes as they came, so no rule of time had to change.
 - [Dropped packets](gateway-reading.md): a thread that only reads the socket, and why 2 GB/s is not reached yet.
 - [Released input](released-input.md): bytes that can no longer be compared are never acknowledged.
 - [Files and labels](files-and-labels.md): which DADA keys are heeded or refused, a guest's labels, and reading transposed arrays.
