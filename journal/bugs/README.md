@@ -28,7 +28,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | Nothing since a789985. It needs work on speed, and hundreds of machines |
 | [F20](F20-earliest-update-of-a-new-leader.md) | The position that a new leader names for an update may not do |  | [test_the_earliest_position_that_a_new_leader_names_will_do](../../tests/tables/test_followers.py) | Traced. No fix was built: its file weighs three |
-| [F30](F30-relay-falls-behind.md) | A source whose home is dead falls behind, although its workers could relay |  | [test_a_link_that_carries_one_and_a_quarter_copies_keeps_up](../../tests/ingest/test_relay.py) | Not traced |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
@@ -248,6 +247,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F27](F27-stray-descriptor-refuses-for-good.md) | One stray descriptor had a host's sound senders refused, and they were blamed for it | a stated limit | [test_a_stray_descriptor_is_named_and_sound_ones_from_another_socket_end_the_refusal](../../tests/gateway/test_shared_refusals.py) | They are still salvaged until sound descriptors come |
 | [F28](F28-overtaken-packets-miss-the-stream.md) | After a delay of the whole array, packets that were overtaken missed the stream | with its test | [a_delay_of_the_whole_array_costs_nothing_although_it_ends_out_of_order](../../crates/gateway/tests/main/staged.rs) | After a silence, overdue packets can delay zeros by up to 0.8 s |
 | [F29](F29-late-stretch-left-out-of-dumps.md) | `dump --salvage` left out a late stretch that came among timely packets | with its test | [a_late_stretch_that_comes_among_timely_packets_is_not_doubted](../../crates/gateway/tests/main/staged.rs) | Believing such packets outright was rejected |
+| [F30](F30-relay-falls-behind.md) | A source whose home was dead fell behind, although its workers could relay | with its test | [test_a_link_that_carries_one_and_a_quarter_copies_keeps_up](../../tests/ingest/test_relay.py) | Such a source can take up to 0.7 s longer to pass over a paused worker |
 | [F31](F31-reply-without-its-view.md) | A request could go ahead of the heartbeat on a new connection, and be answered without a view | with its test | [a_request_that_was_queued_for_a_lost_connection_follows_the_heartbeat_of_the_next](../../crates/protocol/src/agent/controller.rs) | None |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |

@@ -10,7 +10,7 @@ from testbed import noise
 FRAME, LANES, FRAMES, PERIOD = 4096, 16, 100, 0.1
 
 
-@pytest.mark.open_bug("F30", timing=True)
+@pytest.mark.timed(anywhere=True)
 def test_a_link_that_carries_one_and_a_quarter_copies_keeps_up(bed):
     tokens = noise(FRAME, LANES)
     slow_down_clients(bed, inwards=SharedLink(1.25 * tokens.nbytes / PERIOD))

@@ -16,6 +16,7 @@ use super::ballots::Ballots;
 use super::choice::{Chooser, STUCK_TIMEOUT, Vacancy, is_gone};
 use super::credit::Credit;
 use super::home_use::{HOME_TIMEOUT, crosses_twice};
+use super::uplink::Uplink;
 use crate::agent::Agent;
 use crate::estimate::Lateness;
 use crate::machine::ms;
@@ -58,6 +59,7 @@ pub(super) struct Copies {
     dirty: BTreeSet<u64>,
     chooser: Chooser,
     lateness: Lateness,
+    uplink: Uplink,
     /// The frame after the last that was offered, and the last that is on two nodes.
     next_frame: u64,
     newest_stored: u64,
@@ -74,8 +76,8 @@ struct Block {
     copies: SmallVec<[Copy; CANDIDATES]>,
     /// They are asked again only after the others. Full nodes that are slow to refuse would otherwise take turns at it.
     refusers: Vec<NodeId>,
-    /// When it was first offered to a node, and when last.
-    first_offered: Option<Time>,
+    /// When it was first seen to wait, and when it was last offered to a node.
+    added: Option<Time>,
     offered: Time,
     next_look: Time,
     /// Since when one of its copies, or a younger block, has been stored.
@@ -88,11 +90,22 @@ struct Block {
 struct Copy {
     node: NodeId,
     state: State,
+    /// When it came into that state.
+    since: Time,
     /// The receipt that went with the block. Once the node has synced its copy, it knows of two.
     partner: Option<Receipt>,
 }
 
 impl Copy {
+    fn new(node: NodeId, state: State, since: Time) -> Copy {
+        Copy { node, state, since, partner: None }
+    }
+
+    /// When the message was sent whose answer it waits for.
+    fn asked(&self) -> Option<Time> {
+        (!matches!(self.state, State::ToRelay | State::Stored(_))).then_some(self.since)
+    }
+
     fn is_stored(&self) -> bool {
         matches!(self.state, State::Stored(_))
     }
@@ -119,8 +132,20 @@ impl Block {
         agent.send(Link::Node(node), Message::Offer { label: self.label, found_on, version });
     }
 
-    /// Asks for a relay once the block is stored. If that cannot be done, or takes longer than `timeout`, the copy is
-    /// offered directly after all.
+    /// Whether it does without the source's home, and may only be waiting for its turn on the source's link.
+    fn waits_for_link(&self, agent: &Agent, uplink: &Uplink, newest_stored: u64) -> bool {
+        let Key::Input { frame, source } = self.label.key else { return false };
+        let nodes: Nodes = self.copies.iter().map(|copy| copy.node).collect();
+        let sent = self.copies.iter().filter_map(Copy::asked).min();
+        // An offer that has got through still waits for the older blocks that its node has granted.
+        uplink.is_moving(agent.now)
+            && sent.is_some_and(|sent| newest_stored <= frame || !uplink.has_passed(sent))
+            && nodes.iter().all(|&node| agent.view().roster.serves(node))
+            && crosses_twice(agent, frame, source, &nodes)
+    }
+
+    /// Asks for a relay again once the block is stored, since a node that held the block back has ignored the first
+    /// request. If there can be no relay, or it takes longer than `timeout`, the copy is offered directly after all.
     fn advance_relay(&mut self, agent: &mut Agent, secret: Secret, timeout: Duration) {
         let is_relayed = |copy: &Copy| matches!(copy.state, State::ToRelay | State::Relayed);
         let Some(index) = self.copies.iter().position(is_relayed) else { return };
@@ -128,12 +153,12 @@ impl Block {
         let can_relay =
             |copy: &Copy| copy.node != to && !is_gone(agent, copy.node) && !agent.peers.is_silent(copy.node);
         if !self.copies.iter().any(can_relay)
-            || (holder.is_some() && agent.now >= self.first_stored + timeout)
+            || (self.copies[index].state == State::Relayed && agent.now >= self.offered + timeout)
         {
-            (self.copies[index].state, self.offered) = (State::Offered, agent.now);
+            (self.copies[index], self.offered) = (Copy::new(to, State::Offered, agent.now), agent.now);
             self.send_offer(agent, to);
         } else if let Some(holder) = holder.filter(|_| self.copies[index].state == State::ToRelay) {
-            (self.copies[index].state, self.offered) = (State::Relayed, agent.now);
+            (self.copies[index], self.offered) = (Copy::new(to, State::Relayed, agent.now), agent.now);
             agent.send(Link::Node(holder.node), Message::Relay { label: self.label, secret, to });
         }
     }
@@ -145,9 +170,13 @@ impl Block {
             _ => None,
         });
         if let Some(copy) = self.copy_on(node, State::Offered) {
-            *copy = Copy { node, state, partner: partner.map(|it| it.receipt) };
+            *copy = Copy { node, state, since: agent.now, partner: partner.map(|it| it.receipt) };
             let message = Message::Write { label: self.label, secret, votes: self.votes.clone(), partner };
             agent.send_with(Link::Node(node), message, self.body.clone());
+            // A request that waited for the receipt would pass through the link's queue again.
+            if let Some(second) = self.copies.iter().find(|copy| copy.state == State::ToRelay) {
+                agent.send(Link::Node(node), Message::Relay { label: self.label, secret, to: second.node });
+            }
         }
     }
 }
@@ -166,6 +195,7 @@ impl Copies {
             dirty: BTreeSet::new(),
             chooser: Chooser::default(),
             lateness: Lateness::default(),
+            uplink: Uplink::default(),
             next_frame: 0,
             newest_stored: 0,
         }
@@ -211,7 +241,7 @@ impl Copies {
                 found_on,
                 copies: SmallVec::new(),
                 refusers: Vec::new(),
-                first_offered: None,
+                added: None,
                 offered: Time::ZERO,
                 next_look: Time::ZERO,
                 overtaken: None,
@@ -276,7 +306,15 @@ impl Copies {
         self.blocks.get_mut(&frame).filter(|block| block.label == label).map(|block| (frame, block))
     }
 
+    fn note_answer(&mut self, now: Time, node: NodeId, label: Label) {
+        let copy = self.find(label).and_then(|(_, block)| block.copies.iter().find(|copy| copy.node == node));
+        if let Some(sent) = copy.and_then(Copy::asked) {
+            self.uplink.note_answer(now, sent);
+        }
+    }
+
     pub fn granted(&mut self, agent: &mut Agent, node: NodeId, label: Label) {
+        self.note_answer(agent.now, node, label);
         let secret = self.secret;
         if let Some((_, block)) = self.find(label) {
             block.send(agent, node, secret, State::Sent);
@@ -286,13 +324,14 @@ impl Copies {
     pub fn stored(&mut self, now: Time, node: NodeId, label: Label, receipt: SignedReceipt) {
         let Key::Input { frame, .. } = label.key else { return };
         self.credit.answered(node, frame);
+        self.note_answer(now, node, label);
         let Some((_, block)) = self.find(label) else { return };
         if !block.copies.iter().any(Copy::is_stored) {
             block.first_stored = now;
         }
         let partner = block.copies.iter().find(|copy| copy.node == node).and_then(|copy| copy.partner);
         block.copies.retain(|copy| copy.node != node);
-        block.copies.push(Copy { node, state: State::Stored(receipt), partner });
+        block.copies.push(Copy { node, state: State::Stored(receipt), since: now, partner });
         block.no_copy_since = None;
         let trailed = now - *block.overtaken.get_or_insert(now);
         self.lateness.record(trailed);
@@ -306,7 +345,7 @@ impl Copies {
         if let Some((_, block)) = self.find(label)
             && let Some(copy) = block.copy_on(node, State::SentOnCredit)
         {
-            copy.state = State::Offered;
+            (copy.state, copy.since) = (State::Offered, agent.now);
             return block.send_offer(agent, node);
         }
         self.chooser.refused(agent, node, frame, why);
@@ -360,6 +399,8 @@ impl Copies {
         limit: u64,
         follows_a_gap: impl Fn(u64) -> bool,
     ) -> Vec<(u64, Label)> {
+        let new_blocks = self.blocks.values_mut().rev().take_while(|block| block.added.is_none());
+        new_blocks.for_each(|block| block.added = Some(agent.now));
         let mut replicated = Vec::new();
         while let Some(frame) = self.dirty.pop_first() {
             if !self.blocks.contains_key(&frame) || self.unoffered.contains(&frame) {
@@ -404,7 +445,7 @@ impl Copies {
         let Key::Input { frame, source } = label.key else { return };
         let (home, counts) =
             (agent.resolved.home(frame, source), |it| receipts.iter().any(|one| one.receipt == it));
-        for &Copy { node, state, partner } in copies {
+        for &Copy { node, state, partner, .. } in copies {
             let message = Message::Acknowledged { label, receipts };
             match state {
                 State::Stored(own) if counts(own.receipt) && partner.is_some_and(counts) => {}
@@ -418,9 +459,10 @@ impl Copies {
         self.postponed.drain(..).for_each(|(node, message)| agent.send(Link::Node(node), message));
     }
 
-    /// Whether the oldest block has been under way for so long that the source's link may be full.
+    /// Whether the oldest block has waited for so long that the source's link may be full. The wait for a deal counts,
+    /// since frames are dealt only as fast as that link carries them.
     fn is_behind(&self, now: Time) -> bool {
-        let since = self.blocks.first_key_value().and_then(|(_, block)| block.first_offered);
+        let since = self.blocks.first_key_value().and_then(|(_, block)| block.added);
         since.is_some_and(|since| now >= since + HOME_TIMEOUT)
     }
 
@@ -457,7 +499,12 @@ impl Copies {
         let is_behind = self.is_behind(agent.now);
         let (now, block) =
             (agent.now, self.blocks.get_mut(&frame).expect("only blocks that wait are offered"));
-        block.first_offered.get_or_insert(now);
+        block.added.get_or_insert(now);
+        if block.waits_for_link(agent, &self.uplink, self.newest_stored) {
+            // Its timeouts count from when the link has let it through.
+            block.offered = now;
+            return;
+        }
         block.advance_relay(agent, self.secret, self.lateness.timeout());
         if self.newest_stored > frame || (!block.copies.is_empty() && now >= block.offered + STUCK_TIMEOUT) {
             block.overtaken.get_or_insert(now);
@@ -526,10 +573,10 @@ impl Copies {
         });
         for node in chosen {
             if Some(node) == relayed {
-                block.copies.push(Copy { node, state: State::ToRelay, partner: None });
+                block.copies.push(Copy::new(node, State::ToRelay, now));
                 continue;
             }
-            block.copies.push(Copy { node, state: State::Offered, partner: None });
+            block.copies.push(Copy::new(node, State::Offered, now));
             (block.offered, block.next_look) = (now, now);
             // Only an offer says where to find the copy to compare with.
             let is_new = block.found_on.is_empty();

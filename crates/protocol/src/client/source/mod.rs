@@ -15,6 +15,7 @@ mod opening;
 mod recovery_scan;
 mod released;
 mod renewal;
+mod uplink;
 mod writer;
 
 use std::ops::Range;

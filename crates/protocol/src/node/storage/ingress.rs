@@ -237,6 +237,9 @@ impl Storage {
             return;
         }
         self.repair.expect(cx.agent.now, label.key);
+        if let Some(to) = self.relays.destination(label.key) {
+            self.repair.sender.queue(label.key, to, false);
+        }
         self.excess_replicas.suspect(&cx.agent, label.key);
         if let Some(partner) = held.partner {
             self.repair.partner(&cx.agent, &mut self.block_index, label, partner, false);

@@ -178,14 +178,16 @@ impl Storage {
     }
 
     /// A source may have only its own blocks relayed, only to their runners, and only while they lack a second copy.
+    /// One that is still being written goes once it is synced.
     pub(super) fn relay(&mut self, cx: &Context, from: Link, label: Label, secret: Secret, to: NodeId) {
         let Key::Input { frame, .. } = label.key else { return };
-        let item = self.block_index.held.get(&label.key).map(|held| held.item);
+        let item = self.block_index.latest(label.key);
         if item.is_some_and(|item| item.label == label && item.replicated < label.len)
             && self.is_opener(cx, label, secret)
             && Some(to) != cx.agent.me
             && cx.agent.resolved.runners(frame).contains(&to)
-            && self.relays.begin(label.key, from)
+            && self.relays.begin(label.key, from, to)
+            && self.block_index.held.get(&label.key).is_some_and(|held| held.item.label == label)
         {
             self.repair.sender.queue(label.key, to, false);
         }
