@@ -20,7 +20,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/control/test_etcd_members.py) | No fix was built: its file weighs three |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | Nothing. A larger reserve would make input crawl on small disks |
-| [C67](C67-many-restarts-on-the-smallest-disks.md) | On the smallest disks, sources that restart often can still stop input |  | [the_smallest_disks_still_do_when_sources_restart](../../crates/sim/tests/main/room.rs) | Nothing |
 | [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
@@ -182,6 +181,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C63](C63-witness-deleted-by-a-neighbour.md) | A node deleted the witnesses of nodes with other mounts | 01b9a79e | [a_process_with_other_mounts_keeps_the_witness_of_a_store_that_it_cannot_see](../../crates/store/src/tests/witness.rs) | It took a folder that it could not see to be gone. A witness now names its mount namespace |
 | [C64](C64-slow-takeover-after-a-lost-machine.md) | A standby could take over a second to replace a source whose machine had died | 44271935 | [a_standby_takes_over_within_a_second_of_the_death_of_its_machine](../../crates/sim/tests/main/machines.rs) | Protocol |
 | [C65](C65-unsynced-blocks-undercounted.md) | Blocks that waited for a sync were counted short, and input stopped for good | 0163593d | [blocks_that_wait_for_a_sync_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | None |
+| [C67](C67-many-restarts-on-the-smallest-disks.md) | On the smallest disks, input that was kept for dumps could stop new input | with its test | [the_tightest_program_still_does_at_every_interval_between_restarts](../../crates/sim/tests/main/room.rs) | Protocol. Less input is kept while all nodes but one are full |
 | [C68](C68-reader-refused-beyond-an-empty-output.md) | A reader could not resume, because its output had been ended before its place | with its test | [test_a_reader_that_resumes_beyond_a_discarded_end_finds_its_output_ended](../../tests/guests/test_removal.py) | None |
 | [C69](C69-refusals-starve-older-copies.md) | A full node's refusals kept repair from offering it older blocks |  | [a_node_that_refuses_later_frames_is_still_offered_older_ones](../../crates/protocol/src/node/storage/repair.rs) | A few more offers |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |

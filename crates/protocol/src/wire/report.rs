@@ -47,6 +47,8 @@ pub struct NodeReport {
     pub stored_bytes: u64,
     /// How much more that would be if no block were packed.
     pub saved_bytes: u64,
+    /// Whether it would refuse even the oldest block that is not acknowledged, for want of room.
+    pub is_full: bool,
     /// The frame before which it has freed all input, which therefore counts in neither.
     pub first_frame: u64,
     /// The part of the memory budget in use.

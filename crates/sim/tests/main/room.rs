@@ -113,11 +113,12 @@ fn the_smallest_disks_still_do_when_sources_restart() {
     });
 }
 
+/// Its input is kept for dumps, and must give way. `cargo xtask plant` runs this one.
 #[test]
 fn the_tightest_program_still_does_at_every_interval_between_restarts() {
     let restarting = |every| with_restarts(on_the_smallest_disks(34, 150), 30, every);
-    let sweep = breaks_only(Promise::Progress, 280..400, restarting);
-    open_bug("C67", || assert!(sweep.failures.is_empty()));
+    let tally = holds(280..400, restarting);
+    assert!(restarting(280).programs[0].keep > Duration::ZERO && tally.blocks.refused_for_room > 0);
 }
 
 /// The blocks of a paused node go to spares as well, so there are more than two copies.

@@ -23,6 +23,8 @@ const BEST_EFFORT_WINDOWS: u64 = 2;
 const NEAR_WINDOWS: u64 = 8;
 /// When no input has come for this long, it may be waiting for room.
 const LULL: Duration = ms(1000);
+/// Kept input gives way to full disks by one of so many parts at a time.
+const KEPT_INPUT_PARTS: u64 = 8;
 /// An announced snapshot is waited for while the disks have room for so many windows and intervals between snapshots.
 const ROOM_TO_WAIT: u64 = 4;
 /// So many units are asked for however slow the input is, so that a stream at rest starts without waiting for a commit.
@@ -300,6 +302,18 @@ fn room_left(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds) -> u64 {
     capacity(seen, needs, 0.0).saturating_sub(frames * run.graph.frame)
 }
 
+/// Whether no two nodes have room for another block, although they have freed all that they were told to.
+fn is_out_of_room(seen: Observed) -> bool {
+    let view = seen.view();
+    let is_full = |&node: &NodeId| {
+        seen.report(node).is_some_and(|it| {
+            it.is_full && it.run == view.run_id() && it.first_frame == view.marks.first_frame
+        })
+    };
+    let full = view.roster.serving().filter(is_full).count();
+    full > 0 && view.roster.serving().count() < full + 2
+}
+
 /// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
 fn move_limit(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds, marks: &mut Watermarks) {
     let (graph, view, shares) = (&run.graph, seen.view(), input_shares(seen));
@@ -311,8 +325,17 @@ fn move_limit(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds, marks: &m
     // Input that is only kept for its own sake gives way to what the floor needs.
     let least_limit = run.least_limit(marks.floor);
     let fits_from = marks.ingested.0.saturating_sub(fits / 2).max(least_limit.saturating_sub(fits));
-    let kept_from = wanted_from.max(fits_from) / graph.frame;
-    marks.first_frame = marks.first_frame.max(first_frame_needed(graph, marks.floor).min(kept_from));
+    let (kept_from, needed_from) =
+        (wanted_from.max(fits_from) / graph.frame, first_frame_needed(graph, marks.floor));
+    // Further copies of later frames can take the room that those sums leave.
+    if marks.first_frame < needed_from
+        && marks.ingested.0 < least_limit
+        && !run.has_ended()
+        && is_out_of_room(seen)
+    {
+        marks.first_frame += (needed_from - marks.first_frame).div_ceil(KEPT_INPUT_PARTS);
+    }
+    marks.first_frame = marks.first_frame.max(needed_from.min(kept_from));
 
     // What packing had saved goes with the input that is freed, so it counts from where the reports begin.
     let saved_from = reports.map(|report| report.first_frame).fold(marks.first_frame, u64::min);

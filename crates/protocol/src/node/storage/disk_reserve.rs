@@ -14,6 +14,7 @@
 //!   frame that will be the front: for all of that frame, and for this node's share of the near input before it.
 //! - A node that still has no room holds more than its share of acknowledged input. If all nodes but one do, there are
 //!   more than two copies. `excess_replicas` frees those, though only of blocks that two of their candidates have.
+//! - Input that is kept only for dumps is in none of these sums. The controller frees it while all nodes but one are full.
 
 use std::ops::Range;
 
@@ -44,6 +45,7 @@ pub(super) struct DiskReserve {
     disk_bytes: u64,
     /// The most that snapshots take.
     pub snapshot_bytes: u64,
+    largest_block: u64,
     /// What near input leaves free.
     spare_bytes: u64,
     near_frames: u64,
@@ -65,6 +67,7 @@ impl DiskReserve {
             footprint,
             disk_bytes,
             snapshot_bytes: footprint.of_snapshots(graph),
+            largest_block: needs.largest_block,
             spare_bytes,
             near_frames,
             front_bytes: spare_bytes.saturating_add(needs.frame_bytes),
@@ -102,6 +105,12 @@ impl DiskReserve {
         block_index
             .bytes_with(label)
             .is_none_or(|total| self.free_bytes(block_index, total) >= Some(spare_bytes))
+    }
+
+    /// Whether there may be no room even for a block of the front.
+    pub fn is_full(&self, block_index: &BlockIndex) -> bool {
+        let total = block_index.disk_bytes().saturating_add(self.largest_block);
+        self.free_bytes(block_index, total) < Some(self.spare_bytes)
     }
 
     fn near_end(&self, view: &View, run: &ResolvedRun) -> u64 {

@@ -420,6 +420,7 @@ impl Storage {
         report.voted_until = self.juror.voted_until();
         report.unreadable_copies = index.quarantine().items().count() as u64;
         report.saved_bytes = index.saved_bytes();
+        report.is_full = self.disk_reserve.is_full(index);
         report.stored_bytes = index.held_bytes;
         report.memory_bytes += (index.cached_bytes + index.writing_bytes) as u64;
         report.disk_trouble = self.disk.trouble();
