@@ -25,6 +25,7 @@ const SUBJECTS: [Subject; 8] = [
     trailing::SUBJECT,
     blocks::ROOM,
     blocks::ROT,
+    blocks::KEPT,
     blocks::RELAY,
     blocks::RECEIPT,
     blocks::JURY,

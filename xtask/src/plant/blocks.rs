@@ -44,6 +44,17 @@ pub(super) const ROT: Subject = staged_by(
     }],
 );
 
+pub(super) const KEPT: Subject = staged_by(
+    "the_tightest_program_still_does",
+    &[Bug {
+        name: "keep input for dumps although the disks are full",
+        breaks: "Progress",
+        file: "controller/progress/watermarks.rs",
+        sound: "&& is_out_of_room(seen)",
+        broken: "&& is_out_of_room(seen) && false",
+    }],
+);
+
 pub(super) const RELAY: Subject = staged_by(
     "has_lost_its_home_and_has_slow_links",
     &[Bug {

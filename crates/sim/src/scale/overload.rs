@@ -18,6 +18,8 @@ pub enum Overload {
     Sources(Duration),
     /// Those of every fifth node do.
     Stragglers(f64),
+    /// The first source shares the processor that serves the first node's messages, which runs at this speed.
+    WeakHost(f64),
     /// Each node stops about this often, for 20 ms to 3 s, as in the main job.
     Pauses(Duration),
     /// The last node stops for this long, even if overloads are lifted meanwhile.
@@ -47,6 +49,7 @@ impl FromStr for Overload {
             "nodes" => Overload::Nodes(number),
             "sources" => Overload::Sources(time),
             "stragglers" => Overload::Stragglers(number),
+            "weak-host" => Overload::WeakHost(number),
             "pauses" => Overload::Pauses(time),
             "outage" => Overload::Outage(time),
             "store" => Overload::Store(time),
@@ -56,8 +59,8 @@ impl FromStr for Overload {
             "cold" => Overload::ColdPaths(time),
             _ => {
                 return Err(
-                    "the kinds are leader, nodes, stragglers, pauses, outage, sources, store, input, \
-                     reconnections, elections and cold"
+                    "the kinds are leader, nodes, stragglers, weak-host, pauses, outage, sources, store, \
+                     input, reconnections, elections and cold"
                         .into(),
                 );
             }
@@ -79,6 +82,11 @@ impl Cluster {
             Overload::Stragglers(speed) => {
                 let nodes = FIRST_NODE..FIRST_NODE + self.setup.nodes;
                 nodes.step_by(5).for_each(|pid| self.set_speed(pid..pid + 1, speed));
+            }
+            Overload::WeakHost(speed) => {
+                let shared = self.processes[FIRST_NODE].processors[0];
+                self.processes[self.feeds[0].0].processors[0] = shared;
+                self.processors[shared].set_speed(speed);
             }
             Overload::Pauses(every) => self.pauses = Some((every, Chance::new(self.setup.seed, 0))),
             Overload::Outage(duration) => self.pause(FIRST_NODE + self.setup.nodes - 1, duration),

@@ -42,6 +42,10 @@ const NEIGHBOURHOOD: usize = 24;
 const MAX_TRAIL: Duration = ms(250);
 /// The nodes beside such a source count as this much slower, so they get frames only if all others have queues.
 const TRAIL_PENALTY: Duration = ms(1000);
+/// Once it trails by so many times that, it sets the stream's pace, and they get frames only if all others are full.
+const FAR_TRAILS: u64 = 8;
+/// In their place, the others take up to so many times their quota, in the room that is kept for a lost node.
+const MAX_LEEWAY: f64 = 1.2;
 /// A node that would store a frame late is still chosen if the others' queues are longer, but only up to this lateness.
 /// A link seems slow whenever its senders are, so such nodes would otherwise stand idle beside any backlog.
 const MAX_STORE_LATENESS: Duration = ms(1000);
@@ -134,6 +138,8 @@ struct Bidder {
     /// It is not meant to get input, or has its share of the backlog on its disk already.
     is_excluded: bool,
     is_full: bool,
+    /// A source beside it trails far behind the others.
+    is_spared: bool,
     /// In seconds: when it would have stored the frames, and when it would have computed them.
     stored: f64,
     finished: f64,
@@ -357,6 +363,14 @@ impl Dealer {
         now.saturating_sub(owed_since + self.lag() + deal_interval(nodes)).min(IDLE_TIMEOUT)
     }
 
+    /// How many times its quota a node may hold. Otherwise the homes of trailing sources would be left with all the room
+    /// once the others had run ahead to the limit, and would get all the frames.
+    fn leeway(&self, table: &Table) -> f64 {
+        let spared = table.trailing.values().filter(|&&frames| frames > self.max_trail).count();
+        // With only the spared shares added, there would be no choice left among the others at the limit.
+        MAX_LEEWAY.min(1.0 + 2.0 * spared as f64 / table.shares.len().max(1) as f64)
+    }
+
     fn choose(
         &self,
         now: Time,
@@ -368,6 +382,7 @@ impl Dealer {
     ) -> Nodes {
         let from = self.log.cursor().end;
         let backlog = table.limit.saturating_sub(table.first_frame) as f64;
+        let leeway = self.leeway(table);
         let bidder = |node: NodeId| {
             let share =
                 table.shares.binary_search_by_key(&node, |&(node, _)| node).map(|at| table.shares[at].1);
@@ -380,7 +395,8 @@ impl Dealer {
             // Without the jitter, equal nodes would always come in one order, and each would have only two partners.
             let jitter = 0.75 + (mix(from << 20 | u64::from(node.0)) % 512) as f64 / 1024.0;
             let is_probing = forecast.load().is_some_and(|load| load.is_probing);
-            let is_trailing = table.trailing.get(&node).is_some_and(|&frames| frames > self.max_trail);
+            let trail = table.trailing.get(&node).copied().unwrap_or(0);
+            let is_trailing = trail > self.max_trail;
             let penalty = if is_trailing { TRAIL_PENALTY.as_secs_f64() } else { 0.0 };
             let credit = if is_probing || is_trailing {
                 0.0
@@ -390,7 +406,8 @@ impl Dealer {
             Bidder {
                 node,
                 is_excluded: share.is_err(),
-                is_full: held > quota,
+                is_full: held > quota * if is_trailing { 1.0 } else { leeway },
+                is_spared: trail / FAR_TRAILS > self.max_trail,
                 // A time before the frame is due would make all the others look late.
                 stored: (stored + absent - credit).max(due.as_secs_f64()),
                 finished: finished + absent + penalty - credit,
@@ -398,14 +415,16 @@ impl Dealer {
         };
         let mut bidders: Vec<Bidder> = pool.into_iter().map(bidder).collect();
         // Input must be acknowledged in time whatever the backlog, so a node that would store it late comes last.
-        let is_fit = |it: &&Bidder| !it.is_excluded && !it.is_full;
+        let is_fit = |it: &&Bidder| !it.is_excluded && !it.is_full && !it.is_spared;
         let soonest = bidders.iter().filter(is_fit).map(|it| it.stored).fold(f64::INFINITY, f64::min);
         let prompt = soonest + 2.0 * SLACK.as_secs_f64();
         let finishes = bidders.iter().filter(is_fit).filter(|it| it.stored <= prompt).map(|it| it.finished);
         // A source with no home would not wait so long, and would turn to the spare.
         let lateness = MAX_STORE_LATENESS.as_secs_f64() * (1.0 - table.homeless);
         let timely = finishes.fold(prompt + lateness, f64::min).max(prompt);
-        let key = |it: &Bidder| (it.is_excluded, it.is_full, (it.stored - timely).max(0.0), it.finished);
+        let key = |it: &Bidder| {
+            (it.is_excluded, it.is_full, it.is_spared, (it.stored - timely).max(0.0), it.finished)
+        };
         bidders.sort_by(|a, b| key(a).partial_cmp(&key(b)).expect("times are numbers"));
 
         let previous = from.checked_sub(1).and_then(|frame| self.log.holders(frame)?.first().copied());

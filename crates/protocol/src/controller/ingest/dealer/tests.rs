@@ -196,6 +196,17 @@ fn a_backlog_fills_the_disks_evenly_whatever_the_speeds() {
 }
 
 #[test]
+fn the_home_of_a_source_that_trails_is_spared_even_when_the_others_have_run_to_the_limit() {
+    // The others would all store a frame later than it would.
+    let links = (1..12).map(|node| (NodeId(node), ms(100 + 10 * u64::from(node)))).collect();
+    let mut cluster = Cluster { limit: 1200, links, ..Cluster::new(&[40; 12]) };
+    cluster.trailing = [(NodeId(0), 1000)].into();
+    assert_eq!(cluster.run(1200)[0], 0);
+    let held = Vec::from_iter(cluster.roster.serving().map(|node| cluster.dealer.held.of(node)));
+    assert!(held.iter().all(|&frames| frames <= 240), "{held:?}");
+}
+
+#[test]
 fn a_quick_node_that_is_full_is_the_spare_of_slow_holders() {
     let mut cluster = Cluster { limit: 600, ..Cluster::new(&[20, 20, 900, 900, 900, 900]) };
     cluster.run(600);
