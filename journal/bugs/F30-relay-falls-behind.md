@@ -35,6 +35,8 @@ We logged every offer, write and acknowledgement of the source in the test below
 
 The source begins 1 s behind. The machine was very crowded, so these figures are rough. They show no gain for the third change by itself.
 
+With those three, the scene's seed 299522 ended 1.9 and 0.7 s late. The source went back to two copies whenever it had caught up, so its link was always full. It now goes on relaying for 10 s.
+
 ## Tests
 
 `test_a_link_that_carries_one_and_a_quarter_copies_keeps_up` in `tests/ingest/test_relay.py`, and that scene. The test judges a rate, so it is now marked `timed`.

@@ -459,13 +459,6 @@ impl Copies {
         self.postponed.drain(..).for_each(|(node, message)| agent.send(Link::Node(node), message));
     }
 
-    /// Whether the oldest block has waited for so long that the source's link may be full. The wait for a deal counts,
-    /// since frames are dealt only as fast as that link carries them.
-    fn is_behind(&self, now: Time) -> bool {
-        let since = self.blocks.first_key_value().and_then(|(_, block)| block.added);
-        since.is_some_and(|since| now >= since + HOME_TIMEOUT)
-    }
-
     fn has_room(&self) -> bool {
         let offered = self.blocks.len() - self.unoffered.len();
         offered < MAX_BLOCKS || (self.offered_bytes < MAX_BYTES && offered < MAX_OFFERS / 2)
@@ -496,7 +489,9 @@ impl Copies {
 
     /// Offers the block to as many more nodes as it takes for two copies to be stored or to be expected.
     fn offer(&mut self, agent: &mut Agent, frame: u64) {
-        let is_behind = self.is_behind(agent.now);
+        if let Some(since) = self.blocks.first_key_value().and_then(|(_, block)| block.added) {
+            self.uplink.note_wait(agent.now, since);
+        }
         let (now, block) =
             (agent.now, self.blocks.get_mut(&frame).expect("only blocks that wait are offered"));
         block.added.get_or_insert(now);
@@ -566,7 +561,7 @@ impl Copies {
         let Key::Input { source, .. } = block.label.key else { unreachable!("a source writes only input") };
         let is_timed = mix(frame ^ mix(source as u64)).is_multiple_of(TIMED_BLOCKS);
         let relayed = chosen.get(1).copied().filter(|second| {
-            is_behind
+            self.uplink.is_tight(now)
                 && block.found_on.is_empty()
                 && crosses_twice(agent, frame, source, &chosen)
                 && agent.resolved.runners(frame).contains(second)

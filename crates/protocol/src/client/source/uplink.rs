@@ -1,10 +1,17 @@
-//! Tells whether a message still waits in the source's own link.
+//! Tells whether the source's own link is full, and whether a message still waits in it.
 //!
 //! On a full link, an offer or a request for a relay queues behind blocks for other nodes. Its node then seems late
 //! or silent, but a copy for another node would only lengthen the queue.
 
+use std::time::Duration;
+
 use super::choice::STUCK_TIMEOUT;
+use super::home_use::HOME_TIMEOUT;
 use crate::Time;
+use crate::machine::ms;
+
+/// A link counts as tight for this long after the source has caught up. Otherwise second copies would keep it full.
+const TIGHT_MEMORY: Duration = ms(10_000);
 
 #[derive(Default)]
 pub(super) struct Uplink {
@@ -12,12 +19,26 @@ pub(super) struct Uplink {
     passed: Time,
     /// When the last answer came.
     answered: Option<Time>,
+    tight_until: Time,
 }
 
 impl Uplink {
     /// A node has answered a message that was `sent` then.
     pub fn note_answer(&mut self, now: Time, sent: Time) {
         (self.passed, self.answered) = (self.passed.max(sent), Some(now));
+    }
+
+    /// The oldest block has waited `since` then. The wait for a deal counts, because frames are dealt only as fast as
+    /// the link carries them.
+    pub fn note_wait(&mut self, now: Time, since: Time) {
+        if now >= since + HOME_TIMEOUT {
+            self.tight_until = now + TIGHT_MEMORY;
+        }
+    }
+
+    /// Whether the link may be unable to carry two copies.
+    pub fn is_tight(&self, now: Time) -> bool {
+        now < self.tight_until
     }
 
     pub fn is_moving(&self, now: Time) -> bool {
