@@ -111,6 +111,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The baseline](baseline.md): the first whole version, against which later ones are measured.
 - [On real machines](real-machines.md): rates and faults beyond one host.
 - [Rehearsing the telescope](many-sources.md): 256 sources on up to 66 nodes, and two mechanisms that did not help.
+- [One slow source](slow-source.md): its home was left with all the room, and so got the frames.
 - [One crossing on 24 machines](trial-on-24-machines.md): home copies against two dealt holders, on real links.
 - [Against Apache Flink](flink.md): the same kernels and cores under another runtime.
 
