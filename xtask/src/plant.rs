@@ -20,7 +20,7 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 8] = [
+const SUBJECTS: [Subject; 9] = [
     gateway::SUBJECT,
     trailing::SUBJECT,
     blocks::ROOM,
