@@ -49,6 +49,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.output }} is {{ $value | humanizeDuration }} late for {{ $labels.subscription }}"}
 
+      - alert: RetuneGuestEnded
+        expr: |
+          max without (instance) (retune_guest_output_ended)
+          unless max without (instance) (retune_guest_output_ended offset 30m)
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.output }} has ended: {{ $labels.cause }}"}
+
       - alert: RetuneSingleCopies
         expr: max without (instance) (retune_single_copies) > 0
         for: 2m

@@ -7,7 +7,16 @@ own are functions marked with `stage`; `retune.language` has what they may use.
 from retune.band import Band
 from retune.calibration import calibrate, solve_gains
 from retune.cluster import Cluster, Guest, LocalCluster
-from retune.errors import Blocked, ClusterError, Error, OutcomeUnknown, ProgramError, StageFault, Unreachable
+from retune.errors import (
+    Blocked,
+    ClusterError,
+    Error,
+    Evicted,
+    OutcomeUnknown,
+    ProgramError,
+    StageFault,
+    Unreachable,
+)
 from retune.labels import Labels
 from retune.language import stage
 from retune.program import Program, Stream
@@ -24,6 +33,7 @@ __all__ = [
     "ClusterError",
     "Consumer",
     "Error",
+    "Evicted",
     "Guest",
     "Labels",
     "LocalCluster",

@@ -107,7 +107,7 @@ class Cluster:
             inputs: The output, stage or input that each input reads; by default the one of the same name.
             at: By default as soon as possible.
             subscriptions: As for `submit`.
-            best_effort: Those subscriptions hold no input back.
+            best_effort: The host never waits for it. If it has state and falls behind, readers get `Evicted`.
             force: Adds it even if the nodes are not expected to carry the load then.
         """
         names = _listed(subscriptions)

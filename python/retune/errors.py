@@ -32,6 +32,18 @@ class ClusterError(Error):
     """The cluster refused something for good. Trouble that passes is retried, and never raised."""
 
 
+class Evicted(ClusterError):
+    """An output has ended, because its best-effort guest has state and fell behind. The host goes on."""
+
+    def __init__(self, message: str, position: int) -> None:
+        super().__init__(message, position)
+        self.position = position
+        """Where it ends, in tokens of the host's first input."""
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
 class Unreachable(ClusterError, ConnectionError):
     """No leading controller answers."""
 

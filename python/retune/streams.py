@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from retune import _native
-from retune.errors import Blocked, ClusterError, StageFault
+from retune.errors import Blocked, ClusterError, Evicted, StageFault
 from retune.tokens import Array, as_bytes, as_stream, conform, token_of
 
 STALL_SECONDS = 2.0
@@ -162,7 +162,7 @@ class Consumer:
             self.missed += [range(self._fetched, end)] if self._fetched < end else []
             self._fetched = end
             # If only a guest's output has ended, the program goes on, and this must not hold its input back.
-            if isinstance(error, StageFault) and self._native.is_at_end():
+            if isinstance(error, StageFault | Evicted) and self._native.is_at_end():
                 self._native.commit()
             raise
         missed = [range(self._fetched, first)] if self._fetched < first else []

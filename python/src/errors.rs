@@ -2,12 +2,14 @@
 
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::{PyErr, import_exception};
+use retune_client::view::GuestEnd;
 use retune_client::{Error, Failure};
 use retune_graph::{Diagnostic, Fault};
 
 import_exception!(retune.errors, ProgramError);
 import_exception!(retune.errors, StageFault);
 import_exception!(retune.errors, ClusterError);
+import_exception!(retune.errors, Evicted);
 import_exception!(retune.errors, Unreachable);
 import_exception!(retune.errors, OutcomeUnknown);
 
@@ -22,7 +24,12 @@ pub fn fault(fault: Fault) -> PyErr {
 pub fn cluster(error: Error) -> PyErr {
     match error {
         _ if error.is_outcome_unknown() => OutcomeUnknown::new_err(error.to_string()),
-        Error::Failed(Failure::Halted(halted) | Failure::GuestFailed(halted)) => fault(halted),
+        Error::Failed(Failure::Halted(halted) | Failure::GuestEnded(GuestEnd::Fault(halted))) => {
+            fault(halted)
+        }
+        Error::Failed(Failure::GuestEnded(GuestEnd::Evicted(at))) => {
+            Evicted::new_err((error.to_string(), at.0))
+        }
         Error::Program(diagnostic) => program(*diagnostic),
         Error::Invalid(problem) => PyValueError::new_err(problem),
         Error::Unreachable { .. } => Unreachable::new_err(error.to_string()),

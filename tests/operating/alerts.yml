@@ -41,6 +41,7 @@ tests:
       - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="unsaved"}', values: 5x120}
       - {series: 'retune_antenna_arrived_ratio{job="retune", instance="a", gateway="g", antenna="3"}', values: 0.9x120}
       - {series: 'retune_antenna_arrived_ratio{job="retune", instance="b", gateway="g", antenna="3"}', values: 0.9x120}
+      - {series: 'retune_guest_output_ended{job="retune", instance="a", output="g.out", cause="evicted"}', values: 1x120}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -53,6 +54,7 @@ tests:
           - {labels: '{alertname="RetuneSamplesMissing"}', value: 1}
           - {labels: '{alertname="RetuneSamplesUnsaved"}', value: 1}
           - {labels: '{alertname="RetuneOutputLate"}', value: 1}
+          - {labels: '{alertname="RetuneGuestEnded"}', value: 1}
           - {labels: '{alertname="RetuneSingleCopies"}', value: 1}
           - {labels: '{alertname="RetuneNodeDown"}', value: 1}
           - {labels: '{alertname="RetuneNodeSlow"}', value: 1}

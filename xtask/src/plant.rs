@@ -2,6 +2,7 @@
 
 mod blocks;
 mod gateway;
+mod guests;
 mod trailing;
 
 use std::path::Path;
@@ -20,8 +21,10 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 9] = [
+const SUBJECTS: [Subject; 11] = [
     gateway::SUBJECT,
+    guests::SLOW,
+    guests::RELIED_ON,
     trailing::SUBJECT,
     blocks::ROOM,
     blocks::ROT,

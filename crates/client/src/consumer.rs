@@ -139,8 +139,8 @@ impl Consumer {
 pub(crate) fn take(consumer: &mut StateMachine) -> Result<Option<Option<Delivery>>> {
     match consumer.take() {
         Some(delivery) => Ok(Some(Some(delivery))),
-        None if consumer.ended() => match consumer.guest_fault() {
-            Some(fault) => Err(Failure::GuestFailed(fault.clone()).into()),
+        None if consumer.ended() => match consumer.guest_end() {
+            Some(end) => Err(Failure::GuestEnded(end).into()),
             None => Ok(Some(None)),
         },
         None => sound(consumer).map(|_| None),

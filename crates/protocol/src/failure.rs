@@ -4,7 +4,7 @@ use retune_graph::Fault;
 
 use crate::ViewVersion;
 use crate::agent::Agent;
-use crate::model::view::RunId;
+use crate::model::view::{GuestEnd, RunId};
 use crate::wire::request::{Reply, RequestError};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -16,7 +16,7 @@ pub enum Failure {
     #[error("the program has halted: {0}")]
     Halted(Fault),
     #[error("this output ends here, as {0}")]
-    GuestFailed(Fault),
+    GuestEnded(GuestEnd),
     #[error("{}", RequestError::Fenced)]
     Fenced,
     #[error(

@@ -208,6 +208,13 @@ fn a_rectangle_is_written_and_read_as_it_always_was() {
 }
 
 #[test]
+fn an_eviction_is_written_as_it_always_was() {
+    let log = json!([{"version": 301, "amendment": {"Evict": {"outputs": [302], "at": 303}}}]);
+    let view = View { amendments: section(json!({"log": log, "proposed": null})), ..View::default() };
+    assert_golden("eviction/", view.update_since(ViewVersion(0)).entries());
+}
+
+#[test]
 fn labels_are_written_and_read_as_they_always_were() {
     let input = json!({"Input": {"frame": 301, "source": 302}});
     let labels = [

@@ -103,6 +103,15 @@ impl Page {
             run.subscriptions.iter().map(|it| ([it.name.clone(), it.output.clone()], it.delay_seconds));
         let help = "The age of the input of the oldest output that it lacks.";
         self.add("subscription_delay_seconds", help, ["subscription", "output"], delays);
+        let ended = run.outputs.iter().filter(|it| it.evicted || it.fault.is_some());
+        let ended =
+            ended.map(|it| ([it.name.clone(), if it.evicted { "evicted" } else { "fault" }.into()], 1.0));
+        self.add(
+            "guest_output_ended",
+            "1 if its guest has failed or was evicted.",
+            ["output", "cause"],
+            ended,
+        );
         self.gateways(&run.gateways);
     }
 

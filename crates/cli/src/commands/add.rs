@@ -25,7 +25,7 @@ pub struct Add {
     /// Hold its outputs for this subscription, or with NAME=OUTPUT only that one; may be repeated
     #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscriptions: Vec<String>,
-    /// Hold no input back for those subscriptions
+    /// Never make the host wait for it: its readers may miss outputs, and if it has state it is evicted when it falls behind
     // As for `read --best-effort`: the guest's readers can then never fill the disks and stop the array.
     // Nothing was measured. Off because they lose output when they fall behind. Turn it on for a guest that
     // matters less than its host. See journal/best-effort.md.

@@ -171,6 +171,7 @@ fn clients(run: &RunStatus) -> Vec<String> {
     let outputs = run.outputs.iter().map(|it| {
         let until = it.until.map_or(String::new(), |until| until.to_string());
         let state = match (&it.fault, it.tokens) {
+            _ if it.evicted => "evicted, as its best-effort guest fell behind".into(),
             (Some(fault), _) => format!("ended, as {fault}"),
             (None, Some(tokens)) => format!("removed, with {tokens} tokens in all"),
             (None, None) => "going on".into(),

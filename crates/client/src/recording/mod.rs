@@ -229,8 +229,8 @@ impl Recording {
         };
         note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
         let sink = make_safe(sink, &mut provenance).await?;
-        // A guest's fault ends its output like any other end, so nothing is left to hold input back.
-        if !matches!(outcome, Ok(()) | Err(Error::Failed(Failure::GuestFailed(_)))) {
+        // A guest's fault or eviction ends its output like any other end, so nothing is left to hold input back.
+        if !matches!(outcome, Ok(()) | Err(Error::Failed(Failure::GuestEnded(_)))) {
             return outcome;
         }
         sink.apart(Sink::end).await?;

@@ -11,7 +11,7 @@ use super::waiting::{delay_of, waiting_for};
 use crate::Epoch;
 use crate::model::frames::position_bytes;
 use crate::model::resolved_view::ResolvedRun;
-use crate::model::view::{Member, Standing, State};
+use crate::model::view::{GuestEnd, Member, Standing, State};
 use crate::wire::report::ClientReport;
 use crate::wire::status::{
     Decision, HistorySubscriptionStatus, NodeStatus, OtherAxes, OutputStatus, PlanStatus, RunStatus,
@@ -168,7 +168,11 @@ impl Controller {
             from: output.life.from.0,
             until: output.life.removal.map(|removal| removal.whole_until.0),
             tokens: output.life.removal.map(|_| run.length(output.stream)),
-            fault: view.amendments.fault_of(index).map(ToString::to_string),
+            fault: match view.amendments.end_of(index) {
+                Some(GuestEnd::Fault(fault)) => Some(fault.to_string()),
+                Some(GuestEnd::Evicted(_)) | None => None,
+            },
+            evicted: matches!(view.amendments.end_of(index), Some(GuestEnd::Evicted(_))),
         });
         RunStatus {
             id: run.id.to_string(),

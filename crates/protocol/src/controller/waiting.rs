@@ -7,6 +7,7 @@ use retune_compiler::{NodeId, bytes_text};
 
 use super::membership::doubts::last_holders;
 use super::observed::Observed;
+use super::progress::eviction::late_state;
 use crate::machine::ms;
 use crate::model::frames::{fed_elements, input_position, input_shape, input_width, position_bytes};
 use crate::model::resolved_view::ResolvedRun;
@@ -171,15 +172,25 @@ fn waiting_for_room(seen: Observed, run: &ResolvedRun) -> Option<String> {
     }
     let position = |it: &&Subscription| graph.position_of(graph.outputs[it.output].stream, it.confirmed);
     let is_unfinished = |it: &&Subscription| it.confirmed < run.length(graph.outputs[it.output].stream);
-    let whom = match view.holding_subscriptions().filter(is_unfinished).min_by_key(position) {
-        Some(Subscription { name, output, confirmed, .. }) => {
+    let hindmost = view.holding_subscriptions().filter(is_unfinished).min_by_key(position);
+    // A snapshot above the floor lies where every subscription has confirmed, so none of those keeps the floor down.
+    let saving = view.marks.saving.as_ref().filter(|(position, _)| *position > view.marks.floor);
+    let whom = match (saving, hindmost.filter(|it| position(it) < view.marks.ingested)) {
+        (Some((position, savers)), _) => match late_state(seen).and_then(|late| late.stages.first().copied())
+        {
+            Some(stage) => format!("the state of `{}` to reach position {}", graph[stage].name, position.0),
+            None => {
+                format!("{} to store the snapshot at position {}", seen.names(savers.clone()), position.0)
+            }
+        },
+        (None, Some(Subscription { name, output, confirmed, .. })) => {
             format!(
                 "the subscription `{name}` to confirm `{}` beyond {confirmed}",
                 graph.outputs[*output].name
             )
         }
-        None if !run.has_subscribers(view) => "a first subscription".into(),
-        None => "the floor to rise".into(),
+        _ if !run.has_subscribers(view) => "a first subscription".into(),
+        _ => "the floor to rise".into(),
     };
     Some(format!("{whom}: the disks are full, so ingress is held"))
 }

@@ -1,6 +1,7 @@
 //! The data that every role shares: the view, the blocks and frames, and what follows from them.
 
 pub(crate) mod awaited;
+pub(crate) mod best_effort;
 pub mod block;
 pub(crate) mod coverage;
 pub mod deals;

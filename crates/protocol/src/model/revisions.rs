@@ -77,7 +77,7 @@ impl Revisions {
     pub fn covers(&self, view: &View) -> bool {
         let is_quick = |revision: usize| match &view.amendments.log[revision].amendment {
             Amendment::Add(guest) => self.with_guest(revision, guest).is_some(),
-            Amendment::Remove { .. } | Amendment::Retire { .. } => true,
+            Amendment::Remove { .. } | Amendment::Evict { .. } | Amendment::Retire { .. } => true,
         };
         view.run_id() == Some(self.run) && in_force(view).all(|it| (self.nearest(it).0..it).all(is_quick))
     }
@@ -89,7 +89,7 @@ impl Revisions {
             let amendment = &log[revision].amendment;
             let proposed = match amendment {
                 Amendment::Add(guest) => self.with_guest(revision, guest),
-                Amendment::Remove { .. } | Amendment::Retire { .. } => None,
+                Amendment::Remove { .. } | Amendment::Evict { .. } | Amendment::Retire { .. } => None,
             };
             proposed.unwrap_or_else(|| amended(&graph, amendment, build))
         })?;
@@ -150,7 +150,9 @@ pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc
             let guest = Guest { id: *id, name, graph: &alone, taps, from: *from };
             graph.with_guest(&guest).map_err(|diagnostic| ProgramError::Invalid(diagnostic.in_one_line()))?
         }
-        Amendment::Remove { outputs, at, fault: None } => graph.with_removal(outputs, *at),
+        Amendment::Remove { outputs, at, fault: None } | Amendment::Evict { outputs, at } => {
+            graph.with_removal(outputs, *at)
+        }
         Amendment::Remove { outputs, at, fault: Some(fault) } => graph.with_fault(outputs, *at, fault),
         Amendment::Retire { floor } => graph.with_retirement(*floor),
     }))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use retune_compiler::{Circuit, NodeId};
-use retune_graph::{Fault, Position};
+use retune_graph::{Fault, Position, StageId};
 pub use retune_tuner::{Meters, PieceUsage, Service, Usage, WorkerTime};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ pub struct NodeReport {
     pub tables_prepared: Vec<Hash>,
     /// Snapshots that are whole on its disk.
     pub snapshots: Vec<Position>,
+    pub awaited_state: Option<AwaitedState>,
     /// Every block that it had before it learned of this roster version has a second copy under that roster.
     pub repaired: ViewVersion,
     /// Whether that has long been held up only by blocks whose second copy is on the same host.
@@ -88,6 +89,20 @@ pub struct FrameTime {
     pub shards: Option<Duration>,
     /// For the pieces that go to holders, if it is the frame's worker.
     pub held: Option<Duration>,
+}
+
+/// What a node has asked for, and not yet got, of the snapshot that it is to store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitedState {
+    pub position: Position,
+    /// The first [`AwaitedState::MAX_STAGES`] of them, so the host's come before any guest's.
+    pub stages: Vec<StageId>,
+    /// Since any of that snapshot last came.
+    pub waited: Duration,
+}
+
+impl AwaitedState {
+    pub const MAX_STAGES: usize = 64;
 }
 
 /// A node's verdict on its own disk.

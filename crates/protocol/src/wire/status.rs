@@ -122,6 +122,8 @@ pub struct OutputStatus {
     pub tokens: Option<u64>,
     /// Why it was removed, if a stage of its guest failed.
     pub fault: Option<String>,
+    /// Whether it was removed because its best-effort guest fell behind.
+    pub evicted: bool,
 }
 
 impl RunStatus {

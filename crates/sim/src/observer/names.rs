@@ -25,7 +25,9 @@ pub(super) fn unduly_changed(
 ) -> Option<String> {
     let end = Position(MAX_TOKEN);
     let positions = match *amendment {
-        Amendment::Add(GuestEntry { from: at, .. }) | Amendment::Remove { at, .. } => [floor.min(at), at],
+        Amendment::Add(GuestEntry { from: at, .. })
+        | Amendment::Remove { at, .. }
+        | Amendment::Evict { at, .. } => [floor.min(at), at],
         Amendment::Retire { floor } => [floor, end],
     };
     // Nothing lies before position zero, and it has no snapshot.

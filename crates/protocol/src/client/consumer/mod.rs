@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::{NodeId, Plan};
-use retune_graph::{Fault, Graph, Name, Part, Position, Region, Slice, StreamId};
+use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId};
 
 use self::assembly::Assembly;
 use self::cutover::Cutover;
@@ -25,7 +25,7 @@ use crate::machine::ms;
 use crate::model::block::checksum;
 use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
 use crate::model::route::Origin;
-use crate::model::view::{RunId, View};
+use crate::model::view::{GuestEnd, RunId, View};
 use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::{Reply, Request};
 use crate::{Epoch, Message, Time};
@@ -202,10 +202,10 @@ impl Consumer {
             .is_some_and(|(reading, run)| reading.taken >= run.length(reading.stream))
     }
 
-    /// Why the output ends where it does, if that is because a stage of a guest failed.
-    pub fn guest_fault(&self) -> Option<&Fault> {
+    /// Why the output ends where it does, if that is because its guest failed or was evicted.
+    pub fn guest_end(&self) -> Option<GuestEnd> {
         let view = self.agent.view();
-        view.amendments.fault_of(self.reading.as_ref()?.output).filter(|_| view.run_id() == Some(self.run))
+        view.amendments.end_of(self.reading.as_ref()?.output).filter(|_| view.run_id() == Some(self.run))
     }
 
     /// Lets the cluster forget what only tokens before `index` need. It hears of this with the next heartbeat.

@@ -5,6 +5,7 @@
 //! a subscription starts, and which versions of a table are still needed. `steps/progress.rs` writes those decisions
 //! into the view.
 
+pub mod eviction;
 pub mod flow;
 pub mod frontier;
 pub mod history;

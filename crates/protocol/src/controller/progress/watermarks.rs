@@ -314,6 +314,16 @@ fn is_out_of_room(seen: Observed) -> bool {
     full > 0 && view.roster.serving().count() < full + 2
 }
 
+/// Whether the input above the floor takes half of its room. The limit never falls, so it overstates that after a loss.
+pub fn is_half_full(seen: Observed, run: &ResolvedRun) -> bool {
+    let (marks, needs) =
+        (&seen.view().marks, StorageNeeds::new(&run.graph, seen.view(), None, Unopened::SourcePerIndex));
+    let reports = input_shares(seen).iter().filter_map(|&(node, _)| seen.report(node));
+    let fits = capacity(seen, &needs, reports.map(|report| report.saved_bytes as f64).sum());
+    let [held, admitted] = [marks.ingested, marks.limit].map(|it| it.0.saturating_sub(marks.floor.0));
+    2 * held >= admitted.min(fits)
+}
+
 /// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
 fn move_limit(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds, marks: &mut Watermarks) {
     let (graph, view, shares) = (&run.graph, seen.view(), input_shares(seen));

@@ -1,6 +1,8 @@
 //! Adds guests to the running program, and removes outputs from it. The decisions are made in `plans/amending.rs`.
 
-use retune_graph::{Fault, Position, StageId};
+use std::collections::BTreeSet;
+
+use retune_graph::{Position, StageId};
 
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_to_subscribe;
@@ -11,6 +13,7 @@ use crate::controller::plans::amending::{
     Amending, Baggage, End, are_stored, can_start_at, find_end, shortened,
 };
 use crate::controller::plans::planner::Refusal;
+use crate::controller::progress::eviction::due_eviction;
 use crate::controller::requests::{Outcome, Pending};
 use crate::model::view::{Amendment, AmendmentEntry, GuestEntry};
 use crate::wire::bounds::check_amendments;
@@ -119,18 +122,30 @@ impl Controller {
             End::Already(at) => return Ok(Some(Reply::Amended { at })),
             End::New(at) => at,
         };
-        self.remove_outputs(outputs, wanted, None)?;
+        self.remove_outputs(Amendment::Remove { outputs, at: wanted, fault: None })?;
         self.decide(None, format!("the operator removed `{name}` at position {}", wanted.0));
         Ok(Some(Reply::Amended { at: wanted }))
     }
 
-    fn remove_outputs(
-        &mut self,
-        outputs: Vec<usize>,
-        at: Position,
-        fault: Option<Fault>,
-    ) -> Result<(), RequestError> {
-        let amendment = Amendment::Remove { outputs, at, fault };
+    /// Ends the outputs of best-effort guests whose state holds the floor down. See [`due_eviction`].
+    pub(in crate::controller) fn evict_slow_guests(&mut self, needs_room: bool) {
+        let Some(ref eviction @ Amendment::Evict { ref outputs, at }) =
+            due_eviction(self.observed(), needs_room)
+        else {
+            return;
+        };
+        if self.remove_outputs(eviction.clone()).is_ok() {
+            let graph = &self.observed().running().graph;
+            let guests = outputs.iter().filter_map(|&output| graph.outputs[output].name.split('.').next());
+            let guests = Vec::from_iter(BTreeSet::from_iter(guests)).join("`, `");
+            self.decide(
+                None,
+                format!("evicted `{guests}` at position {}, as best-effort state fell behind", at.0),
+            );
+        }
+    }
+
+    fn remove_outputs(&mut self, amendment: Amendment) -> Result<(), RequestError> {
         check_amendments(&self.view().amendments, &amendment, 0)?;
         if self.view().amendments.proposed.is_some() {
             self.drop_switch("the program was amended meanwhile");
@@ -156,7 +171,7 @@ impl Controller {
             if graph[stage].life.removal.is_some_and(|it| it.at <= at || it.count <= fault.firing) {
                 return;
             }
-            if self.remove_outputs(outputs, at, Some(fault.clone())).is_ok() {
+            if self.remove_outputs(Amendment::Remove { outputs, at, fault: Some(fault.clone()) }).is_ok() {
                 return self.decide(None, format!("a guest's outputs end at position {}, as {fault}", at.0));
             }
         }

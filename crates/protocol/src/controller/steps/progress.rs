@@ -6,6 +6,7 @@ use super::requests::DONE;
 use crate::controller::Controller;
 use crate::controller::ingest::sources::{credible, vouched};
 use crate::controller::log::edit;
+use crate::controller::progress::eviction::is_evicting;
 use crate::controller::progress::history::{explain_lack_of_room, saved_tables};
 use crate::controller::progress::subscriptions::{Start, find_start};
 use crate::controller::progress::tables::{
@@ -131,8 +132,15 @@ impl Controller {
             Some(table) if table.shape.bytes() == entry.bytes => check_is_live(self.observed(), entry.table)?,
             _ => return Err("that is not the size of any such table".into()),
         }
-        let (tables, forgotten) =
-            tables_with(self.observed(), &entry).map_err(|why| explain_lack_of_room(self.observed(), why))?;
+        let staged = tables_with(self.observed(), &entry);
+        if staged.is_err() {
+            // Older versions expire as the floor rises.
+            self.evict_slow_guests(true);
+            if is_evicting(self.view()) {
+                return Ok(None);
+            }
+        }
+        let (tables, forgotten) = staged.map_err(|why| explain_lack_of_room(self.observed(), why))?;
         *edit!(self, tables) = tables;
         if forgotten > self.view().marks.last_forgotten {
             edit!(self, marks).last_forgotten = forgotten;

@@ -35,6 +35,20 @@ pub enum Amendment {
     Retire {
         floor: Position,
     },
+    /// A removal that the controller has made, because the state of a best-effort guest fell behind.
+    Evict {
+        outputs: Vec<usize>,
+        at: Position,
+    },
+}
+
+/// Why an output has ended although nobody removed it.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum GuestEnd {
+    #[error(transparent)]
+    Fault(Fault),
+    #[error("its best-effort guest fell behind, and was evicted at position {}", .0.0)]
+    Evicted(Position),
 }
 
 /// See [`retune_graph::Guest`].
@@ -55,25 +69,32 @@ impl Amendments {
         })
     }
 
-    /// The fault that ended an output, if one did.
-    pub fn fault_of(&self, output: usize) -> Option<&Fault> {
+    /// Why an output has ended. `None` if it goes on, or if the operator removed it.
+    pub fn end_of(&self, output: usize) -> Option<GuestEnd> {
         let removals = self.log.iter().filter_map(|entry| match &entry.amendment {
-            Amendment::Remove { outputs, at, fault } if outputs.contains(&output) => Some((at, fault)),
+            Amendment::Remove { outputs, at, fault } if outputs.contains(&output) => {
+                Some((at, fault.clone().map(GuestEnd::Fault)))
+            }
+            Amendment::Evict { outputs, at } if outputs.contains(&output) => {
+                Some((at, Some(GuestEnd::Evicted(*at))))
+            }
             _ => None,
         });
         // Of two faults at one position, the second was met although the first had been cured. So it comes sooner.
         let first = removals.reduce(|old, new| {
-            let are_faults = old.1.is_some() && new.1.is_some();
+            let are_faults = matches!((&old.1, &new.1), (Some(GuestEnd::Fault(_)), Some(GuestEnd::Fault(_))));
             if new.0 < old.0 || (new.0 == old.0 && are_faults) { new } else { old }
         });
-        first?.1.as_ref()
+        first?.1
     }
 
     /// The first revision whose carry at `position` is as it is now. It is part of the name of a snapshot's blocks,
     /// so that those which were stored before an amendment are never mixed with those that are stored after.
     pub fn revision_at(&self, position: Position) -> usize {
         let changes_carry = |entry: &AmendmentEntry| match &entry.amendment {
-            Amendment::Add(GuestEntry { from: at, .. }) | Amendment::Remove { at, .. } => *at < position,
+            Amendment::Add(GuestEntry { from: at, .. })
+            | Amendment::Remove { at, .. }
+            | Amendment::Evict { at, .. } => *at < position,
             Amendment::Retire { .. } => false,
         };
         self.log.iter().rposition(changes_carry).map_or(0, |last| last + 1)

@@ -306,6 +306,9 @@ impl Compute {
         self.results.follow(&cx.agent.resolved, are_bounds_new || is_amended);
         self.trailing.follow(&cx.agent.resolved);
         self.recall.follow(&cx.agent.resolved);
+        if is_new_run || is_amended || view.subscriptions.changed != old.subscriptions.changed {
+            self.work.follow_subscriptions(&cx.agent);
+        }
         let mut orphans = if is_amended { self.work.follow_amendment(&mut cx.agent) } else { Vec::new() };
         orphans.extend(self.work.revise(&mut cx.agent, are_bounds_new, &self.tables.index));
         if is_work_void {
@@ -419,6 +422,7 @@ impl Compute {
         report.tables = self.tables.hashes();
         report.tables_prepared = self.kernels.tables();
         report.snapshots = snapshots::whole(agent, storage.blocks());
+        report.awaited_state = self.snapshots.awaited(agent);
         report.state_reached = tally.state_reached;
         report.waiting = self.work.puller.waiting(agent);
         report.longest_task = self.work.longest_task(agent.now);

@@ -2,10 +2,10 @@
 //!
 //! Many nodes may share the carry, so it can be far larger than the memory of one. A saver has only a few chunks on their way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retune_buffer::Buffer;
-use retune_graph::{Name, Part, Position, gather};
+use retune_graph::{Name, Part, Position, Writer, gather};
 
 use super::work::Tag;
 use crate::agent::Agent;
@@ -15,7 +15,8 @@ use crate::model::frames::{SNAPSHOT_CHUNK, snapshot_names};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::route::Origin;
 use crate::node::storage::{BlockIndex, Storage};
-use crate::{Incarnation, Urgency};
+use crate::wire::report::AwaitedState;
+use crate::{Incarnation, Time, Urgency};
 
 /// The chunks that are being pulled or written may fill one of so many parts of the memory, or else two of the largest.
 const MEMORY_PARTS: usize = 16;
@@ -30,6 +31,8 @@ pub(super) struct Snapshots {
     pulling: BTreeMap<Key, (Name, Vec<Part>)>,
     /// The first chunk of the snapshot whose makers have been prompted.
     prompted: Option<Key>,
+    /// When a chunk was last asked for, or a part of one came.
+    progressed: Time,
 }
 
 impl Snapshots {
@@ -75,7 +78,21 @@ impl Snapshots {
             bytes += graph.bytes(&name);
             puller.request(agent, Tag::Snapshot(key), origin, &name);
             self.pulling.insert(key, (name, Vec::new()));
+            self.progressed = agent.now;
         }
+    }
+
+    /// `None` unless chunks are being pulled.
+    pub fn awaited(&self, agent: &Agent) -> Option<AwaitedState> {
+        let (graph, &(position, _)) =
+            (&agent.resolved.run.as_ref()?.graph, agent.view().marks.saving.as_ref()?);
+        let stages = self.pulling.values().filter_map(|(name, _)| match graph[name.stream].writer {
+            Writer::Stage(stage) | Writer::State(stage) => Some(stage),
+            Writer::Input(_) => None,
+        });
+        let stages = Vec::from_iter(BTreeSet::from_iter(stages).into_iter().take(AwaitedState::MAX_STAGES));
+        let waited = agent.now.saturating_sub(self.progressed);
+        (!stages.is_empty()).then_some(AwaitedState { position, stages, waited })
     }
 
     pub fn arrived(
@@ -88,6 +105,7 @@ impl Snapshots {
     ) {
         let (Some((_, parts)), Some(run)) = (self.pulling.get_mut(&key), &agent.resolved.run) else { return };
         parts.push(part);
+        self.progressed = agent.now;
         if let Some((name, parts)) =
             (!puller.is_waiting(Tag::Snapshot(key))).then(|| self.pulling.remove(&key)).flatten()
         {

@@ -53,7 +53,11 @@ impl Work {
 
     /// The live tasks that are ready, and to which a guest's task must give way.
     pub(super) fn held_up_by_guests(&self, now: Time) -> impl Iterator<Item = &(Priority, Job)> {
-        let running = self.running.values().map(|started| &started.precedence);
+        let running = self
+            .running
+            .values()
+            .filter(|it| it.priority.class != Class::BestEffort)
+            .map(|it| &it.precedence);
         let guests = running.filter(|it| it.joining_order > 0 && it.must_give_way(now));
         let latest = guests.max_by_key(|it| it.joining_order).filter(|_| self.running.len() >= self.cores);
         latest.into_iter().flat_map(|guest| {

@@ -4,6 +4,7 @@
 //! *ready*, and *running*. It may be sent back at any point, which loses nothing but time.
 
 mod admission;
+mod best_effort;
 mod gather_budget;
 mod guests;
 mod priority;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use retune_compiler::{Bounds, Compiled, Piece, Task, TaskId};
 use retune_graph::{Name, Position, Slice};
 
+use self::best_effort::BestEffortStages;
 use self::gather_budget::GatherBudget;
 pub use self::priority::Priority;
 use self::priority::{Class, Deficit};
@@ -217,6 +219,7 @@ pub(super) struct Work {
     deficit: Deficit,
     watching: Watching,
     shadows: Shadows,
+    best_effort: BestEffortStages,
     /// The carry that tasks have been given before they were admitted. A chain that starts again finds some in the cache.
     early_carry_bytes: usize,
 }
@@ -243,6 +246,7 @@ impl Work {
             deficit: Deficit::default(),
             watching: Watching::default(),
             shadows: Shadows::default(),
+            best_effort: BestEffortStages::default(),
             early_carry_bytes: 0,
         }
     }
@@ -289,15 +293,6 @@ impl Work {
                 self.chains.note_carry(job, entry.task.carry_in.is_empty());
             }
         }
-    }
-
-    /// How many tasks have their input, and wait for memory or a core.
-    pub fn queue(&self) -> u64 {
-        let entries = self.speculative.iter().map(|(_, job)| &self.entries[job]);
-        let is_runnable = |entry: &&Entry| entry.speculation.as_ref().is_some_and(Speculation::is_runnable);
-        let ready = self.ready.iter().take_while(|(priority, _)| !priority.class.yields());
-        (ready.count() + entries.filter(|entry| entry.phase == Phase::Waiting).filter(is_runnable).count())
-            as u64
     }
 
     /// Where the oldest wanted task starts.
@@ -401,15 +396,17 @@ impl Work {
             plan,
         };
         self.by_start.insert((entry.task.positions.start, job));
-        let (priority, frame) =
-            (entry.priority, entry.speculation.as_ref().map(|speculation| speculation.frame));
+        let (priority, frame) = (
+            self.best_effort.for_a_core(job, &entry),
+            entry.speculation.as_ref().map(|speculation| speculation.frame),
+        );
         self.watching.add(agent.now, &entry);
         self.entries.insert(job, entry);
         self.join_chain(agent, results, job);
         match frame {
             Some(frame) => {
                 self.by_frame.insert((frame, job));
-                self.speculative.extend((!priority.class.yields()).then_some((priority, job)));
+                self.speculative.extend((!self.entries[&job].yields()).then_some((priority, job)));
             }
             None => self.enter(agent, job, Phase::Waiting),
         }
@@ -437,7 +434,7 @@ impl Work {
         self.by_start.remove(&(entry.task.positions.start, job));
         if let Some(speculation) = &entry.speculation {
             self.by_frame.remove(&(speculation.frame, job));
-            self.speculative.remove(&(entry.priority, job));
+            self.speculative.remove(&(self.best_effort.for_a_core(job, &entry), job));
             self.finished.push(speculation.frame);
         }
         entry
@@ -458,7 +455,7 @@ impl Work {
         entry.since = agent.now;
         match old {
             Phase::Waiting => drop(lane.waiting.remove(&job.task)),
-            Phase::Ready => drop(self.ready.remove(&(priority, job))),
+            Phase::Ready => drop(self.ready.remove(&(self.best_effort.for_a_core(job, entry), job))),
             Phase::Running { ticket } if self.running.contains_key(&ticket) => {
                 self.out.push_back(Effect::Abandon { ticket })
             }
@@ -466,7 +463,7 @@ impl Work {
         }
         match phase {
             Phase::Waiting => drop(lane.waiting.insert(job.task)),
-            Phase::Ready => drop(self.ready.insert((priority, job))),
+            Phase::Ready => drop(self.ready.insert((self.best_effort.for_a_core(job, entry), job))),
             _ => {}
         }
         if is_admitted(old) && !is_admitted(phase) {

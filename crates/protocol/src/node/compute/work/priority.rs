@@ -4,7 +4,7 @@
 //! a minute of work ahead of the punctual ones. Its tasks are *replay*, and take what live tasks leave.
 //! Nor must a reader that is ahead stand still while another catches up. So a part of each core goes, out of turn, to
 //! whichever lane has been passed over for longest. What only a snapshot needs comes after replay, and has such turns too.
-//! Shadows, and then tasks that only watchers want, come after all of these.
+//! Shadows, best-effort guests, and then tasks that only watchers want, come after all of these.
 //! For a guest's tasks, see [`super::guests`].
 
 use std::ops::Range;
@@ -54,6 +54,8 @@ pub(super) enum Class {
     Snapshot,
     /// See [`super::shadow`].
     Shadow,
+    /// See [`super::best_effort`]. Only the queue for the cores and the workers go by this class.
+    BestEffort,
     /// See [`super::watching`].
     Watch,
 }
@@ -63,13 +65,13 @@ impl Class {
     pub fn urgency(self) -> Urgency {
         match self {
             Class::Overdue | Class::Live | Class::Guest(_) => Urgency::Live,
-            Class::Replay | Class::Snapshot => Urgency::Replay,
+            Class::Replay | Class::Snapshot | Class::BestEffort => Urgency::Replay,
             Class::Shadow => Urgency::Shadow,
             Class::Watch => Urgency::Watch,
         }
     }
 
-    /// Whether no subscriber waits for such a task, so that it gives its core to any that one does wait for.
+    /// Whether no subscriber that holds input waits for such a task, so that it gives its core to any that one does wait for.
     pub fn yields(self) -> bool {
         self >= Class::Shadow
     }

@@ -9,6 +9,7 @@ use retune_graph::{Fault, Part, Position};
 
 use super::guests::Precedence;
 use super::priority::{BRIEF_RATIO, MAX_BRIDGING_TASK, MAX_INTERRUPTIONS, MAX_SHORT_TASK, max_wait};
+use super::takeover::Speculation;
 use super::{Class, Entry, Phase, Priority, Work};
 use crate::agent::Agent;
 use crate::node::compute::serve::Asker;
@@ -84,11 +85,11 @@ impl Work {
     /// Otherwise guests are in its way, and one of their tasks may have to begin again.
     fn free_a_place(&mut self, agent: &mut Agent, job: Job) {
         let wanted = || self.wanted_and_running();
-        let watched = wanted().find(|(_, entry)| entry.is_watched()).map(|(job, _)| job);
+        let classes = wanted().map(|(job, entry)| (self.best_effort.for_a_core(job, entry).class, job));
+        let yielding = classes.filter(|(class, _)| class.yields()).max_by_key(|it| it.0).map(|(_, job)| job);
         let is_one_leaving = wanted().count() < self.running.len();
-        let shadow = wanted().filter(|(_, entry)| entry.is_shadow()).last().map(|(job, _)| job);
-        let other = shadow.or(self.guest_to_abandon(agent.now, job));
-        if let Some(job) = watched.or(other.filter(|_| !is_one_leaving)) {
+        let victim = yielding.or(self.guest_to_abandon(agent.now, job));
+        if let Some(job) = victim.filter(|job| !is_one_leaving || self.entries[job].is_watched()) {
             self.enter(agent, job, Phase::Ready);
         }
     }
@@ -137,6 +138,12 @@ impl Work {
         let overdue = overdue.or_else(|| self.passed_over(agent).filter(may_go).filter(has_earned));
         let overdue = overdue.map(|(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
         let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
+        if priority.class == Class::BestEffort {
+            // Shortest job first, so that a guest that is too slow does not starve one that could keep up.
+            let peers = self.ready.iter().filter(|it| it.0.class == Class::BestEffort).filter(can_run);
+            let shortest = || peers.min_by(|a, b| self.cost(a.1).total_cmp(&self.cost(b.1))).copied();
+            return (self.running.len() < self.cores).then(shortest).flatten();
+        }
         let count = running().count();
         let is_passed = |other: &Started| {
             !other.priority.class.yields()
@@ -145,7 +152,10 @@ impl Work {
         };
         let overtakes = count == self.cores && self.running.values().any(is_passed);
         let is_barred = match priority.class {
-            Class::Shadow => all_running().filter(|other| other.class != Class::Watch).count() >= self.cores,
+            Class::Shadow => {
+                self.running.values().filter(|it| it.precedence.rank.class <= Class::Shadow).count()
+                    >= self.cores
+            }
             class => class == Class::Watch && all_running().count() > count,
         };
         ((count < self.cores || overtakes) && !is_barred).then_some((priority, job))
@@ -186,7 +196,11 @@ impl Work {
             let entry = &self.entries[&job];
             let since = lane.served.max(entry.since);
             let is_due = entry.priority.class > Class::Live || (is_catching_up && self.is_short(job));
-            (is_due && !entry.yields()).then_some((since, entry.priority, job))
+            (is_due && !self.best_effort.for_a_core(job, entry).class.yields()).then_some((
+                since,
+                entry.priority,
+                job,
+            ))
         });
         heads.min().map(|(_, priority, job)| (priority, job))
     }
@@ -251,7 +265,11 @@ impl Work {
     /// always count, or a holder would expect to be quick, take a task over, bid slow, and lose it again.
     fn cost_in_hand(&self, priority: Option<Priority>) -> f64 {
         let is_ahead = |other: Priority| priority.map_or(!other.class.yields(), |priority| other <= priority);
-        let running = self.running.values().filter(|started| started.priority.class != Class::Shadow);
+        let running = self.running.values().filter(|started| match started.priority.class {
+            Class::Shadow => false,
+            Class::BestEffort => priority.is_some_and(|it| it.class.yields()),
+            _ => true,
+        });
         let running = running.map(|started| self.cost(started.job)).reduce(|a, b| a + b);
         let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
         let ready = ready.filter(|(_, job)| self.entries[job].speculation.is_none());
@@ -267,7 +285,7 @@ impl Work {
             if entry.is_queued() {
                 *queued += self.cost(job);
             }
-            Some(*queued + self.cost_in_hand(Some(entry.priority)))
+            Some(*queued + self.cost_in_hand(Some(self.best_effort.for_a_core(job, entry))))
         });
         costs.map(|cost| self.processor.time_for(cost)).collect()
     }
@@ -295,9 +313,20 @@ impl Work {
         Station { queued, per_frame }
     }
 
+    /// How many tasks have their input, and wait for memory or a core.
+    pub fn queue(&self) -> u64 {
+        let entries = self.speculative.iter().map(|(_, job)| &self.entries[job]);
+        let is_runnable = |entry: &&Entry| entry.speculation.as_ref().is_some_and(Speculation::is_runnable);
+        let ready = self.ready.iter().take_while(|(priority, _)| !priority.class.yields());
+        (ready.count() + entries.filter(|entry| entry.phase == Phase::Waiting).filter(is_runnable).count())
+            as u64
+    }
+
     /// The wanted task that has been running for longest.
     pub fn longest_task(&self, now: Time) -> Option<RunningTask> {
-        let (job, entry) = self.wanted_and_running().find(|(_, entry)| !entry.yields())?;
+        let (job, entry) = self
+            .wanted_and_running()
+            .find(|&(job, entry)| !self.best_effort.for_a_core(job, entry).class.yields())?;
         let (position, elapsed) = (entry.task.positions.start, now.saturating_sub(entry.since));
         Some(RunningTask { epoch: job.epoch, piece: job.task.piece, position, elapsed })
     }

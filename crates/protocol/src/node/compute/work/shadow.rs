@@ -77,12 +77,12 @@ impl Work {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist are promoted");
         let (old, lane) = (entry.priority, entry.lane(job));
         entry.priority = Priority::new(agent.view(), job.epoch, &entry.task.positions, time, urgency);
-        let (priority, phase) = (entry.priority, entry.phase);
+        let (priority, phase) = (self.best_effort.for_a_core(job, entry), entry.phase);
         if self.ready.remove(&(old, job)) {
             self.ready.insert((priority, job));
         }
         self.speculative.extend(entry.speculation.as_ref().map(|_| (priority, job)));
-        let needs = Origin::Need { epoch: job.epoch, urgency: priority.class.urgency() };
+        let needs = Origin::Need { epoch: job.epoch, urgency: entry.priority.class.urgency() };
         self.puller.promote(Tag::Needs(job), Tag::Needs(job), needs);
         self.puller.promote(Tag::Carry(job), Tag::Carry(job), entry.carry_origin(job));
         self.change_lane(job, lane, agent.view().marks.delivered);
@@ -142,7 +142,10 @@ impl Work {
         let plans = &agent.view().plans;
         let (epoch, present) = (plans.proposed.as_ref()?.epoch, plans.log.last()?.epoch);
         let lag = |class: Class| {
-            let entries = self.entries.values().filter(|it| it.priority.class == class);
+            let entries = self
+                .entries
+                .iter()
+                .filter_map(|(&job, it)| (self.best_effort.for_a_core(job, it).class == class).then_some(it));
             let passed = entries.filter(|it| it.phase != Phase::StandingBy).filter_map(|it| it.passed).min();
             passed.map_or(Duration::ZERO, |passed| agent.now - passed)
         };
