@@ -113,7 +113,7 @@ impl Membership {
     /// has just been held up, which is no node's fault.
     pub fn detect_failures(&mut self, now: Time, lull: Duration, roster: &Roster) -> Vec<NodeId> {
         self.detector.excuse(lull);
-        self.detector.check(now, &Vec::from_iter(roster.alive()))
+        self.detector.check(now, &Vec::from_iter(roster.alive()), |node| &roster[node].profile.host)
     }
 }
 

@@ -7,6 +7,7 @@
 //! When many nodes go quiet at once, the likeliest cause is the controller itself, or an overload that marking
 //! nodes down would make worse. The detector then doubts itself, and waits longer. How much longer it learns from the
 //! nodes that turn out to be alive: a dead node never speaks again, but overloaded ones keep arriving late.
+//! But the nodes of one host do fail together. If all of them go quiet while the others are punctual, they get no more time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -49,6 +50,10 @@ pub(in crate::controller) struct FailureDetector {
     self_doubt_until: Time,
     /// What is added to every deadline until then.
     grace: Duration,
+    /// Until when it would doubt itself even if the host with the most suspects counted as one node.
+    wider_doubt_until: Time,
+    /// The nodes of a host that alone accounts for the doubt, and has gone quiet as a whole. They get no grace.
+    lost_host: BTreeSet<NodeId>,
     /// After a node has gone down, the others need time to take back what they said because of it.
     next_ban: Time,
     /// Since when some node has had enough broken links to be banned.
@@ -99,6 +104,8 @@ impl FailureDetector {
             nodes,
             self_doubt_until: now,
             grace: Duration::ZERO,
+            wider_doubt_until: now,
+            lost_host: BTreeSet::new(),
             next_ban: now,
             broken_since: None,
         }
@@ -156,8 +163,8 @@ impl FailureDetector {
     }
 
     /// Returns those of `alive` that are to be marked down now. It always leaves two, since input needs two.
-    pub fn check(&mut self, now: Time, alive: &[NodeId]) -> Vec<NodeId> {
-        self.examine_self(now, alive);
+    pub fn check<H: Ord>(&mut self, now: Time, alive: &[NodeId], host_of: impl Fn(NodeId) -> H) -> Vec<NodeId> {
+        self.examine_self(now, alive, host_of);
         // If all look dead, it is more likely that we are cut off, and then our opinion must not stop them.
         let most = if self.hears_a_node(now) { alive.len().saturating_sub(2) } else { 0 };
         let mut failed: Vec<NodeId> =
@@ -172,15 +179,32 @@ impl FailureDetector {
     }
 
     /// Decides whether to doubt itself, and how much longer to wait if so.
-    fn examine_self(&mut self, now: Time, alive: &[NodeId]) {
+    fn examine_self<H: Ord>(&mut self, now: Time, alive: &[NodeId], host_of: impl Fn(NodeId) -> H) {
         let (timeout, quiet_after) = (self.silence_timeout(), self.quiet_timeout());
         let is_late = |it: &Presence| {
             it.reported.is_some_and(|reported| now > reported + quiet_after)
                 || it.gap.is_some_and(|(ended, _)| now < ended + timeout)
         };
         let suspects = alive.iter().filter(|&&node| self.is_quiet(now, node) || is_late(&self.nodes[&node]));
-        if suspects.count() < MIN_QUIET_FOR_SELF_DOUBT.max(alive.len() / 10) {
+        let (suspects, many) = (Vec::from_iter(suspects), MIN_QUIET_FOR_SELF_DOUBT.max(alive.len() / 10));
+        // It stays lost while its nodes are marked down one by one, although the last are too few to raise a doubt.
+        if now < self.wider_doubt_until || !self.lost_host.iter().all(|&node| self.is_quiet(now, node)) {
+            self.lost_host.clear();
+        }
+        if suspects.len() < many {
             return;
+        }
+        let mut by_host = BTreeMap::new();
+        suspects.iter().for_each(|&&node| *by_host.entry(host_of(node)).or_insert(0) += 1);
+        let (worst_host, count) = by_host.into_iter().max_by_key(|it| it.1).expect("there are suspects");
+        if suspects.len() - count + 1 >= many {
+            self.wider_doubt_until = now + timeout;
+        }
+        let members = BTreeSet::from_iter(alive.iter().copied().filter(|&node| host_of(node) == worst_host));
+        // If it has most of the nodes, then it is more likely we who are cut off.
+        let is_lost = 2 * members.len() <= alive.len() && members.iter().all(|&node| self.is_quiet(now, node));
+        if is_lost && now >= self.wider_doubt_until {
+            self.lost_host = members;
         }
         // The doubt outlasts its cause, so that the last nodes to recover get a whole timeout.
         self.self_doubt_until = now + timeout;
@@ -263,7 +287,8 @@ impl FailureDetector {
 
     /// Self-doubt also covers closed links, because nodes hang up on a controller that is slow to answer.
     pub fn is_overdue(&self, now: Time, node: NodeId) -> bool {
-        now > self.nodes[&node].deadline + if self.doubts_itself(now) { self.grace } else { Duration::ZERO }
+        let has_grace = self.doubts_itself(now) && !self.lost_host.contains(&node);
+        now > self.nodes[&node].deadline + if has_grace { self.grace } else { Duration::ZERO }
     }
 
     /// Bans one node at a time, and never more than half of them, since the rest would be no better off.
@@ -308,225 +333,4 @@ impl FailureDetector {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const STEP: Duration = ms(100);
-    const NONE: [u32; 0] = [];
-
-    /// A detector with a roster that follows its verdicts.
-    struct Cluster {
-        detector: FailureDetector,
-        now: Time,
-        size: u32,
-        alive: Vec<NodeId>,
-        /// Every verdict so far.
-        failed: Vec<u32>,
-    }
-
-    fn link(node: u32) -> Link {
-        Link::Caller(node.into())
-    }
-
-    impl Cluster {
-        fn with_new_leader(size: u32) -> Cluster {
-            let alive: Vec<NodeId> = (0..size).map(NodeId).collect();
-            let detector = FailureDetector::new(Time::ZERO, alive.clone());
-            Cluster { detector, now: Time::ZERO, size, alive, failed: Vec::new() }
-        }
-
-        fn is_cut_off(&self) -> bool {
-            self.detector.is_cut_off(self.now, self.alive.iter().copied())
-        }
-
-        fn healthy(size: u32) -> Cluster {
-            let mut cluster = Cluster::with_new_leader(size);
-            cluster.silence(ms(10_000), |_| false);
-            cluster
-        }
-
-        /// `heartbeat` gives the peers that a node complains of, or `None` if the node is silent.
-        fn run(&mut self, duration: Duration, heartbeat: impl Fn(u32) -> Option<Vec<u32>>) {
-            let end = self.now + duration;
-            while self.now < end {
-                self.now += STEP;
-                for (index, peers) in (0..self.size).filter_map(|index| Some((index, heartbeat(index)?))) {
-                    let node = NodeId(index);
-                    self.detector.connected(self.now, node, link(index));
-                    self.detector.date_report(self.now, node, Some(self.now));
-                    self.detector.heartbeat(self.now, node, peers.into_iter().map(NodeId).collect());
-                    if !self.alive.contains(&node) && self.detector.readmit(self.now, node) {
-                        self.alive.push(node);
-                    }
-                }
-                let failed = self.detector.check(self.now, &self.alive);
-                self.alive.retain(|node| !failed.contains(node));
-                self.failed.extend(failed.iter().map(|node| node.0));
-            }
-        }
-
-        fn silence(&mut self, duration: Duration, is_silent: impl Fn(u32) -> bool) {
-            self.run(duration, |node| (!is_silent(node)).then(Vec::new));
-        }
-
-        fn cut_links(&mut self, duration: Duration, is_cut: impl Fn(u32, u32) -> bool) {
-            let size = self.size;
-            self.run(duration, |from| Some((0..size).filter(|&to| to != from && is_cut(from, to)).collect()));
-        }
-
-        fn ever_failed(&self) -> Vec<u32> {
-            BTreeSet::from_iter(self.failed.iter().copied()).into_iter().collect()
-        }
-    }
-
-    #[test]
-    fn a_silent_node_fails_after_the_timeout_and_returns_with_its_next_heartbeat() {
-        let mut cluster = Cluster::healthy(6);
-        cluster.silence(MIN_SILENCE_TIMEOUT, |node| node == 4);
-        assert_eq!(cluster.failed, NONE);
-        cluster.silence(STEP, |node| node == 4);
-        assert_eq!(cluster.failed, [4]);
-        cluster.silence(STEP, |_| false);
-        assert_eq!(cluster.alive.len(), 6);
-    }
-
-    #[test]
-    fn a_node_that_hangs_up_fails_sooner() {
-        let mut cluster = Cluster::healthy(6);
-        cluster.detector.disconnected(cluster.now, NodeId(1), link(1));
-        cluster.silence(RECONNECT_TIMEOUT + STEP, |node| node == 1);
-        assert_eq!(cluster.failed, [1]);
-    }
-
-    #[test]
-    fn a_pause_of_the_controller_is_held_against_nobody() {
-        let mut cluster = Cluster::healthy(3);
-        cluster.now += ms(60_000);
-        cluster.detector.excuse(ms(60_000));
-        cluster.silence(ms(2000), |node| node > 0);
-        assert_eq!(cluster.failed, NONE);
-    }
-
-    #[test]
-    fn hundreds_of_late_nodes_that_hang_up_are_not_marked_down() {
-        let mut cluster = Cluster::healthy(1000);
-        for _ in 0..3 {
-            (0..400).for_each(|node| cluster.detector.disconnected(cluster.now, NodeId(node), link(node)));
-            cluster.silence(ms(8000), |node| node < 400);
-            assert!(cluster.detector.is_undecided(cluster.now, NodeId(0)));
-            // The last few to recover would be too few to raise a doubt of their own.
-            cluster.silence(ms(2000), |node| node < 10);
-            cluster.silence(STEP, |_| false);
-        }
-        assert_eq!(cluster.failed, NONE);
-    }
-
-    #[test]
-    fn self_doubt_only_delays_the_verdict_on_nodes_that_are_gone() {
-        let mut cluster = Cluster::healthy(12);
-        cluster.silence(MIN_SILENCE_TIMEOUT * TIMEOUTS_IN_SELF_DOUBT, |node| node < 6);
-        assert_eq!(cluster.failed, NONE);
-        cluster.silence(STEP, |node| node < 6);
-        assert_eq!(cluster.failed, [0, 1, 2, 3, 4, 5]);
-    }
-
-    #[test]
-    fn nodes_that_speak_only_every_twelve_seconds_are_marked_down_once_at_most() {
-        let mut cluster = Cluster::healthy(12);
-        for _ in 0..10 {
-            cluster.silence(ms(12_000), |node| node < 6);
-            cluster.silence(STEP, |_| false);
-        }
-        assert_eq!(cluster.failed, [0, 1, 2, 3, 4, 5]);
-        // The lesson is forgotten once it no longer holds.
-        cluster.silence(MIN_SILENCE_TIMEOUT * (GAP_MEMORY + 1), |_| false);
-        cluster.silence(MIN_SILENCE_TIMEOUT * TIMEOUTS_IN_SELF_DOUBT + STEP, |node| node < 6);
-        assert_eq!(cluster.alive.len(), 6);
-    }
-
-    #[test]
-    fn a_long_partition_does_not_put_off_the_verdict_on_nodes_that_die_after_it() {
-        let mut cluster = Cluster::healthy(12);
-        cluster.silence(ms(600_000), |node| node < 6);
-        cluster.silence(STEP, |_| false);
-        cluster.silence(MIN_SILENCE_TIMEOUT * MAX_TIMEOUTS_IN_SELF_DOUBT + STEP, |node| node >= 9);
-        assert_eq!(cluster.failed[6..], [9, 10, 11]);
-    }
-
-    #[test]
-    fn a_report_that_waited_in_a_queue_is_not_fresh_when_it_arrives() {
-        let Cluster { mut detector, now, .. } = Cluster::healthy(3);
-        assert!(detector.is_report_fresh(now, NodeId(0)));
-        detector.date_report(now, NodeId(0), Some(now - ms(3000)));
-        detector.heartbeat(now, NodeId(0), Vec::new());
-        assert!(!detector.is_quiet(now, NodeId(0)) && !detector.is_report_fresh(now, NodeId(0)));
-    }
-
-    #[test]
-    fn a_controller_that_hears_nobody_blames_nobody() {
-        let mut cluster = Cluster::healthy(6);
-        cluster.silence(ms(60_000), |_| true);
-        assert!(cluster.failed.is_empty() && cluster.is_cut_off());
-    }
-
-    #[test]
-    fn a_controller_that_hears_only_a_few_is_cut_off_before_it_blames_the_rest() {
-        for (size, heard, is_cut_off) in [(6, 1, true), (12, 2, true), (6, 2, false), (3, 2, false)] {
-            let mut cluster = Cluster::healthy(size);
-            cluster.silence(ms(3500), |node| node >= heard);
-            assert_eq!(cluster.is_cut_off(), is_cut_off, "{heard} of {size}");
-            assert!(!is_cut_off || cluster.failed.is_empty());
-        }
-    }
-
-    #[test]
-    fn a_new_leader_is_undecided_about_a_node_only_until_it_is_overdue() {
-        let mut cluster = Cluster::with_new_leader(2);
-        cluster.silence(FIRST_HEARTBEAT_TIMEOUT, |node| node == 1);
-        assert!(cluster.detector.is_undecided(cluster.now, NodeId(1)));
-        cluster.silence(STEP, |node| node == 1);
-        assert!(!cluster.detector.is_undecided(cluster.now, NodeId(1)));
-    }
-
-    #[test]
-    fn a_node_that_nobody_can_reach_is_banned_for_longer_each_time() {
-        let mut cluster = Cluster::healthy(6);
-        cluster.cut_links(MIN_BAN * 3, |_, to| to == 2);
-        assert_eq!(cluster.failed, [2, 2]);
-    }
-
-    #[test]
-    fn nodes_that_can_reach_nobody_are_banned_in_place_of_those_they_blame() {
-        let mut cluster = Cluster::healthy(6);
-        cluster.cut_links(ROUND_EVERY, |from, to| from < 2 && to == 4);
-        cluster.cut_links(ms(300_000), |from, _| from < 2);
-        assert_eq!(cluster.ever_failed(), [0, 1]);
-    }
-
-    #[test]
-    fn one_broken_link_takes_nobody_out_however_often_it_is_named() {
-        let mut cluster = Cluster::healthy(3);
-        let complaints = [vec![0, 1, 1, 1, 77], vec![0], vec![]];
-        cluster.run(ms(30_000), |node| Some(complaints[node as usize].clone()));
-        assert_eq!(cluster.failed, NONE);
-    }
-
-    #[test]
-    fn when_all_complain_of_all_half_stay_up() {
-        let mut cluster = Cluster::healthy(12);
-        let mut fewest = 12;
-        for _ in 0..600 {
-            cluster.cut_links(ms(1000), |_, _| true);
-            fewest = cluster.alive.len().min(fewest);
-        }
-        assert_eq!(fewest, 6);
-    }
-
-    #[test]
-    fn complaints_that_date_from_a_short_absence_are_not_held_against_a_node() {
-        let mut cluster = Cluster::healthy(6);
-        cluster.silence(ms(2900), |node| node == 3);
-        cluster.cut_links(ms(1000), |from, to| from == 3 || to == 3);
-        assert_eq!(cluster.failed, NONE);
-    }
-}
+mod tests;
