@@ -226,6 +226,14 @@ class Cluster:
         """
         return self._client.switch(layout, _listed(without), force)
 
+    def drain(self, nodes: str | Sequence[str] = (), *, hosts: str | Sequence[str] = ()) -> None:
+        """Moves all work and copies off some nodes, or whole hosts. Returns when they can be turned off."""
+        self._client.drain(_listed(nodes), _listed(hosts))
+
+    def undrain(self, nodes: str | Sequence[str] = (), *, hosts: str | Sequence[str] = ()) -> None:
+        """Puts drained nodes back in service."""
+        self._client.undrain(_listed(nodes), _listed(hosts))
+
     def pause_tuner(self) -> None:
         """Keeps the plan as it is until `release_tuner`. Dead nodes are still routed round."""
         self._client.tune(False)

@@ -8,7 +8,9 @@ use std::time::Duration;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use retune_client::view::RunId;
-use retune_client::{AddOptions, Added, ConsumerOptions, SourceOptions, SubmitOptions, Switch, Target};
+use retune_client::{
+    AddOptions, Added, ConsumerOptions, NodeSelection, SourceOptions, SubmitOptions, Switch, Target,
+};
 use retune_graph::{Position, Slice};
 
 use crate::arrays::{Lent, Token};
@@ -145,6 +147,14 @@ impl Client {
                 part_options(range, ranges).rectangle(input, retune_client::find_input(&graph, input)?.1)?;
             self.0.declare_absent(input, Some(part)).await
         })
+    }
+
+    fn drain(&self, py: Python<'_>, nodes: Vec<String>, hosts: Vec<String>) -> PyResult<()> {
+        wait(py, self.0.drain(NodeSelection { nodes, hosts }))
+    }
+
+    fn undrain(&self, py: Python<'_>, nodes: Vec<String>, hosts: Vec<String>) -> PyResult<()> {
+        wait(py, self.0.undrain(NodeSelection { nodes, hosts }))
     }
 
     fn tune(&self, py: Python<'_>, on: bool) -> PyResult<()> {

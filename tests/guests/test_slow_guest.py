@@ -4,9 +4,9 @@ import urllib.request
 
 import numpy as np
 import pytest
+from testbed import HANG_SECONDS, Call, Reader, eventually, free_port, noise, require
 
 import retune
-from testbed import HANG_SECONDS, Call, Reader, eventually, free_port, noise, require
 
 FRAME, LANES = 4096, 16
 SLOW = """from retune.language import *

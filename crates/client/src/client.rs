@@ -8,7 +8,7 @@ use retune_compiler::Compiled;
 use retune_formats::Stated;
 use retune_graph::{Graph, Position};
 use retune_net::{ClusterFile, Security};
-use retune_protocol::request::{Reply, Request, Switch};
+use retune_protocol::request::{NodeSelection, Reply, Request, Switch};
 use retune_protocol::status::{Decision, Status};
 use retune_protocol::view::{RunId, View};
 use retune_protocol::{Epoch, Failure, Operator, REQUEST_LEASE};
@@ -175,14 +175,14 @@ impl Client {
         self.order(Request::Tune { on }).await
     }
 
-    /// Returns once the node can be turned off without loss or delay.
-    pub async fn drain(&self, node: &str) -> Result<()> {
-        self.order(Request::Drain { node: node.into(), undo: false }).await
+    /// Returns once the nodes can be turned off without loss or delay.
+    pub async fn drain(&self, selection: NodeSelection) -> Result<()> {
+        self.order(Request::Drain { selection, undo: false }).await
     }
 
-    /// Puts a drained node back in service.
-    pub async fn undrain(&self, node: &str) -> Result<()> {
-        self.order(Request::Drain { node: node.into(), undo: true }).await
+    /// Puts drained nodes back in service.
+    pub async fn undrain(&self, selection: NodeSelection) -> Result<()> {
+        self.order(Request::Drain { selection, undo: true }).await
     }
 
     /// Drops a node that is down from the status. This is refused if the node may have the last copy of

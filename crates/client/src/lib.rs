@@ -51,7 +51,7 @@ pub use history::SavedHistory;
 pub use recording::{Format, Recording, RecordingEvent, SpeadOptions, Transport};
 pub use retriever::{Retrieval, Retriever};
 pub use retune_net::ClusterFile;
-pub use retune_protocol::request::{Switch, Target};
+pub use retune_protocol::request::{NodeSelection, Switch, Target};
 pub use retune_protocol::{Delivery, Failure, Packing, status, view};
 pub use samples::Samples;
 pub use source::{Receipts, Source, SourceOptions};

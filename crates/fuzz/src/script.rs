@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::mem::discriminant;
 use std::time::Duration;
 
-use retune_protocol::request::{Origin, Request};
+use retune_protocol::request::{NodeSelection, Origin, Request};
 use retune_protocol::view::RunId;
 use retune_protocol::{Message, Right};
 use retune_sim::Scenario;
@@ -83,7 +83,7 @@ fn rare_requests(samples: &[ScriptStep]) -> Vec<ScriptStep> {
     let requests = [
         (running, Request::Why),
         (running, Request::Tune { on: true }),
-        (running, Request::Drain { node: node(), undo: false }),
+        (running, Request::Drain { selection: NodeSelection::node(node()), undo: false }),
         (running, Request::Forget { node: node(), accept_loss: true }),
         (running, Request::Unsubscribe { name: "reader0".into() }),
         (running, Request::Stop { discard_unread: true }),

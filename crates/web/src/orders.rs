@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use base64::prelude::*;
 use bytes::Bytes;
 use retune_client::view::{Dealing, RunId};
-use retune_client::{AddOptions, Client, SubmitOptions, Switch, Target};
+use retune_client::{AddOptions, Client, NodeSelection, SubmitOptions, Switch, Target};
 use retune_compiler::{Layout, Plan};
 use retune_formats::npy;
 use retune_graph::{Graph, Position, Program, TableId, suggest};
@@ -213,11 +213,19 @@ pub async fn set(
 }
 
 pub async fn drain(Order(client): Order, Path(node): Path<String>, _: NoArguments) -> Answer {
-    done(client.drain(&node).await)
+    done(client.drain(NodeSelection::node(node)).await)
 }
 
 pub async fn undrain(Order(client): Order, Path(node): Path<String>, _: NoArguments) -> Answer {
-    done(client.undrain(&node).await)
+    done(client.undrain(NodeSelection::node(node)).await)
+}
+
+pub async fn drain_host(Order(client): Order, Path(host): Path<String>, _: NoArguments) -> Answer {
+    done(client.drain(NodeSelection::host(host)).await)
+}
+
+pub async fn undrain_host(Order(client): Order, Path(host): Path<String>, _: NoArguments) -> Answer {
+    done(client.undrain(NodeSelection::host(host)).await)
 }
 
 #[derive(Default, Deserialize)]

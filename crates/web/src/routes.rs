@@ -87,6 +87,8 @@ pub fn all(cluster: ClusterFile, watchers: Handle) -> Router {
         .route("/api/tables/{name}", put(orders::set))
         .route("/api/nodes/{name}/drain", post(orders::drain))
         .route("/api/nodes/{name}/undrain", post(orders::undrain))
+        .route("/api/hosts/{name}/drain", post(orders::drain_host))
+        .route("/api/hosts/{name}/undrain", post(orders::undrain_host))
         .route("/api/nodes/{name}/forget", post(orders::forget))
         .route("/api/subscriptions/{name}", delete(orders::unsubscribe))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path"))

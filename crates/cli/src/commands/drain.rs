@@ -1,6 +1,7 @@
 //! `retune drain`
 
 use miette::{IntoDiagnostic, Result};
+use retune_client::NodeSelection;
 
 use crate::cluster::ClusterArgs;
 use crate::log::say;
@@ -8,20 +9,26 @@ use crate::progress::waiting;
 
 #[derive(clap::Args)]
 pub struct Drain {
-    node: String,
-    /// Put the node back in service
+    #[arg(value_name = "NODE", required_unless_present = "hosts")]
+    nodes: Vec<String>,
+    /// All the nodes that have this host; may be repeated
+    #[arg(long = "host", value_name = "HOST")]
+    hosts: Vec<String>,
+    /// Put the nodes back in service
     #[arg(long)]
     undo: bool,
 }
 
 impl Drain {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        let names = [&self.nodes[..], &self.hosts].concat().join(", ");
+        let selection = NodeSelection { nodes: self.nodes, hosts: self.hosts };
         cluster.with_client(async |client| {
             if self.undo {
-                return client.undrain(&self.node).await.into_diagnostic();
+                return client.undrain(selection).await.into_diagnostic();
             }
-            waiting(&client, client.drain(&self.node)).await.into_diagnostic()?;
-            say!("{} can now be turned off", self.node);
+            waiting(&client, client.drain(selection)).await.into_diagnostic()?;
+            say!("{names} can now be turned off");
             Ok(())
         })
     }

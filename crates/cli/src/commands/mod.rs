@@ -102,7 +102,7 @@ enum Command {
     Set(set::Set),
     /// List every version of every table, or save them for a replay
     Tables(tables::Tables),
-    /// Move a node's work and copies away, for maintenance
+    /// Move the work and copies of nodes or of a host away, for maintenance
     Drain(drain::Drain),
     /// Drop a node that is gone for good from the status
     Forget(forget::Forget),

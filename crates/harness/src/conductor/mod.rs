@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use retune_client::status::Status;
-use retune_client::{Client, DEFAULT_SUBSCRIPTION, SubmitOptions, Switch, Target};
+use retune_client::{Client, DEFAULT_SUBSCRIPTION, NodeSelection, SubmitOptions, Switch, Target};
 use retune_compiler::Epoch;
 use retune_compiler::{Crew, Plan};
 use retune_graph::Position;
@@ -217,7 +217,9 @@ impl<'a> Conductor<'a> {
     /// Takes a node out of service, or puts it back.
     pub async fn drain(&self, node: Who, out: bool) {
         let name = node.to_string();
-        let outcome = if out { self.client.drain(&name).await } else { self.client.undrain(&name).await };
+        let selection = NodeSelection::node(&name);
+        let outcome =
+            if out { self.client.drain(selection).await } else { self.client.undrain(selection).await };
         outcome.unwrap_or_else(|error| self.failed(format!("the drain of {node}"), error));
     }
 

@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::model::block::{Item, Key};
 use crate::model::view::{Adopted, Amendment, Amendments, CANDIDATES, MAX_JURORS, Profile, Run, TableEntry};
 use crate::wire::report::{AwaitedState, ClientReport, ConsumerReport, NodeReport, SourceReport, Waiting};
-use crate::wire::request::{Addition, Request, Submission, Switch, Target};
+use crate::wire::request::{Addition, NodeSelection, Request, Submission, Switch, Target};
 use crate::{Footprint, Message, ValueRequest, Via};
 
 /// Something is larger than its limit.
@@ -133,7 +133,11 @@ impl Request {
             }
             StageTable { entry, .. } => check_table(entry),
             SetTable { at, .. } => check_token(at.map_or(0, |at| at.0)),
-            Drain { node, .. } | Forget { node, .. } => check_node_name(node),
+            Drain { selection: NodeSelection { nodes, hosts }, .. } => {
+                at_most("the number of nodes to drain", nodes.len() + hosts.len(), MAX_NODES)?;
+                nodes.iter().chain(hosts).try_for_each(|name| check_node_name(name))
+            }
+            Forget { node, .. } => check_node_name(node),
             Adopt { adoption, .. } => check_adopted(&adoption.found),
             Mark { acknowledged, note, .. } => {
                 check_token(*acknowledged)?;

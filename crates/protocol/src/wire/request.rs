@@ -28,6 +28,23 @@ pub struct Origin {
     pub run: Option<RunId>,
 }
 
+/// The nodes that have one of these names, or lie on one of these hosts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeSelection {
+    pub nodes: Vec<String>,
+    pub hosts: Vec<String>,
+}
+
+impl NodeSelection {
+    pub fn node(name: impl Into<String>) -> NodeSelection {
+        NodeSelection { nodes: vec![name.into()], hosts: Vec::new() }
+    }
+
+    pub fn host(name: impl Into<String>) -> NodeSelection {
+        NodeSelection { nodes: Vec::new(), hosts: vec![name.into()] }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Submit(Submission),
@@ -52,9 +69,9 @@ pub enum Request {
         update: u64,
         at: Option<Position>,
     },
-    /// Replies once the node has no work and no copy that matters. With `undo`, puts it back in service.
+    /// Replies once the nodes have no work and no copy that matters. With `undo`, puts them back in service.
     Drain {
-        node: String,
+        selection: NodeSelection,
         undo: bool,
     },
     /// Drops a node that is down from the status. With `accept_loss`, restarted sources also stop waiting for it.

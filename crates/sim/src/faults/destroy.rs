@@ -144,6 +144,14 @@ impl World {
         !self.mischief.flipped.iter().filter(is_needed).all(is_somewhere)
     }
 
+    pub(super) fn drain(&mut self, nodes: Vec<usize>, duration: Duration) -> Option<()> {
+        let until = self.lasts(duration);
+        self.has_a_node_to_spare().then_some(())?;
+        self.mischief.draining.extend(nodes.iter().map(|&node| (node, until)));
+        self.send_operator(Duration::ZERO, Errand::Drain { nodes: nodes.clone(), undo: false })?;
+        self.send_operator(duration, Errand::Drain { nodes, undo: true })
+    }
+
     pub fn drained(&mut self, node: usize) {
         let is_only_damage = self.mischief.destroyed.is_empty() && self.mischief.flipped.is_empty();
         if self.mischief.draining.get(&node).is_some_and(|&until| self.now() < until)

@@ -174,6 +174,8 @@ pub enum Fault {
     StopReading(usize, Duration),
     /// Once it is drained its disk is emptied.
     Drain(usize, Duration),
+    /// The same for all the nodes of a machine, in one request.
+    DrainMachine(usize, Duration),
     /// Each node in turn is down for this long.
     RollingRestart(Duration),
     AddNode,
@@ -481,12 +483,10 @@ impl World {
                 self.lasts(duration);
                 self.post(self.find(Target::Consumer(reading))?, Input::StopReading(duration));
             }
-            Fault::Drain(node, duration) => {
-                let (node, until) = (node % self.disks.len(), self.lasts(duration));
-                self.has_a_node_to_spare().then_some(())?;
-                self.mischief.draining.insert(node, until);
-                self.send_operator(Duration::ZERO, Errand::Drain { node, undo: false })?;
-                self.send_operator(duration, Errand::Drain { node, undo: true })?;
+            Fault::Drain(node, duration) => self.drain(vec![node % self.disks.len()], duration)?,
+            Fault::DrainMachine(machine, duration) => {
+                let nodes = (0..self.disks.len()).filter(|&node| machine_of_node(self, node) == machine);
+                self.drain(nodes.collect(), duration)?
             }
             Fault::RollingRestart(duration) => {
                 for node in 0..self.disks.len().min(12) {

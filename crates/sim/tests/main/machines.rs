@@ -175,3 +175,13 @@ fn machines_may_fail_beside_any_other_faults() {
     let tally = holds(0..60, |index| scenarios[index as usize].clone());
     assert!(tally.machines_lost > tally.seeds / 2);
 }
+
+/// The simulator wipes every disk of the machine as soon as the drain returns.
+#[test]
+fn a_whole_machine_is_drained_behind_a_backlog_even_through_a_change_of_leader() {
+    let faults = [(0.5, Fault::StopReading(0, seconds(20.0))), (5.0, Fault::DrainMachine(1, seconds(20.0)))];
+    assert_eq!(run((9, 3), 8, &faults).drains, 24);
+    for deposed_at in [5.05, 5.5] {
+        assert_eq!(run((9, 3), 4, &[&faults[..], &[(deposed_at, Fault::Depose)]].concat()).drains, 12);
+    }
+}

@@ -1,5 +1,6 @@
 //! Decides when a node may leave: a live one by `retune drain`, and a dead one by `retune forget`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
@@ -9,19 +10,19 @@ use super::doubts::{is_all_input_freed, is_repaired};
 use crate::controller::observed::Observed;
 use crate::model::view::{PlanEntry, Standing, State};
 use crate::wire::report::NodeReport;
-use crate::wire::request::RequestError;
+use crate::wire::request::{NodeSelection, RequestError};
 use crate::{Time, ViewVersion};
 
 /// How long `forget` waits for a lost node's blocks to be copied again.
 const FORGET_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// The next step in draining a node.
+/// The next step in draining some nodes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DrainStep {
     Begin,
-    /// The node still has work, or blocks that are not yet safe without it.
+    /// One still has work, or blocks that are not yet safe without it.
     Wait,
-    /// It has handed everything over. A new version of the roster makes every node confirm that.
+    /// They have handed everything over. A new version of the roster makes every node confirm that.
     AskAgain,
     Finish,
     AlreadyDone,
@@ -38,48 +39,91 @@ impl Membership {
     }
 }
 
-/// What the drain of this node is to do now, or why it is refused.
-pub fn next_drain_step(seen: Observed, node: NodeId) -> Result<DrainStep, RequestError> {
+/// The nodes of a selection, or why it is mistaken.
+pub fn selected_nodes(seen: Observed, selection: &NodeSelection) -> Result<BTreeSet<NodeId>, RequestError> {
+    let mut nodes: BTreeSet<_> =
+        selection.nodes.iter().map(|name| seen.node_named(name)).collect::<Result<_, _>>()?;
+    for host in &selection.hosts {
+        let members = seen.view().roster.iter().filter(|(_, it)| it.standing == Standing::Member);
+        let on_it = Vec::from_iter(members.filter(|(_, it)| it.profile.host == *host).map(|(node, _)| node));
+        if on_it.is_empty() {
+            return Err(
+                format!("no node has the host `{host}`; `retune status --json` lists each node's").into()
+            );
+        }
+        nodes.extend(on_it);
+    }
+    if nodes.is_empty() { Err("name a node or a host".into()) } else { Ok(nodes) }
+}
+
+/// The nodes that a drain is to empty. Those of a host that are down need no drain, unless all of them are.
+pub fn nodes_to_drain(seen: Observed, selection: &NodeSelection) -> Result<BTreeSet<NodeId>, RequestError> {
+    let (roster, mut nodes) = (&seen.view().roster, selected_nodes(seen, selection)?);
+    if nodes.iter().any(|&node| roster.is_alive(node)) {
+        nodes.retain(|&node| roster.is_alive(node) || selection.nodes.contains(&roster[node].profile.name));
+    }
+    Ok(nodes)
+}
+
+/// What the drain of these nodes is to do now, or why it is refused. They take each step together, so that it needs
+/// one switch, and no block is copied from one of them to another.
+pub fn next_drain_step(seen: Observed, nodes: &BTreeSet<NodeId>) -> Result<DrainStep, RequestError> {
     let view = seen.view();
-    let (name, state) = (view.roster.name(node), view.roster[node].state);
-    let step = match state {
-        State::Down => return Err(format!("{name} is down; its copies are being restored without it").into()),
-        State::Drained => DrainStep::AlreadyDone,
-        State::Up if view.roster.serving().count() <= 2 => {
+    let those =
+        |state| Vec::from_iter(nodes.iter().copied().filter(|&node| view.roster[node].state == state));
+    let [down, up, draining] = [State::Down, State::Up, State::Draining].map(those);
+    if let Some(&node) = down.first() {
+        return Err(
+            format!("{} is down; its copies are being restored without it", view.roster.name(node)).into()
+        );
+    }
+    match up[..] {
+        [] => {}
+        _ if view.roster.serving().count() >= up.len() + 2 => return Ok(DrainStep::Begin),
+        [node] => {
+            let name = view.roster.name(node);
             return Err(format!(
                 "{name} is one of the last two nodes, and input needs two; add a node first"
             )
             .into());
         }
-        State::Up => DrainStep::Begin,
-        State::Draining => {
-            // An older plan gives it work for as long as some consumer reads from before the cut. Those that were
-            // made without it do not, or switches beside a reader that trails would put the drain off for ever.
-            let counts_on_it = |old: &PlanEntry| {
-                let teams = old.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
-                old.since <= view.roster[node].changed
-                    || teams.flat_map(|team| &team.shards).any(|shard| shard.nodes.contains(&node))
-            };
-            let has_work = view.plans.basis.contains(&node)
-                || (view.plans.log.iter().rev().skip(1).any(counts_on_it) && seen.flow().is_moving())
-                || seen.report(node).is_some_and(|report| report.usage.queue > 0);
-            let is_needed = has_work || scarce(seen, view.roster.serving(), |_, _| true) > 0;
-            if is_needed || !is_repaired(seen, view.roster.changed) {
-                return Ok(DrainStep::Wait);
-            }
-            // Every block is now on a node in service. But one that got it as a copy may have reported before
-            // that, so all are asked once more, under a new roster, whether their blocks are on two such nodes.
-            // That roster must change nothing else, or there are new blocks to hand over under it.
-            let has_news = view.spread.changed == view.roster.changed
-                || view.roster.0.iter().any(|member| member.changed == view.roster.changed);
-            if seen.membership.handed_over != view.roster.changed || has_news {
-                DrainStep::AskAgain
-            } else {
-                DrainStep::Finish
-            }
+        _ => {
+            let names = seen.names(up);
+            return Err(format!(
+                "input needs two nodes, and fewer would be left without {names}; add nodes first"
+            )
+            .into());
         }
+    }
+    if draining.is_empty() {
+        return Ok(DrainStep::AlreadyDone);
+    }
+    let is_needed = draining.iter().any(|&node| has_work(seen, node))
+        || scarce(seen, view.roster.serving(), |_, _| true) > 0;
+    if is_needed || !is_repaired(seen, view.roster.changed) {
+        return Ok(DrainStep::Wait);
+    }
+    // Every block is now on a node in service. But one that got it as a copy may have reported before
+    // that, so all are asked once more, under a new roster, whether their blocks are on two such nodes.
+    // That roster must change nothing else, or there are new blocks to hand over under it.
+    let has_news = view.spread.changed == view.roster.changed
+        || view.roster.0.iter().any(|member| member.changed == view.roster.changed);
+    let is_confirmed = seen.membership.handed_over == view.roster.changed && !has_news;
+    Ok(if is_confirmed { DrainStep::Finish } else { DrainStep::AskAgain })
+}
+
+fn has_work(seen: Observed, node: NodeId) -> bool {
+    let view = seen.view();
+    // An older plan gives it work for as long as some consumer reads from before the cut. Those that were
+    // made without it do not, or switches beside a reader that trails would put the drain off for ever.
+    let counts_on_it = |old: &PlanEntry| {
+        let teams = old.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
+        old.since <= view.roster[node].changed
+            || teams.flat_map(|team| &team.shards).any(|shard| shard.nodes.contains(&node))
     };
-    Ok(step)
+    view.plans.basis.contains(&node)
+        || (view.plans.log.iter().rev().skip(1).any(counts_on_it) && seen.flow().is_moving())
+        || seen.report(node).is_some_and(|report| report.usage.queue > 0)
 }
 
 /// The standing that `forget` gives a node, or why it is refused.

@@ -12,8 +12,11 @@ use crate::controller::membership::doubts::{narrower_doubt_limit, new_doubt, set
 use crate::controller::membership::failed_disks::failed_disks;
 use crate::controller::membership::hosts::separation_changes;
 use crate::controller::membership::joining::{Joining, judge_join};
-use crate::controller::membership::leaving::{DrainStep, next_drain_step, standing_once_forgotten};
+use crate::controller::membership::leaving::{
+    DrainStep, next_drain_step, selected_nodes, standing_once_forgotten,
+};
 use crate::controller::observed::observed;
+use crate::controller::requests::Pending;
 use crate::model::view::{Member, Profile, Separation, Standing, State};
 use crate::wire::bounds::Checked;
 use crate::wire::report::NodeReport;
@@ -199,31 +202,40 @@ impl Controller {
 
     /// Undoes the drain of every node that the plan counts on, as no switch can leave them out, and tells whoever asked.
     pub(in crate::controller) fn refuse_drains(&mut self, cause: &RequestError) {
-        for node in self.view().plans.basis.clone() {
-            if self.view().roster[node].state != State::Draining {
-                continue;
+        let is_draining = |node: &NodeId| self.view().roster[*node].state == State::Draining;
+        let refused = BTreeSet::from_iter(self.view().plans.basis.iter().copied().filter(is_draining));
+        let Some(&first) = refused.first() else { return };
+        let (names, first) = (self.observed().names(refused.clone()), self.view().roster.name(first));
+        let (stays, it, others) = match refused.len() {
+            1 => ("stays", "it", ""),
+            _ => ("stay", "them", ", with a `--without` for each"),
+        };
+        let why = format!(
+            "{names} {stays} in service, since without {it} {cause}. To accept a stall, first run \
+             `retune switch --without {first} --stop-the-world`{others}"
+        );
+        let refusal = match cause {
+            RequestError::Unprepared(_) => RequestError::Unprepared(why.clone()),
+            _ => RequestError::Other(why.clone()),
+        };
+        // A request is refused as a whole, so its other nodes stay in service too.
+        let seen = observed!(self);
+        let nodes_if_refused = |pending: &Pending| match &pending.request {
+            Request::Drain { selection, undo: false } => {
+                selected_nodes(seen, selection).ok().filter(|nodes| !nodes.is_disjoint(&refused))
             }
-            self.undo_drain(node);
-            let name = self.view().roster.name(node).to_owned();
-            let why = format!(
-                "{name} stays in service, since without it {cause}. To accept a stall, first run \
-                 `retune switch --without {name} --stop-the-world`"
-            );
-            let refusal = match cause {
-                RequestError::Unprepared(_) => RequestError::Unprepared(why.clone()),
-                _ => RequestError::Other(why.clone()),
-            };
-            self.callers.refuse(
-                &refusal,
-                |pending| matches!(&pending.request, Request::Drain { node, undo: false } if *node == name),
-            );
-            self.decide(None, why);
-        }
+            _ => None,
+        };
+        let others = self.callers.pending().iter().filter_map(nodes_if_refused).flatten();
+        let undone = BTreeSet::from_iter(others.filter(is_draining).chain(refused.clone()));
+        self.callers.refuse(&refusal, |pending| nodes_if_refused(pending).is_some());
+        undone.into_iter().for_each(|node| self.undo_drain(node));
+        self.decide(None, why);
     }
 
-    /// Returns whether the node is drained by now.
-    pub(in crate::controller) fn drain(&mut self, node: NodeId) -> Result<bool, RequestError> {
-        let step = next_drain_step(self.observed(), node)?;
+    /// Returns whether all the nodes are drained by now.
+    pub(in crate::controller) fn drain(&mut self, nodes: &BTreeSet<NodeId>) -> Result<bool, RequestError> {
+        let step = next_drain_step(self.observed(), nodes)?;
         self.membership.note_drain(self.now, self.log.next(), step);
         let next = match step {
             DrainStep::Wait => return Ok(false),
@@ -231,7 +243,11 @@ impl Controller {
             DrainStep::Begin | DrainStep::AskAgain => State::Draining,
             DrainStep::Finish => State::Drained,
         };
-        edit!(self, roster)[node].state = next;
+        for &node in nodes {
+            if self.view().roster[node].state != State::Drained {
+                edit!(self, roster)[node].state = next;
+            }
+        }
         Ok(next == State::Drained)
     }
 }
@@ -308,7 +324,7 @@ mod tests {
         fn finish_drain(&mut self, node: NodeId) -> Option<usize> {
             (1..10).find(|_| {
                 self.report_all();
-                self.0.drain(node).unwrap()
+                self.0.drain(&[node].into()).unwrap()
             })
         }
 
@@ -320,10 +336,10 @@ mod tests {
     #[test]
     fn a_drained_node_that_restarts_is_not_doubted_but_any_other_is() {
         let mut cluster = Cluster::new(4).running();
-        cluster.0.drain(N0).unwrap();
+        cluster.0.drain(&[N0].into()).unwrap();
         cluster.finish_drain(N0).unwrap();
         cluster.0.mark_down(N0);
-        cluster.0.drain(N1).unwrap();
+        cluster.0.drain(&[N1].into()).unwrap();
         [N0, N1].into_iter().for_each(|node| cluster.start(node, 2));
         assert_eq!(cluster.in_doubt(), [N1]);
     }
@@ -410,9 +426,9 @@ mod tests {
     #[test]
     fn a_drain_that_begins_with_the_second_round_of_another_has_two_rounds_too() {
         let mut cluster = Cluster::new(4);
-        cluster.0.drain(N0).unwrap();
+        cluster.0.drain(&[N0].into()).unwrap();
         cluster.report_all();
-        assert_eq!([N0, N1].map(|node| cluster.0.drain(node)), [Ok(false), Ok(false)]);
+        assert_eq!([N0, N1].map(|node| cluster.0.drain(&[node].into())), [Ok(false), Ok(false)]);
         assert_eq!(cluster.finish_drain(N1), Some(2));
     }
 }

@@ -9,7 +9,7 @@ use crate::controller::callers::admission::check_room;
 use crate::controller::decisions::Decisions;
 use crate::controller::ingest::sources::check_opener;
 use crate::controller::log::edit;
-use crate::controller::membership::leaving::may_wait_for_repair;
+use crate::controller::membership::leaving::{may_wait_for_repair, nodes_to_drain, selected_nodes};
 use crate::controller::observed::observed;
 use crate::controller::plans::orders::nodes_for;
 use crate::controller::progress::history::is_history_saved;
@@ -62,15 +62,22 @@ impl Controller {
             }
             Request::StageTable { run, entry } => self.stage_table(run, entry),
             Request::SetTable { run, update, at } => self.set_table(run, update, at, &mut pending.since),
-            Request::Drain { node, undo: false } => {
-                let node = self.observed().node_named(&node)?;
-                if pending.has_begun && self.view().roster[node].state == State::Up {
-                    return Err("the drain was undone, or the node was restarted".into());
+            Request::Drain { selection, undo: false } => {
+                let nodes = nodes_to_drain(self.observed(), &selection)?;
+                let in_service = nodes.iter().find(|&&node| self.view().roster[node].state == State::Up);
+                if let Some(&node) = in_service.filter(|_| pending.has_begun) {
+                    let name = self.view().roster.name(node);
+                    return Err(format!(
+                        "the drain was undone, or the node was restarted: {name} is in service"
+                    )
+                    .into());
                 }
-                Ok(self.drain(node)?.then_some(Reply::Done))
+                Ok(self.drain(&nodes)?.then_some(Reply::Done))
             }
-            Request::Drain { node: name, undo: true } => {
-                self.undo_drain(self.observed().node_named(&name)?);
+            Request::Drain { selection, undo: true } => {
+                selected_nodes(self.observed(), &selection)?
+                    .into_iter()
+                    .for_each(|node| self.undo_drain(node));
                 DONE
             }
             Request::Forget { node, accept_loss } => {

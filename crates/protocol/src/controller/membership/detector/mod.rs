@@ -163,7 +163,12 @@ impl FailureDetector {
     }
 
     /// Returns those of `alive` that are to be marked down now. It always leaves two, since input needs two.
-    pub fn check<H: Ord>(&mut self, now: Time, alive: &[NodeId], host_of: impl Fn(NodeId) -> H) -> Vec<NodeId> {
+    pub fn check<H: Ord>(
+        &mut self,
+        now: Time,
+        alive: &[NodeId],
+        host_of: impl Fn(NodeId) -> H,
+    ) -> Vec<NodeId> {
         self.examine_self(now, alive, host_of);
         // If all look dead, it is more likely that we are cut off, and then our opinion must not stop them.
         let most = if self.hears_a_node(now) { alive.len().saturating_sub(2) } else { 0 };
@@ -202,7 +207,8 @@ impl FailureDetector {
         }
         let members = BTreeSet::from_iter(alive.iter().copied().filter(|&node| host_of(node) == worst_host));
         // If it has most of the nodes, then it is more likely we who are cut off.
-        let is_lost = 2 * members.len() <= alive.len() && members.iter().all(|&node| self.is_quiet(now, node));
+        let is_lost =
+            2 * members.len() <= alive.len() && members.iter().all(|&node| self.is_quiet(now, node));
         if is_lost && now >= self.wider_doubt_until {
             self.lost_host = members;
         }
