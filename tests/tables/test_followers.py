@@ -251,7 +251,6 @@ def test_following_needs_the_right_to_read(bed):
     assert_the_history_replays(bed, follower, pass_all_versions(bed))
 
 
-@pytest.mark.open_bug("F20", timing=True)
 def test_the_earliest_position_that_a_new_leader_names_will_do(bed):
     cluster = bed.start(2)
     start_a_follower(bed, frame=4096, lanes=4, lead=1)

@@ -105,11 +105,14 @@ pub fn earliest_update(seen: Observed) -> Option<Position> {
 
 fn horizon_after(seen: Observed, time: Duration) -> Position {
     let (marks, ingress) = (&seen.view().marks, &seen.flow().ingress);
-    let Some(lead) = seen.view().run.as_ref().and_then(|run| run.lead).filter(|_| ingress.rate() > 0.0)
-    else {
-        return marks.horizon;
-    };
-    Position(marks.horizon.0.max(marks.ingested.0 + ingress.at_pace(lead)) + ingress.at_pace(time))
+    let Some(lead) = seen.view().run.as_ref().and_then(|run| run.lead) else { return marks.horizon };
+    match seen.flow().trail.reach_in_takeover(seen.now, lead.saturating_add(time), lead) {
+        Some(reach) if seen.log.draft.run.as_ref().is_some_and(|run| !run.has_ended()) => {
+            marks.horizon.max(Position(reach))
+        }
+        _ if ingress.rate() == 0.0 => marks.horizon,
+        _ => Position(marks.horizon.0.max(marks.ingested.0 + ingress.at_pace(lead)) + ingress.at_pace(time)),
+    }
 }
 
 pub fn too_late(seen: Observed) -> RequestError {

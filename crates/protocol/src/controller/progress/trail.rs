@@ -16,6 +16,11 @@ const MIN_PAUSE: Duration = ms(250);
 /// A pause lasts for as long as the stream is this many times slower than its mean pace.
 const SLOWDOWN_IN_A_PAUSE: u128 = 4;
 
+/// A new leader assumes that input has come for so long since the last one's last commit.
+const LEADERLESS_TIME: Duration = ms(5000);
+/// It goes by that for so long, by when the stream has passed any such guess.
+const TAKEOVER_TIME: Duration = ms(8000);
+
 #[derive(Default)]
 pub(in crate::controller) struct Trail {
     steps: VecDeque<(Time, u64)>,
@@ -27,12 +32,18 @@ pub(in crate::controller) struct Trail {
     inherited: u64,
     /// Whether this leader has seen the stream come to rest before.
     has_rested: bool,
+    /// When this leader took over a stream that had a pace, and how far it may have got by then.
+    takeover: Option<(Time, u64)>,
 }
 
 impl Trail {
     pub fn record(&mut self, now: Time, marks: &Watermarks, lead: Duration, keep: Duration) {
         match self.steps.back() {
-            None => self.inherited = marks.horizon.0.saturating_sub(marks.ingested.0),
+            None => {
+                self.inherited = marks.horizon.0.saturating_sub(marks.ingested.0);
+                let reach = marks.ingested.0.saturating_add(self.over(LEADERLESS_TIME, lead));
+                self.takeover = (reach > marks.ingested.0).then_some((now, reach));
+            }
             Some(&(_, last)) if marks.ingested.0 <= last => return,
             Some(&(then, _)) if now >= then + IDLE_TIMEOUT => {
                 // Halving keeps one fast spell from putting updates off for ever, if only short ones follow it.
@@ -47,6 +58,20 @@ impl Trail {
         let flowed = self.kept.back().map_or(Duration::ZERO, |&(flowed, _)| flowed + gap.min(MIN_PAUSE));
         push_step(&mut self.kept, (flowed, marks.ingested.0), keep);
         push_step(&mut self.steps, (now, marks.ingested.0), pace_over(lead));
+    }
+
+    /// How far the input may have got after `time`, if this leader has only just taken over.
+    ///
+    /// It then has no rate of its own. Until the sources have found it, the stream looks at rest, and their first reports
+    /// bring all that came during the change. But the lead that it has inherited shows the pace.
+    pub fn reach_in_takeover(&self, now: Time, time: Duration, lead: Duration) -> Option<u64> {
+        let (_, assumed) = self.takeover.filter(|&(began, _)| now < began + TAKEOVER_TIME)?;
+        Some(assumed.max(self.steps.back()?.1).saturating_add(self.over(time, lead)))
+    }
+
+    /// The positions that pass in `time`, at the pace that the lead stands for.
+    fn over(&self, time: Duration, lead: Duration) -> u64 {
+        if lead.is_zero() { 0 } else { (self.ahead(lead) as f64 * time.div_duration_f64(lead)) as u64 }
     }
 
     /// The last step that is so much older than the newest, unless that was before this leader's time.
@@ -151,6 +176,23 @@ mod tests {
             [(12_500, 10_000)].into_iter().chain(steady(12_550..30_000)),
         );
         assert!(leads[1..].iter().all(|lead| lead.abs_diff(5000) <= 1), "{leads:?}");
+    }
+
+    #[test]
+    fn a_new_leader_expects_input_neither_too_near_nor_far_off_and_never_takes_that_back() {
+        for unseen in [500, 3000, 4500] {
+            let trail = &mut Trail::default();
+            // The sources find it after half a second.
+            let reaches = Vec::from_iter((0..8000).step_by(50).map(|now| {
+                let truth = 10_000 + unseen + now;
+                follow(trail, 15_000, [(now, if now < 500 { 10_000 } else { truth })]);
+                let reach = trail.reach_in_takeover(ms(now), ms(7000), LEAD).unwrap();
+                assert!((truth + 6990..=truth + 12_000).contains(&reach), "{reach} at {now} ms");
+                reach
+            }));
+            assert!(reaches.windows(2).all(|pair| pair[0] <= pair[1] + 2), "{reaches:?}");
+            assert_eq!(trail.reach_in_takeover(ms(8000), ms(7000), LEAD), None);
+        }
     }
 
     #[test]
