@@ -26,7 +26,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | Nothing since a789985. It needs work on speed, and hundreds of machines |
-| [F20](F20-earliest-update-of-a-new-leader.md) | The position that a new leader names for an update may not do |  | [test_the_earliest_position_that_a_new_leader_names_will_do](../../tests/tables/test_followers.py) | Traced. No fix was built: its file weighs three |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
@@ -238,6 +237,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F17](F17-followers-got-updates-refused.md) | Versions that were kept for a follower got updates and guests refused | 04be5491, b99956d6 | [test_versions_are_not_kept_for_a_follower_that_has_them_or_has_no_subscription](../../tests/tables/test_followers.py) | A commit when a follower comes or goes |
 | [F18](F18-sound-tokens-at-a-fault.md) | A failed guest's reader lacked the sound tokens that share a position with the fault | 3e7d844c | [test_a_reader_gets_the_sound_tokens_that_share_a_position_with_a_fault](../../tests/guests/test_failing_guest.py) | Protocol |
 | [F19](F19-last-report-of-a-gateway.md) | A gateway that was stopped could leave `ingested` behind | c9932fc3 | [test_a_gateway_that_is_stopped_tells_the_controller_of_its_last_samples](../../tests/gateway/test_gateway_packets.py) | With no controller it takes 5 s longer to stop |
+| [F20](F20-earliest-update-of-a-new-leader.md) | The position that a new leader named for an update was too early, and then far too late |  | [test_the_earliest_position_that_a_new_leader_names_will_do](../../tests/tables/test_followers.py) | For 8 s it is up to 5 s later than it need be |
 | [F21](F21-start-unchecked.md) | A `start` that could not be used was accepted | d4c72d00 | [test_headers.py](../../tests/formats/test_headers.py) | None |
 | [F22](F22-sound-files-refused.md) | Sound DADA and `.npy` files were refused | d4c72d00 | [test_foreign_files.py](../../tests/formats/test_foreign_files.py) | None |
 | [F23](F23-slurm-and-systemd.md) | The Slurm script and the steps for systemd failed | d4c72d00 | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | None |

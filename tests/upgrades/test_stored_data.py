@@ -1,8 +1,11 @@
 """What an earlier release stored opens whole, and its run goes on where it was. `stored_run.py` made the archives."""
 
+import base64
 import json
+import os
 import secrets
 import shutil
+import signal
 import struct
 import tarfile
 import tomllib
@@ -75,6 +78,30 @@ def test_the_run_goes_on_where_it_was(site, archive):
     assert site.load("replay.npy").tobytes() == site.load("after/peaks.npy").tobytes()
     logs = "".join(path.read_text() for path in site.folder.glob("cluster/logs/node*"))
     assert "damaged" not in logs and "unreadable" not in logs
+
+
+def test_an_old_run_gets_a_fingerprint_and_no_controller_leads_it_under_another(site):
+    def store(value):
+        etcd(cluster, "put", key=entry["key"], value=base64.b64encode(value).decode())
+
+    restore(site, "bccd3e95-etcd.tar.xz")
+    site.up()
+    cluster, everything = site.folder / "cluster", base64.b64encode(b"\0").decode()
+    entries = etcd(cluster, "range", key=everything, range_end=everything)["kvs"]
+    [entry] = [it for it in entries if base64.b64decode(it["key"]).endswith(b"fingerprint")]
+    value = base64.b64decode(entry["value"])
+    assert value[-16:].hex() == "PIN", "this build would refuse stored runs"
+
+    store(value[:-1] + bytes([value[-1] ^ 1]))
+    os.kill(site.status()["controller_pid"], signal.SIGKILL)
+    logs = list(cluster.glob("logs/controller*"))
+    wait_for("the others to refuse", lambda: sum("the same graph" in log.read_text() for log in logs) == 2)
+
+    store(value)
+    site.retune("down --dir cluster")
+    site.up()
+    second_half(site)
+    assert_the_outputs_are_those_of_the_old_release(site)
 
 
 def test_an_old_memo_still_exposes_a_control_store_that_has_lost_its_records(site):

@@ -1,6 +1,7 @@
 //! `cargo xtask plant`: shows that the checks of the simulators can fail.
 
 mod blocks;
+mod builds;
 mod gateway;
 mod guests;
 mod trailing;
@@ -21,8 +22,9 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 11] = [
+const SUBJECTS: [Subject; 12] = [
     gateway::SUBJECT,
+    builds::SUBJECT,
     guests::SLOW,
     guests::RELIED_ON,
     trailing::SUBJECT,

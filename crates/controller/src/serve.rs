@@ -23,6 +23,8 @@ pub enum Error {
     Unreadable(String),
     #[error(transparent)]
     OtherFormat(#[from] OtherFormat),
+    #[error("cannot lead: {0}")]
+    OtherGraph(&'static str),
 }
 
 /// Runs until the store fails. `address` is how people should know this controller.
@@ -51,7 +53,10 @@ pub async fn serve(
         tracing::info!(version = view.version().0, "leading");
         let (pid, seed) = (std::process::id(), rand::random());
         let deals = DealLog::from_entries(&records, view.run_id());
-        let controller = Controller::new(view, deals, address.clone(), pid, build, seed, links.now());
+        let mut controller = Controller::new(view, deals, address.clone(), pid, build, seed, links.now());
+        if let Some(why) = controller.refusal() {
+            return Err(Error::OtherGraph(why));
+        }
         lead(controller, &mut links, &mut store, &mut handover).await?;
         tracing::warn!("no longer leading");
         let callers: Vec<_> = links.open().map(|(link, _)| link).collect();

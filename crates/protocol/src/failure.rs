@@ -68,7 +68,7 @@ impl From<RequestError> for Failure {
 /// Fails once a client's run is no longer the one that is running. `None` until there is a view.
 pub(crate) fn check_run(agent: &Agent, mine: RunId) -> Result<Option<RunId>, Failure> {
     if let Some(refusal) = agent.refusal {
-        return Err(Failure::Refused(refusal.into()));
+        return Err(Failure::Refused(refusal.text().into()));
     }
     match &agent.resolved.run {
         _ if agent.view().version() == ViewVersion(0) => Ok(None),

@@ -132,6 +132,7 @@ fn view() -> View {
             ],
             "proposed": {"Retire": {"floor": 309}},
         })),
+        fingerprint: section(json!(vec![200; 16])),
         plans: section(plans(json!("Best"))),
         placements: section(
             json!([{"from_frame": 301, "shares": [[302, 303]], "circuit": {"doublings": 4}}]),

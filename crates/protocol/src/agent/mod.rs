@@ -29,6 +29,7 @@ use self::keep_alive::neighbours;
 use self::link_budget::LinkBudget;
 use self::outbox::Outbox;
 use self::peers::{Chore, Peers};
+pub use self::views::ViewRefusal;
 use self::views::{OTHER_VIEW, Rumour};
 use crate::machine::ms;
 use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
@@ -76,7 +77,7 @@ pub(crate) struct Agent {
     pub news: VecDeque<News>,
     /// The newest head that was ever believed, on disk or in memory.
     pub head: Head,
-    pub refusal: Option<&'static str>,
+    pub refusal: Option<ViewRefusal>,
     /// Worked out when first needed under each roster, since that takes a sort of all nodes.
     pub neighbours: OnceCell<Vec<NodeId>>,
     checking: Checking,

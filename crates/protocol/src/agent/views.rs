@@ -13,6 +13,31 @@ use crate::{Link, Message, Time, ViewVersion};
 const NEEDED_VIEW: Duration = SLACK;
 pub(super) const OTHER_VIEW: Duration = ms(1000);
 
+/// Why a process does not follow the controller. It keeps the view that it had, and all that it has stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViewRefusal {
+    RolledBack,
+    OtherCluster,
+    OtherGraph,
+}
+
+impl ViewRefusal {
+    pub fn text(self) -> &'static str {
+        match self {
+            ViewRefusal::RolledBack => {
+                "the controller's history does not continue ours: its store was rolled back"
+            }
+            ViewRefusal::OtherCluster => {
+                "the controller belongs to another cluster than this process and its data"
+            }
+            ViewRefusal::OtherGraph => {
+                "this build of retune does not make the same graph of the running program as the build that started \
+                 it; use that one until the run is stopped"
+            }
+        }
+    }
+}
+
 /// Someone has a newer view than ours.
 pub(super) struct Rumour {
     version: ViewVersion,
@@ -35,9 +60,9 @@ impl Agent {
             // A peer or a deposed leader may simply be behind. A newer term that is behind has forgotten.
             if link == Link::Controller && !self.view().lineage.extends(version, update.head) {
                 self.refusal = Some(if update.head.cluster == self.head.cluster {
-                    "the controller's history does not continue ours: its store was rolled back"
+                    ViewRefusal::RolledBack
                 } else {
-                    "the controller belongs to another cluster than this process and its data"
+                    ViewRefusal::OtherCluster
                 });
             } else if link == Link::Controller && update.head.term != self.head.term {
                 // It would answer requests by what it last knew, such as that our run does not exist.
@@ -45,7 +70,7 @@ impl Agent {
             }
             return;
         }
-        self.refusal = None;
+        self.refusal.take_if(|refusal| *refusal != ViewRefusal::OtherGraph);
         if update.head.version > version {
             let mut new = self.view().clone();
             new.apply(update.clone());
@@ -56,6 +81,14 @@ impl Agent {
                 }
                 return;
             }
+            let may_differ = [new.run.changed, new.amendments.changed, new.fingerprint.changed]
+                .iter()
+                .any(|&it| it > version);
+            if may_differ && !self.resolved.agrees_with(&new) {
+                self.refusal = Some(ViewRefusal::OtherGraph);
+                return;
+            }
+            self.refusal = None;
             let old = std::mem::replace(&mut self.resolved.view, new);
             self.head = update.head;
             if !self.view().routes_as(&old) {

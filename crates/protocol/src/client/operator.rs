@@ -52,7 +52,7 @@ impl Operator {
 
     /// Why the controller is not believed, if it is not. No reply comes meanwhile.
     pub fn refusal(&self) -> Option<&str> {
-        self.agent.refusal
+        self.agent.refusal.map(|it| it.text())
     }
 
     /// The request is meant for the run that we know of now, and acts on no other. Returns its number.

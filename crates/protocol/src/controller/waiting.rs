@@ -100,6 +100,14 @@ fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
                  bring back its newest data, or start again with it and the nodes' folders empty"
             ));
     }
+    let heard = seen.membership.reports().keys().copied().filter(|&node| !seen.is_quiet(node));
+    if let names = seen.names(heard.filter(|&node| seen.membership.has_other_graph(node)))
+        && !names.is_empty()
+    {
+        lines.push(format!(
+            "the controller's build of retune on {names}: the one there makes another graph of the program"
+        ));
+    }
     if view.plans.log.is_empty() {
         lines.push("the tables to reach the nodes".into());
     }

@@ -15,8 +15,10 @@ use crate::model::frames::{
 };
 use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
-use crate::model::view::{Amendment, Amendments, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View};
 use crate::wire::status::{Filled, OtherAxes};
+use crate::model::view::{
+    Amendment, Amendments, Fingerprint, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View,
+};
 use crate::{Epoch, Nodes};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
@@ -121,6 +123,15 @@ impl ResolvedView {
         let is_checked =
             |run| self.refused == Some(run) || self.revisions(run).is_some_and(|it| it.covers(view));
         view.run_id().is_none_or(is_checked)
+    }
+
+    /// Whether this build makes the graph that `view` has committed. [`ResolvedView::can_follow`] must have allowed it.
+    pub(crate) fn agrees_with(&mut self, view: &View) -> bool {
+        let Some(run) = view.run_id() else { return true };
+        let known = self.run.iter_mut().map(|running| &mut running.revisions).chain(&mut self.next_run);
+        let revisions = known.into_iter().find(|it| it.run == run).filter(|_| self.refused != Some(run));
+        let graph = revisions.and_then(|it| it.after(&view.amendments.log, self.build).ok());
+        graph.is_some_and(|graph| view.fingerprint.is_none_or(|it| it == Fingerprint::of(&graph)))
     }
 
     /// Whether a guest is proposed that has not been checked. Until it is, its plan is not among the run's.

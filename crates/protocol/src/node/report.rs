@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::Message;
+use crate::agent::ViewRefusal;
 use crate::machine::ms;
 use crate::settings::heartbeat_interval;
 use crate::wire::report::{NodeReport, Usage};
@@ -18,8 +19,9 @@ impl Node {
             self.next_join = self.cx.agent.now + ms(1000);
             self.cx.agent.join(self.cx.profile.clone(), self.cx.boot, self.cx.predecessor);
         }
-        let report =
+        let mut report =
             Box::new(if self.cx.receipt().is_some() { self.report() } else { NodeReport::default() });
+        report.has_other_graph = self.cx.agent.refusal == Some(ViewRefusal::OtherGraph);
         self.cx
             .agent
             .heartbeat(Message::Heartbeat { have, as_of: self.cx.agent.leader_time(), report }, interval);

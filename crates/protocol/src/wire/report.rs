@@ -18,6 +18,8 @@ pub struct NodeReport {
     pub run: Option<RunId>,
     /// The version of the view that it speaks under.
     pub version: ViewVersion,
+    /// Whether it refuses newer views, because its build makes another graph of their program.
+    pub has_other_graph: bool,
     /// The newest epoch, proposed or committed, whose kernels are built.
     pub prepared: Epoch,
     /// Whether it is still opening the links that it needs under that plan.

@@ -106,7 +106,12 @@ impl Membership {
 
     /// Returns whether a node that is down, and has just been heard, is to be marked up.
     pub fn readmit(&mut self, now: Time, node: NodeId) -> bool {
-        !self.has_failed_disk(node) && self.detector.readmit(now, node)
+        !self.has_failed_disk(node) && !self.has_other_graph(node) && self.detector.readmit(now, node)
+    }
+
+    /// Whether the node has said that its build cannot take part in the run.
+    pub fn has_other_graph(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|report| report.has_other_graph)
     }
 
     /// Returns the live nodes that are to be marked down for their silence. `lull` is how long this process itself

@@ -92,6 +92,7 @@ impl Controller {
         let version = self.log.next();
         edit!(self, amendments).log.push(AmendmentEntry { version, amendment });
         self.log.draft.refresh();
+        self.record_fingerprint();
         self.switcher.tell_tuner_of_amendment(observed!(self));
     }
 

@@ -96,6 +96,10 @@ impl Controller {
         }
         self.switcher.measure_node(observed!(self), node, &report);
         self.membership.hear(self.now, node, as_of, report);
+        let roster = &self.view().roster;
+        if self.membership.has_other_graph(node) && roster.is_alive(node) && roster.alive().count() > 2 {
+            self.mark_down(node);
+        }
         if !self.view().roster.is_alive(node) && self.membership.readmit(self.now, node) {
             let since = self.log.next();
             let member = &mut edit!(self, roster)[node];

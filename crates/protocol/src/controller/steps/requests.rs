@@ -184,6 +184,7 @@ impl Controller {
         let plans = edit!(self, plans);
         (plans.tune, plans.without, plans.target) = (submission.tune, without, submission.first_plan.to);
         self.log.draft.run = Some(running);
+        self.record_fingerprint();
         self.switcher.start_tuner(observed!(self));
         let nodes = first_plan.nodes.clone();
         self.propose(first_plan);
@@ -201,6 +202,7 @@ impl Controller {
     fn stop(&mut self) -> Outcome {
         tracing::info!("stopped the run");
         *edit!(self, run) = None;
+        *edit!(self, fingerprint) = None;
         *edit!(self, amendments) = Default::default();
         *edit!(self, plans) = Default::default();
         *edit!(self, placements) = Default::default();

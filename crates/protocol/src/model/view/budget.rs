@@ -75,6 +75,7 @@ impl View {
             spread,
             run,
             amendments,
+            fingerprint,
             plans,
             placements,
             sources,
@@ -107,7 +108,7 @@ impl View {
         }
         at_most(
             "the size of the rest of the view",
-            encoded_bytes(&(lineage, spread, marks, is_stopping, history_subscriptions)),
+            encoded_bytes(&(lineage, fingerprint, spread, marks, is_stopping, history_subscriptions)),
             MAX_OTHER_BYTES,
         )
     }

@@ -8,6 +8,7 @@ mod budget;
 mod deflated;
 mod delta;
 mod fills;
+mod fingerprint;
 mod format;
 mod history;
 mod jury;
@@ -36,6 +37,7 @@ use crate::{Epoch, Time, ViewVersion};
 pub use adoptions::*;
 pub use amendments::*;
 pub use fills::*;
+pub use fingerprint::*;
 pub use format::*;
 pub use history::*;
 pub use jury::*;
@@ -143,6 +145,8 @@ sections! {
     spread: Spread,
     run: Option<Run>,
     amendments: Amendments,
+    // Of the graph with all those amendments. A run that format 9 stored has none until it gets a leader.
+    fingerprint: Option<Fingerprint>,
     plans: Plans,
     placements: Placements,
     sources: Vec<SourceEntry>,
