@@ -70,6 +70,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [A standby gateway](standby-gateway.md): it watches the acknowledged position, and a wrong takeover costs only time.
 - [Adding stages to a running program](amending-a-program.md): a guest is a whole program that taps the host, in a graph that only grows.
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
+- [Slow best-effort guests](slow-guests.md): they get only idle cores, and are evicted if a snapshot waits for their state.
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.
 - [The history as a subscription](history-subscriptions.md): a follower of the tables holds versions as a reader holds input.
 - [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.
@@ -99,6 +100,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 
 - [The simulator](simulator.md): production state machines under seeded faults, and the bugs that it found.
 - [Stored data](stored-data.md): folders that a release made are opened by every later build.
+- [A fingerprint of the graph](fingerprint.md): a build that makes another graph of the program does not take the view.
 - [The protocol's constants](constants.md): how many there are, and what detects a slow node.
 - [Frequent weights](frequent-weights.md): a new table every 10 s, on nodes with little to spare.
 - [The harness](harness.md): a load that is never the bottleneck, and faults from outside.

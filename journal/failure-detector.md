@@ -50,3 +50,10 @@ then dropped. After the loss of a node there must be a new plan: a leaner one if
 
 The tests tell the controller of less memory than the nodes have. With really so little, a few kilobytes for these small programs,
 4 of 45 runs made almost no progress under plans that the compiler had accepted. That has not been traced.
+
+## A lost rack
+
+2027-01-08. A rack of a tenth of the nodes raised self-doubt, so it was marked down after 9 s in place of 3. A new leader added its 5 s for first heartbeats to the 6 s of grace, after its election.
+Now the host with the most suspects gets no grace if all its nodes are quiet, it has at most half of the nodes, and it would raise no doubt if it counted as one node.
+In the detector's tests, 40 of 200 nodes are marked down within 3.1 s of their last heartbeats, or 5.1 s into a new term. Two racks, or a part of one, still raise a doubt.
+Counting hosts in place of nodes throughout was weighed. It would lose the doubt where many processes share one overloaded machine.

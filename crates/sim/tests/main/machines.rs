@@ -180,8 +180,11 @@ fn machines_may_fail_beside_any_other_faults() {
 #[test]
 fn a_whole_machine_is_drained_behind_a_backlog_even_through_a_change_of_leader() {
     let faults = [(0.5, Fault::StopReading(0, seconds(20.0))), (5.0, Fault::DrainMachine(1, seconds(20.0)))];
-    assert_eq!(run((9, 3), 8, &faults).drains, 24);
-    for deposed_at in [5.05, 5.5] {
-        assert_eq!(run((9, 3), 4, &[&faults[..], &[(deposed_at, Fault::Depose)]].concat()).drains, 12);
+    for deposed_at in [None, Some(5.05), Some(5.5)] {
+        let faults = Vec::from_iter(faults.into_iter().chain(deposed_at.map(|at| (at, Fault::Depose))));
+        // Even seeds have no state. With state, a drain may be refused because it would stall a reader.
+        let stateless = |seed: u64| Scenario { trusts_sources: seed < 2, ..script(2 * seed, (9, 3), &faults) };
+        assert_eq!(holds(0..4, stateless).drains, 12);
+        assert!(holds(0..4, |seed| script(2 * seed + 1, (9, 3), &faults)).drains > 0);
     }
 }
