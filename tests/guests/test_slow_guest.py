@@ -107,7 +107,9 @@ def test_status_names_the_slow_state_that_a_holding_subscription_relies_on(bed, 
     if reader != "its own":
         cluster.add(load(bed, SECOND), "second", inputs={"sums": "guest.out"}, at=0)
     # It confirms all before its start, so no subscription holds the floor down.
-    cluster.read(cluster.status()["run"]["outputs"][-1]["name"], start=10**6)._native.commit()
+    Reader(cluster, cluster.status()["run"]["outputs"][-1]["name"], start=10**6)
+    is_confirmed = eventually(lambda: cluster.status()["run"]["subscriptions"][-1]["confirmed"], HANG_SECONDS)
+    require(is_confirmed, "the guest's reader to confirm its start")
 
     feed_more_than_the_disks_hold(bed)
 

@@ -90,7 +90,7 @@ def test_an_old_run_gets_a_fingerprint_and_no_controller_leads_it_under_another(
     entries = etcd(cluster, "range", key=everything, range_end=everything)["kvs"]
     [entry] = [it for it in entries if base64.b64decode(it["key"]).endswith(b"fingerprint")]
     value = base64.b64decode(entry["value"])
-    assert value[-16:].hex() == "PIN", "this build would refuse stored runs"
+    assert value[-16:].hex() == "4eb5aef2d6016cd9b7d8b9e361f8e5a8", "this build would refuse stored runs"
 
     store(value[:-1] + bytes([value[-1] ^ 1]))
     os.kill(site.status()["controller_pid"], signal.SIGKILL)

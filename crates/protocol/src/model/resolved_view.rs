@@ -15,10 +15,10 @@ use crate::model::frames::{
 };
 use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
-use crate::wire::status::{Filled, OtherAxes};
 use crate::model::view::{
     Amendment, Amendments, Fingerprint, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View,
 };
+use crate::wire::status::{Filled, OtherAxes};
 use crate::{Epoch, Nodes};
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.

@@ -183,7 +183,8 @@ fn a_whole_machine_is_drained_behind_a_backlog_even_through_a_change_of_leader()
     for deposed_at in [None, Some(5.05), Some(5.5)] {
         let faults = Vec::from_iter(faults.into_iter().chain(deposed_at.map(|at| (at, Fault::Depose))));
         // Even seeds have no state. With state, a drain may be refused because it would stall a reader.
-        let stateless = |seed: u64| Scenario { trusts_sources: seed < 2, ..script(2 * seed, (9, 3), &faults) };
+        let stateless =
+            |seed: u64| Scenario { trusts_sources: seed < 2, ..script(2 * seed, (9, 3), &faults) };
         assert_eq!(holds(0..4, stateless).drains, 12);
         assert!(holds(0..4, |seed| script(2 * seed + 1, (9, 3), &faults)).drains > 0);
     }
