@@ -49,6 +49,8 @@ pub struct Pipeline<S> {
     pub beams: Option<usize>,
     pub detection: Option<Detection>,
     pub products: Products,
+    /// Of the last stage. Only an `unstack` has more than 1.
+    pub push: u64,
 }
 
 impl<S: Multiplies> Pipeline<S> {
@@ -71,11 +73,11 @@ impl<S: Multiplies> Pipeline<S> {
 
     /// At most.
     fn spectra_per_firing(&self) -> u64 {
-        self.detection.map_or(1, |detection| detection.parts().max_len())
+        self.detection.map_or(self.push, |detection| detection.parts().max_len())
     }
 
     fn first_spectrum(&self, firing: u64) -> u64 {
-        self.detection.map_or(firing, |detection| detection.parts().start(firing))
+        self.detection.map_or(firing * self.push, |detection| detection.parts().start(firing))
     }
 
     /// The spectra of a sweep, in a batch of this many firings.
@@ -168,7 +170,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
     fn seconds(&self) -> f64 {
         let parts = self.detection.map(Detection::parts);
         self.phase_seconds().iter().sum::<f64>()
-            * parts.map_or(1.0, |it| it.window() as f64 / it.count() as f64)
+            * parts.map_or(self.push as f64, |it| it.window() as f64 / it.count() as f64)
     }
 
     fn best_batch(&self) -> u64 {
