@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use retune_compiler::{Segment, segments};
 use retune_graph::{Graph, Slice, StageId, TableId};
-use retune_lang::{Subgraph, subgraphs};
+use retune_lang::{Subgraph, subgraphs_without};
 
 use crate::Stopped;
 use crate::versions::Hash;
@@ -27,7 +27,11 @@ pub(crate) struct Loop {
 
 impl CompiledPiece {
     pub fn new(graph: &Graph, stages: &[StageId], slice: &Slice) -> CompiledPiece {
-        let subgraphs = subgraphs(graph, stages, slice);
+        let long = segments(graph, stages, slice, &[]).into_iter().filter(|segment| segment.stages.len() > 1);
+        let mut fused = Vec::from_iter(long.flat_map(|segment| segment.stages));
+        fused.retain(|&stage| graph[stage].writes.iter().any(|write| write.lineage.keeps_values));
+        fused.sort_unstable();
+        let subgraphs = subgraphs_without(graph, stages, &fused, slice);
         let members = subgraphs.iter().flat_map(|subgraph| &subgraph.members).map(|member| member.stage);
         let writers = members
             .clone()
@@ -60,5 +64,23 @@ impl Loop {
             *kept = (hashes, contents);
         }
         Ok(kept.1.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use retune_graph::Program;
+
+    use super::*;
+
+    #[test]
+    fn no_loop_takes_stages_that_a_kernel_reads_through() {
+        let text = "inputs.x = 'ci8[channel=64, antenna=32]'\noutputs.y = 'correct'\n[stages]
+            transpose = { from = 'x', axes = ['antenna', 'channel'] }
+            cast = { from = 'transpose', type = 'cf32' }
+            correct = { from = 'cast' }";
+        let graph = retune_stages::build(&Program { text: text.into(), ..Program::default() }).unwrap();
+        let piece = CompiledPiece::new(&graph, &[0, 1, 2].map(StageId), &Slice::default());
+        assert_eq!((piece.segments.len(), piece.loops.len()), (1, 0));
     }
 }

@@ -22,4 +22,4 @@ mod written;
 pub use check::define;
 pub use compiling::compile_in_turns_beyond;
 pub use jit::KERNELS_VARIABLE;
-pub use subgraph::{Import, Interruption, Member, Product, Subgraph, subgraphs};
+pub use subgraph::{Import, Interruption, Member, Product, Subgraph, subgraphs, subgraphs_without};

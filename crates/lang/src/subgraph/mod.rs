@@ -72,13 +72,29 @@ pub struct Product {
 
 /// The subgraphs among these stages of a piece, for one slice, with writers before readers.
 pub fn subgraphs(graph: &Graph, stages: &[StageId], slice: &Slice) -> Vec<Subgraph> {
-    subgraphs_within(graph, stages, slice, MAX_PERIOD_WORK)
+    subgraphs_without(graph, stages, &[], slice)
+}
+
+/// The same, but leaving alone the stages that a kernel has `fused`, which are in order.
+pub fn subgraphs_without(
+    graph: &Graph,
+    stages: &[StageId],
+    fused: &[StageId],
+    slice: &Slice,
+) -> Vec<Subgraph> {
+    subgraphs_within(graph, stages, fused, slice, MAX_PERIOD_WORK)
 }
 
 /// A period's size is known only once it has been written out. A group that proves too large is parted again, more finely.
-fn subgraphs_within(graph: &Graph, stages: &[StageId], slice: &Slice, max_work: f64) -> Vec<Subgraph> {
+fn subgraphs_within(
+    graph: &Graph,
+    stages: &[StageId],
+    fused: &[StageId],
+    slice: &Slice,
+    max_work: f64,
+) -> Vec<Subgraph> {
     let mut subgraphs = Vec::new();
-    for group in partition::groups(graph, stages, slice, max_work) {
+    for group in partition::groups(graph, stages, fused, slice, max_work) {
         let inlined = inline::inline(graph, &group, slice);
         let bytes = compiling_bytes(&group, &inlined);
         if bytes <= MAX_LOOP_BYTES {
@@ -87,7 +103,7 @@ fn subgraphs_within(graph: &Graph, stages: &[StageId], slice: &Slice, max_work: 
         } else {
             drop(inlined);
             let stages = Vec::from_iter(group.stages.iter().map(|&(stage, _)| stage));
-            subgraphs.extend(subgraphs_within(graph, &stages, slice, 0.75 * group.size.period_work()));
+            subgraphs.extend(subgraphs_within(graph, &stages, &[], slice, 0.75 * group.size.period_work()));
         }
     }
     subgraphs

@@ -79,8 +79,17 @@ struct Partition<'a> {
 }
 
 /// None has more than `max_work` in a period.
-pub fn groups(graph: &Graph, stages: &[StageId], slice: &Slice, max_work: f64) -> Vec<Group> {
-    let inlinables: Vec<_> = stages.iter().map(|&stage| Inlinable::of(graph, stage, slice)).collect();
+pub fn groups(
+    graph: &Graph,
+    stages: &[StageId],
+    fused: &[StageId],
+    slice: &Slice,
+    max_work: f64,
+) -> Vec<Group> {
+    let inlinables: Vec<_> = stages
+        .iter()
+        .map(|&stage| fused.binary_search(&stage).err().and_then(|_| Inlinable::of(graph, stage, slice)))
+        .collect();
     let mut partition =
         Partition { graph, stages, max_work, inlinables, knots: vec![], knot_of: vec![0; stages.len()] };
     partition.tie_knots();
