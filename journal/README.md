@@ -15,6 +15,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
 - [The burst search](burst-search.md): dedispersion without state, keeping three stages together, and clustering.
 - [The correlator](correlate.md): its kernel, windows that skip spectra, and calibration.
+- [Real hardware's inputs](hardware-inputs.md): declared bands, sources of rectangles, packed samples, and spectra in any order.
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.
 - [A filter bank along time](lanes-along-time.md): one feed at a time, three products for any weights, and why packing keeps its code.
