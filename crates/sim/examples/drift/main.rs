@@ -1,22 +1,29 @@
-//! A scenario's slowdowns and pauses, with the production state machines on a model of the processors.
+//! A scenario's slowdowns, pauses and faults, with the production state machines on a model of the processors.
 //!
 //! Nothing is computed and nothing is checked, so its figures are never results. It shows without noise, and in
 //! seconds, how a change to ingress, dealing or the tuner moves the delay.
 //!
 //!     cargo run --release -p retune-sim --example drift -- scenarios/main.toml --rates 2.4,2.6 --seeds 8
 
+mod clients;
 mod cluster;
+mod faults;
 mod links;
 mod node;
 mod recorder;
 mod updates;
 mod wires;
 
+use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use clap::Parser;
 use rayon::prelude::*;
-use retune_harness::scenario::Scenario;
+use retune_graph::{Graph, Program};
+use retune_harness::job::Job;
+use retune_harness::scenario::{ByteRate, Offer, Scenario};
+use retune_stages::chain::KernelCosts;
 use retune_protocol::view::Dealing;
 
 use crate::cluster::{Cluster, Figures};
@@ -24,7 +31,7 @@ use crate::cluster::{Cluster, Figures};
 #[derive(Parser)]
 pub struct Options {
     scenario: PathBuf,
-    /// In GB/s.
+    /// In GB/s. Without them it runs at the scenario's fixed rate, or else flat out.
     #[arg(long, value_delimiter = ',')]
     rates: Vec<f64>,
     #[arg(long, default_value_t = 1)]
@@ -58,12 +65,24 @@ pub struct Options {
     spread: f64,
     #[arg(long)]
     dealing: Option<Dealing>,
+    /// The first plan: a layout, or a plan file.
+    #[arg(long)]
+    plan: Option<String>,
+    /// Also give the rate between each of these times and the next.
+    #[arg(long, value_delimiter = ',')]
+    phases: Vec<f64>,
     /// A line for each half second, and the controller's decisions.
     #[arg(long)]
     timeline: bool,
     /// Leave each trial's record in a new folder under this one, for `bench/late-outputs.py`.
     #[arg(long)]
     records: Option<PathBuf>,
+}
+
+/// With the costs of the fastest kernels, whichever this processor has.
+fn build(program: &Program) -> Result<Arc<Graph>, String> {
+    let graph = retune_stages::build(program).map_err(|diagnostic| diagnostic.to_string())?;
+    Ok(Arc::new(KernelCosts::all()[0].1.pin(graph)))
 }
 
 fn main() -> anyhow::Result<()> {
@@ -74,30 +93,49 @@ fn main() -> anyhow::Result<()> {
     if options.undisturbed {
         (scenario.slowdowns, scenario.pauses) = (Vec::new(), None);
     }
-    let lines = options.rates.par_iter().map(|&rate| {
+    scenario.cluster.plan = options.plan.clone().or(scenario.cluster.plan);
+    let rates = match (&options.rates[..], scenario.load.rate) {
+        ([], Offer::Fixed(ByteRate(rate))) => vec![Some(rate)],
+        ([], _) => vec![None],
+        (rates, _) => rates.iter().map(|rate| Some(rate * 1e9)).collect(),
+    };
+    let job = Job::new(&scenario)?;
+    let lines = rates.par_iter().map(|&rate| {
         let seeds = (options.first_seed..options.first_seed + options.seeds).into_par_iter();
-        let trials: Vec<_> =
-            seeds.map(|seed| Cluster::new(&scenario, &options, rate * 1e9, seed).run()).collect();
-        summary(rate, &trials)
+        let trials: Vec<_> = seeds.map(|seed| Cluster::new(&scenario, &job, &options, seed).run(rate)).collect();
+        trials.iter().filter(|_| options.timeline).for_each(|trial| println!("{}", trial.decisions));
+        summary(rate, scenario.load.window(), &options.phases, &trials)
     });
     lines.collect::<Vec<_>>().iter().for_each(|line| println!("{line}"));
     Ok(())
 }
 
-fn summary(rate: f64, trials: &[Figures]) -> String {
-    let mean = |figure: fn(&Figures) -> f64| trials.iter().map(figure).sum::<f64>() / trials.len() as f64;
-    let held = trials.iter().filter(|trial| trial.p99 <= 2.0 && trial.slowest_receipt <= 2.0).count();
-    let delays: Vec<_> = trials.iter().map(|trial| format!("{:5.2}", trial.p99)).collect();
+fn summary(rate: Option<f64>, measured: Range<f64>, phases: &[f64], trials: &[Figures]) -> String {
+    let mean = |figure: &dyn Fn(&Figures) -> f64| trials.iter().map(figure).sum::<f64>() / trials.len() as f64;
+    let each = |figure: &dyn Fn(&Figures) -> f64| {
+        Vec::from_iter(trials.iter().map(|trial| format!("{:.2}", figure(trial)))).join(" ")
+    };
+    let delivered = |times: Range<f64>| mean(&|trial| trial.course.rate(times.clone())) / 1e6;
+    let delay = |trial: &Figures, part| trial.course.quantile(measured.clone(), part, |it| it.delay);
+    let mut text = format!("{:.1} MB/s delivered", delivered(measured.clone()));
+    text.extend(phases.windows(2).map(|it| format!(", {:.1} from {} s", delivered(it[0]..it[1]), it[0])));
+    if let Some(rate) = rate {
+        let receipt = |trial: &Figures| trial.course.quantile(measured.clone(), 1.0, |it| it.receipt);
+        text += &format!(
+            "; {} held {:.0} MB/s; p99 {}, mean {:.2}; p50 {:.2}; longest slumps {}",
+            trials.iter().filter(|trial| delay(trial, 0.99) <= 2.0 && receipt(trial) <= 2.0).count(),
+            rate / 1e6,
+            each(&|trial| delay(trial, 0.99)),
+            mean(&|trial| delay(trial, 0.99)),
+            mean(&|trial| delay(trial, 0.5)),
+            each(&|trial| trial.course.longest_slump(measured.clone(), rate)),
+        );
+    }
     format!(
-        "{rate:.2} GB/s: {:.2} delivered, {held} held; p99 {}, mean {:.2}; p50 {:.2}, \
-         {:.2} network bytes, {:.1}% repeated, {:.1} switches, {} updates refused",
-        mean(|trial| trial.delivered / 1e9),
-        delays.join(" "),
-        mean(|trial| trial.p99),
-        mean(|trial| trial.p50),
-        mean(|trial| trial.network),
-        mean(|trial| trial.repeated * 100.0),
-        mean(|trial| trial.switches),
+        "{text}; {:.2} network bytes, {:.1}% repeated, {:.1} switches, {} updates refused",
+        mean(&|trial| trial.network),
+        mean(&|trial| trial.repeated * 100.0),
+        mean(&|trial| trial.switches.len() as f64),
         trials.iter().map(|trial| trial.refused_updates).sum::<usize>(),
     )
 }

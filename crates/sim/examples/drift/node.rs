@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use retune_compiler::{Compiled, Machine, Machines, predict};
 use retune_graph::Part;
 use retune_protocol::block::Label;
 use retune_protocol::node::{Assignment, Effect, Event, Node, Outcome, TableIndex};
@@ -14,7 +15,7 @@ use retune_protocol::{Net, StateMachine, Time};
 use crate::Options;
 use crate::wires::Wires;
 
-/// Processor seconds, from a profile of the main job: for a byte, for a message, and for a frame in each stage.
+/// Processor seconds, from a profile of the main job: for a byte, and for a message.
 const RECEIVING: f64 = 0.34e-9;
 const SENDING: f64 = 0.35e-9;
 const WRITING_TO_MEMORY: f64 = 0.28e-9;
@@ -22,8 +23,6 @@ const WRITING_TO_DISK: f64 = 0.03e-9;
 const READING: f64 = 0.35e-9;
 const BUILDING: f64 = 0.8e-9;
 const MESSAGE: f64 = 10e-6;
-const STAGES: [f64; 4] = [0.045, 0.004, 0.090, 0.004];
-const OTHER_STAGE: f64 = 0.001;
 /// Of a worker, against 1 for the other threads.
 const WORKER_WEIGHT: f64 = 0.33;
 const PREPARER_WEIGHT: f64 = 0.07;
@@ -74,7 +73,13 @@ pub struct ModelNode {
     built: Arc<TableIndex>,
     pub meters: Meters,
     pub wasted: f64,
+    /// The part of its core that neighbours take.
+    pub taken: f64,
+    /// Since they were last printed: the tasks that it has done, and the processor seconds that it has used.
     pub tasks: u64,
+    pub used: f64,
+    /// For each plan that it has run, the compiler's guess at the seconds for a position of each piece.
+    costs: Vec<(Arc<Compiled>, Vec<f64>)>,
 }
 
 impl ModelNode {
@@ -95,7 +100,10 @@ impl ModelNode {
             built: Arc::default(),
             meters: Meters::default(),
             wasted: 0.0,
+            taken: 0.0,
             tasks: 0,
+            used: 0.0,
+            costs: Vec::new(),
         }
     }
 
@@ -105,7 +113,8 @@ impl ModelNode {
 
     /// It gets `seconds` of a core, and `disk_bytes` written, in the `step` that ends `now`.
     pub fn step(&mut self, now: Time, step: Duration, seconds: f64, disk_bytes: f64, wires: &mut Wires) {
-        let inbox = &wires.inboxes[self.process];
+        wires.notify(now, self.process, &mut self.node);
+        let inbox = &wires.inboxes[self.process].letters;
         let has_letters = inbox.values().any(|letters| letters.front().is_some_and(|it| it.arrives <= now));
         let weights = [
             f64::from(has_letters || self.sending > 0.0),
@@ -129,19 +138,28 @@ impl ModelNode {
             weight -= own;
         }
         self.meters.processor += Duration::from_secs_f64(seconds - left);
+        self.used += seconds - left;
         let since_last = now - std::mem::replace(&mut self.stepped, now);
         if weights[3] > 0.0 {
             self.meters.workers.elapsed += since_last;
             self.meters.workers.granted += Duration::from_secs_f64(seconds);
         }
         self.write(now, step, disk_bytes);
+        self.meter_senders(now, wires);
         if self.node.next_tick() <= now {
+            self.meters.received_bytes = wires.inboxes[self.process].bytes.values().sum();
             self.node.meter(self.meters.clone());
             self.node.tick(now);
         }
         while let Some(effect) = self.node.poll(now) {
             self.perform(now, effect, wires);
         }
+        self.meter_senders(now, wires);
+    }
+
+    fn meter_senders(&mut self, now: Time, wires: &Wires) {
+        let bytes = &wires.inboxes[self.process].bytes;
+        self.node.meter_senders(now, |link| bytes.get(&link).copied().unwrap_or(0));
     }
 
     /// Links take turns, so each gets an equal part.
@@ -149,7 +167,7 @@ impl ModelNode {
         let is_ready =
             |letters: &VecDeque<crate::wires::Letter>| letters.front().is_some_and(|it| it.arrives <= now);
         let mut links: Vec<_> =
-            wires.inboxes[self.process].iter_mut().filter(|(_, it)| is_ready(it)).collect();
+            wires.inboxes[self.process].letters.iter_mut().filter(|(_, it)| is_ready(it)).collect();
         links.sort_by_key(|(_, letters)| letters[0].body.len());
         let (mut left, mut turns) = (seconds, links.len() + usize::from(self.sending > 0.0));
         for (&link, letters) in links {
@@ -161,8 +179,7 @@ impl ModelNode {
                 let spent = spend(&mut needed, share);
                 (letter.received, share) = (letter.received + spent, share - spent);
                 let Some(letter) = letters.pop_front_if(|_| needed <= 0.0) else { break };
-                self.meters.received_bytes += letter.body.len() as u64;
-                self.node.receive(now, link, letter.message, letter.body);
+                letter.hand_to(now, link, &mut self.node);
             }
             left += share;
         }
@@ -182,10 +199,8 @@ impl ModelNode {
             len += label.len;
             labels.push(label);
         }
-        (*seconds, *bytes) = match self.has_disk {
-            true => (len as f64 * WRITING_TO_DISK, len as f64),
-            false => (len as f64 * WRITING_TO_MEMORY, 0.0),
-        };
+        let cost = if self.has_disk { WRITING_TO_DISK } else { WRITING_TO_MEMORY };
+        (*seconds, *bytes) = (len as f64 * cost, len as f64);
     }
 
     fn read(&mut self, now: Time, seconds: f64) -> f64 {
@@ -255,7 +270,7 @@ impl ModelNode {
                 self.building = Some((tables, bytes as f64 * BUILDING));
             }
             Effect::Run(work) => {
-                let left = seconds_for(&work) * self.kernels;
+                let left = self.seconds_for(&work) * self.kernels;
                 self.running.push(Running { work, started: now, left, spent: 0.0, is_abandoned: false });
             }
             Effect::Probe => self.probe = PROBE,
@@ -264,14 +279,20 @@ impl ModelNode {
             }
         }
     }
-}
 
-fn seconds_for(Assignment { plan, task, .. }: &Assignment) -> f64 {
-    let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
-    let shape = &graph[graph[stages[0]].writes[0].stream].shape;
-    let frames = (task.positions.end.0 - task.positions.start.0) as f64 / graph.frame as f64;
-    let seconds: f64 = stages.iter().map(|stage| STAGES.get(stage.0).copied().unwrap_or(OTHER_STAGE)).sum();
-    seconds * frames * shape.region(&task.slice).elements() as f64 / shape.elements() as f64
+    fn seconds_for(&mut self, Assignment { plan, task, .. }: &Assignment) -> f64 {
+        let place = self.costs.iter().rposition(|(known, _)| Arc::ptr_eq(known, plan)).unwrap_or_else(|| {
+            let nodes = self.node.resolved().view.roster.iter().map(|(id, _)| Machine::usual(id));
+            let predicted = predict(plan, &Machines::new(nodes.collect()));
+            let costs = predicted.piece_seconds.iter().zip(&predicted.piece_busy).map(|(all, busy)| all / busy);
+            self.costs.push((plan.clone(), costs.collect()));
+            self.costs.len() - 1
+        });
+        let (graph, stages) = (&plan.graph, &plan.plan.pieces[task.id.piece].stages);
+        let shape = &graph[graph[stages[0]].writes[0].stream].shape;
+        let part = shape.region(&task.slice).elements() as f64 / shape.elements() as f64;
+        self.costs[place].1[task.id.piece] * (task.positions.end.0 - task.positions.start.0) as f64 * part
+    }
 }
 
 /// Takes up to `most` from what is `needed`, and says how much.
