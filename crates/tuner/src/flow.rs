@@ -14,6 +14,8 @@ const MIN_STEPS: u64 = 4;
 const MAX_WINDOW: Duration = Duration::from_secs(60);
 /// Output is behind when it trails input by this many seconds beyond what its work takes.
 const BEHIND_SECONDS: f64 = 0.8;
+/// It slips when it trails by this many. That is a little more than the age of reports can explain.
+const SLIPPING_SECONDS: f64 = 0.35;
 
 /// A sliding window over the stream's progress. Rates are positions a second.
 #[derive(Clone, Default)]
@@ -55,6 +57,15 @@ impl Flow {
         self.rate(|mark| mark.delivered)
     }
 
+    /// The same over the last second only.
+    pub fn recent_delivery(&self) -> f64 {
+        let Some(last) = self.marks.back() else { return 0.0 };
+        let first = self.marks.iter().rfind(|mark| since(last.time, mark.time) >= 1.0);
+        first.map_or(f64::INFINITY, |it| {
+            last.delivered.saturating_sub(it.delivered) as f64 / since(last.time, it.time)
+        })
+    }
+
     /// While a backlog is cleared, more goes out than comes in.
     pub fn demand(&self) -> f64 {
         self.ingest().max(self.delivery())
@@ -63,16 +74,21 @@ impl Flow {
     /// Whether consumers have waited behind a backlog throughout, so that [`Flow::delivery`] is all that the plan can
     /// do. `transit` is the seconds that a unit takes to pass through the plan.
     pub fn is_behind(&self, transit: f64) -> bool {
-        self.has_lagged(WINDOW, transit)
+        self.has_lagged(WINDOW, BEHIND_SECONDS + transit)
     }
 
     /// Whether consumers wait behind a backlog just now.
     pub fn is_lagging(&self, transit: f64) -> bool {
-        self.has_lagged(Duration::ZERO, transit)
+        self.has_lagged(Duration::ZERO, BEHIND_SECONDS + transit)
     }
 
-    fn has_lagged(&self, time: Duration, transit: f64) -> bool {
-        let (usual, Some(newest)) = (self.demand() * (BEHIND_SECONDS + transit), self.marks.back()) else {
+    /// Whether a backlog has at least begun to form.
+    pub fn is_slipping(&self, transit: f64) -> bool {
+        self.has_lagged(Duration::ZERO, SLIPPING_SECONDS + transit)
+    }
+
+    fn has_lagged(&self, time: Duration, seconds: f64) -> bool {
+        let (usual, Some(newest)) = (self.demand() * seconds, self.marks.back()) else {
             return false;
         };
         let mut recent = self.marks.iter().filter(|mark| mark.time + time >= newest.time);

@@ -14,6 +14,8 @@ pub struct Situation<'a> {
     /// The newest plan.
     pub epoch: Epoch,
     pub plan: &'a Compiled,
+    /// The position from which it serves.
+    pub cut: u64,
     /// Positions: all input before the first is acknowledged, and all output before the second is delivered.
     pub ingested: u64,
     pub delivered: u64,
@@ -44,4 +46,7 @@ pub enum Action {
     /// Nothing changes, but the reason tells how the last switch turned out.
     SwitchSeen,
     Switch(Box<Proposal>),
+    /// These nodes hold the stream back by more than their death would. The plan does without them, and their work is
+    /// to be taken from them at once.
+    Abandon(Box<Proposal>, Vec<NodeId>),
 }

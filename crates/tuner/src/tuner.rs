@@ -10,10 +10,13 @@ use crate::model::Model;
 use crate::switching::Switching;
 use crate::{Decision, Estimate, Situation, Slowness, Usage};
 
-/// The time between decisions.
+/// The time between decisions, and that after a sign of trouble.
 const INTERVAL: Duration = Duration::from_millis(500);
+const URGENT_INTERVAL: Duration = Duration::from_millis(150);
 /// A decision takes time in proportion to the nodes, so beyond this many the interval grows with them.
 const QUICK_NODES: f64 = 125.0;
+/// Output is far below its forecast if it slips and is under this part of what the plan should carry.
+const FAR_BELOW: f64 = 0.6;
 
 /// One is made for each run. Give it every report, and call [`Tuner::decide`] when [`Tuner::is_due`], except
 /// while a switch is being prepared.
@@ -24,13 +27,24 @@ pub struct Tuner {
     switching: Switching,
     /// With the epoch that it is about.
     estimate: Option<(Epoch, Estimate)>,
+    is_far_below_forecast: bool,
     next_decision: Duration,
+    next_urgent_decision: Duration,
 }
 
 impl Tuner {
     pub fn new(graph: &Graph) -> Tuner {
-        let (flow, switching, estimate, next_decision) = Default::default();
-        Tuner { model: Model::new(graph), flow, switching, estimate, next_decision }
+        let (flow, switching, estimate, is_far_below_forecast, next_decision, next_urgent_decision) =
+            Default::default();
+        Tuner {
+            model: Model::new(graph),
+            flow,
+            switching,
+            estimate,
+            is_far_below_forecast,
+            next_decision,
+            next_urgent_decision,
+        }
     }
 
     /// The program has been amended. What it has learnt of plans is about another graph, but nothing is renumbered, so
@@ -40,12 +54,24 @@ impl Tuner {
     }
 
     pub fn observe(&mut self, now: Duration, node: NodeId, usage: &Usage) {
+        let was_slow = self.slowness(node).is_some();
         self.model.observe(now, node, usage);
+        if self.model.is_alarming(node)
+            || (self.slowness(node).is_some() && !was_slow)
+            || (self.is_far_below_forecast && usage.service.was_link_full)
+        {
+            self.next_decision = self.next_decision.min(self.next_urgent_decision);
+        }
     }
 
     /// The operator has chosen a plan, which is left alone for half a minute.
     pub fn hold(&mut self, now: Duration) {
         self.switching.hold(now);
+    }
+
+    /// A proposed plan has been withdrawn. If it was the tuner's, the next best is tried.
+    pub fn note_withdrawal(&mut self, now: Duration) {
+        self.switching.note_withdrawal(now);
     }
 
     /// `known`, with what has been measured: for plans that others ask for.
@@ -73,21 +99,34 @@ impl Tuner {
         self.estimate.filter(|&(about, _)| about == epoch).map(|(_, estimate)| estimate)
     }
 
+    /// Whether something that the model does not know of holds output back.
+    pub fn is_far_below_forecast(&self) -> bool {
+        self.is_far_below_forecast
+    }
+
     pub fn is_due(&self, now: Duration) -> bool {
         now >= self.next_decision
     }
 
     pub fn decide(&mut self, at: &Situation) -> Option<Decision> {
-        self.next_decision =
-            at.now + INTERVAL.mul_f64((at.machines.nodes.len() as f64 / QUICK_NODES).max(1.0));
+        let size = (at.machines.nodes.len() as f64 / QUICK_NODES).max(1.0);
+        [self.next_decision, self.next_urgent_decision] =
+            [INTERVAL, URGENT_INTERVAL].map(|it| at.now + it.mul_f64(size));
         if at.machines.nodes.is_empty() {
             return None;
         }
         self.flow.record(at);
         let interruption = self.switching.follow(at, &self.flow);
+        let is_slipping = self.flow.is_slipping(self.model.transit());
+        if is_slipping {
+            self.model.hurry();
+        }
         // Before learning, so that a new plan's forecast owes nothing to its own timings.
         self.revise_estimate(at);
         self.model.learn(at, self.switching.is_settled(at.now), self.flow.is_behind(self.model.transit()));
+        let delivery = self.model.bytes(self.flow.recent_delivery());
+        self.is_far_below_forecast =
+            is_slipping && self.estimate(at.epoch).is_some_and(|it| delivery < FAR_BELOW * it.present);
         if interruption.is_some() || at.paused {
             return interruption;
         }

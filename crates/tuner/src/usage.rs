@@ -32,6 +32,8 @@ pub struct Service {
     /// Bytes a second while they are busy. Packed input counts at its full size, as it does in the cost model.
     pub link_rate: Option<f64>,
     pub disk_rate: Option<f64>,
+    /// Whether its last test found the link full. The rate is then no mere lower bound.
+    pub was_link_full: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -41,6 +41,12 @@ impl Node {
         };
         self.storage.fill_report(agent, &mut report);
         self.compute.fill_report(&self.cx, &self.storage, &mut report);
+        if let Some(rate) = self.link_test.full_rate() {
+            let service = &mut report.usage.service;
+            // An idle link carries the padding there and then back, so the test may show only half of its rate.
+            service.link_rate = Some(service.link_rate.unwrap_or(rate).min(2.0 * rate));
+            service.was_link_full = true;
+        }
         report
     }
 }

@@ -51,6 +51,13 @@ pub(super) struct Throughput {
 }
 
 impl Throughput {
+    /// As if it had lately moved so many bytes a second.
+    pub fn of_rate(rate: f64, frame_bytes: usize) -> Throughput {
+        let (mut seconds_per_byte, bytes) = (Average::default(), frame_bytes.max(1) as f64);
+        seconds_per_byte.record(rate.recip(), bytes, bytes);
+        Throughput { seconds_per_byte, bandwidth: Bandwidth::of_rate(rate, bytes), ..Throughput::default() }
+    }
+
     /// Call whenever it may have become busy or idle.
     pub fn set_busy(&mut self, now: Time, is_busy: bool) {
         self.busy_since = self.busy_since.or(Some(now)).filter(|_| is_busy);

@@ -337,6 +337,16 @@ pub enum Message {
         label: Label,
         receipt: SignedReceipt,
     },
+
+    /// The controller has a node measure its link, with `Echo`.
+    TestLink,
+    /// The body is padding, which comes back with `Echoed`.
+    Echo {
+        sent: Time,
+    },
+    Echoed {
+        sent: Time,
+    },
 }
 
 impl Message {

@@ -142,8 +142,8 @@ pub struct Load {
     pub link: Station,
     pub disk: Station,
     pub processor: Station,
-    /// Whether its processor is slow. It then measures that by itself, and needs no frame to show a recovery.
-    pub is_probing: bool,
+    /// Its processor's speed, if that is low. It then measures that by itself, and needs no frame to show a recovery.
+    pub probed_speed: Option<f64>,
 }
 
 /// One resource of a node, as a queue.

@@ -75,7 +75,15 @@ impl<'a> Clients<'a> {
             let two_seconds = 2.0 * pace.unwrap_or(0.0) * job.tokens_per_position(tap);
             let room = (two_seconds as usize * tap.shape.bytes()).max(256 << 20);
             let (name, secret) = (&graph.inputs[tap.endpoint].name, Secret([0; 16]));
-            let source = Source::new(run, name, tap.range(), room, crate::build, number as u64, secret);
+            let source = Source::new(
+                run,
+                name,
+                tap.range().map(Into::into),
+                room,
+                crate::build,
+                number as u64,
+                secret,
+            );
             let source = source.with_host(&format!("host{}", number % nodes)).with_packing(Packing::Never);
             (source, block(0), 0)
         });

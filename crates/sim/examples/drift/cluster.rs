@@ -131,7 +131,8 @@ impl<'a> Cluster<'a> {
             Recorder::new(&folder, self.scenario).expect("the folder is new, and can be written")
         });
         self.submit();
-        let (mut clients, first) = (Clients::new(self.job, RUN, self.nodes.len(), rate), FIRST_NODE + self.nodes.len());
+        let (mut clients, first) =
+            (Clients::new(self.job, RUN, self.nodes.len(), rate), FIRST_NODE + self.nodes.len());
         self.until(|cluster| {
             clients.serve(cluster.now, first, &mut cluster.wires);
             clients.are_open()
@@ -166,8 +167,11 @@ impl<'a> Cluster<'a> {
     fn figures(mut self, course: Course, network_bytes: usize, refused_updates: usize) -> Figures {
         let time = self.time();
         let Reply::Why(why) = self.ask(Request::Why) else { panic!("that is no list of decisions") };
-        let switches = why.iter().filter(|it| it.kind == DecisionKind::Switch).map(|it| time - it.seconds_ago);
+        let switches =
+            why.iter().filter(|it| it.kind == DecisionKind::Switch).map(|it| time - it.seconds_ago);
         let lines = why.iter().map(|it| format!("{:5.1} {}", time - it.seconds_ago, it.reason));
+        let Reply::Status(status) = self.ask(Request::Status) else { panic!("that is not a status") };
+        let lines = lines.chain(status.waiting_for);
         let total =
             |figure: fn(&ModelNode) -> f64| self.nodes.iter().map(|(node, ..)| figure(node)).sum::<f64>();
         Figures {
@@ -273,10 +277,12 @@ impl<'a> Cluster<'a> {
             } else if !harm.is_paused && pauses.peek().is_none_or(|pause| !pause.contains(&time)) {
                 let speed = drift.as_ref().filter(|_| time >= 0.0).map_or(1.0, |drift| drift.speed(time));
                 if now.as_millis().is_multiple_of(250) {
-                    node.taken = self.options.noise * dice(self.seed, format!("{now:?} {number}")).random::<f64>();
+                    node.taken =
+                        self.options.noise * dice(self.seed, format!("{now:?} {number}")).random::<f64>();
                 }
                 let core = self.scenario.cluster.core_share * speed * (1.0 - node.taken);
-                let [seconds, disk_bytes] = [core, disk_rate.min(harm.disk_rate)].map(|it| it * STEP.as_secs_f64());
+                let [seconds, disk_bytes] =
+                    [core, disk_rate.min(harm.disk_rate)].map(|it| it * STEP.as_secs_f64());
                 node.step(now, STEP, seconds, disk_bytes, wires);
             }
         }

@@ -11,6 +11,8 @@ mod faults;
 mod links;
 mod node;
 mod recorder;
+#[cfg(test)]
+mod tests;
 mod updates;
 mod wires;
 
@@ -23,8 +25,8 @@ use rayon::prelude::*;
 use retune_graph::{Graph, Program};
 use retune_harness::job::Job;
 use retune_harness::scenario::{ByteRate, Offer, Scenario};
-use retune_stages::chain::KernelCosts;
 use retune_protocol::view::Dealing;
+use retune_stages::chain::KernelCosts;
 
 use crate::cluster::{Cluster, Figures};
 
@@ -102,7 +104,8 @@ fn main() -> anyhow::Result<()> {
     let job = Job::new(&scenario)?;
     let lines = rates.par_iter().map(|&rate| {
         let seeds = (options.first_seed..options.first_seed + options.seeds).into_par_iter();
-        let trials: Vec<_> = seeds.map(|seed| Cluster::new(&scenario, &job, &options, seed).run(rate)).collect();
+        let trials: Vec<_> =
+            seeds.map(|seed| Cluster::new(&scenario, &job, &options, seed).run(rate)).collect();
         trials.iter().filter(|_| options.timeline).for_each(|trial| println!("{}", trial.decisions));
         summary(rate, scenario.load.window(), &options.phases, &trials)
     });
@@ -111,7 +114,8 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn summary(rate: Option<f64>, measured: Range<f64>, phases: &[f64], trials: &[Figures]) -> String {
-    let mean = |figure: &dyn Fn(&Figures) -> f64| trials.iter().map(figure).sum::<f64>() / trials.len() as f64;
+    let mean =
+        |figure: &dyn Fn(&Figures) -> f64| trials.iter().map(figure).sum::<f64>() / trials.len() as f64;
     let each = |figure: &dyn Fn(&Figures) -> f64| {
         Vec::from_iter(trials.iter().map(|trial| format!("{:.2}", figure(trial)))).join(" ")
     };

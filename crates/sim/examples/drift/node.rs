@@ -284,7 +284,8 @@ impl ModelNode {
         let place = self.costs.iter().rposition(|(known, _)| Arc::ptr_eq(known, plan)).unwrap_or_else(|| {
             let nodes = self.node.resolved().view.roster.iter().map(|(id, _)| Machine::usual(id));
             let predicted = predict(plan, &Machines::new(nodes.collect()));
-            let costs = predicted.piece_seconds.iter().zip(&predicted.piece_busy).map(|(all, busy)| all / busy);
+            let costs =
+                predicted.piece_seconds.iter().zip(&predicted.piece_busy).map(|(all, busy)| all / busy);
             self.costs.push((plan.clone(), costs.collect()));
             self.costs.len() - 1
         });

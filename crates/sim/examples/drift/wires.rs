@@ -8,6 +8,7 @@ use retune_protocol::block::checksum;
 use retune_protocol::{Link, Message, Net, StateMachine, Time};
 
 use crate::links::Links;
+use crate::node::zeros;
 
 pub const CONTROLLER: usize = 0;
 /// Seconds that a byte takes to leave its sender.
@@ -28,7 +29,13 @@ impl Letter {
             Message::Answer { crc, .. } => *crc,
             _ => checksum(&self.body),
         };
-        machine.receive_summed(now, link, self.message, self.body, sum);
+        // A body counts against its sender for as long as anybody holds the very same bytes.
+        let is_answer = matches!(self.message, Message::Answer { .. } | Message::AnswerPart { .. });
+        let body = match is_answer || matches!(self.message, Message::Write { .. }) {
+            true => zeros(self.body.len()),
+            false => Bytes::copy_from_slice(&self.body),
+        };
+        machine.receive_summed(now, link, self.message, body, sum);
     }
 }
 

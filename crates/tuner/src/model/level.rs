@@ -70,17 +70,12 @@ impl Level {
         };
         let (best, old) = (values().fold(0.0, f64::max), self.dependable.unwrap_or(present));
         let dependable = if best * NOISE < old {
-            if let Some(spell) = self.recovered.take().map(|then| now - then) {
-                self.hold_down = if spell < RELAPSE_WITHIN { 2 * spell } else { Duration::ZERO };
-            }
-            self.fallen_to = Some(present);
+            self.note_fall(now, present);
             present
         } else if apart(present, old) < NOISE {
             old + SMOOTHING * (present - old)
         } else if present > old && now >= self.last_low + self.hold_down.max(MEMORY / 2) {
-            if self.fallen_to.take_if(|low| present > *low * LARGE_CHANGE).is_some() {
-                self.recovered = Some(self.last_low);
-            }
+            self.note_rise(present);
             present
         } else {
             old
@@ -89,6 +84,38 @@ impl Level {
             self.last_low = now;
         }
         (self.present, self.dependable) = (Some(present), Some(dependable));
+    }
+
+    fn note_fall(&mut self, now: Duration, level: f64) {
+        if let Some(spell) = self.recovered.take().map(|then| now - then) {
+            self.hold_down = if spell < RELAPSE_WITHIN { 2 * spell } else { Duration::ZERO };
+        }
+        self.fallen_to = Some(level);
+    }
+
+    fn note_rise(&mut self, level: f64) {
+        if self.fallen_to.take_if(|low| level > *low * LARGE_CHANGE).is_some() {
+            self.recovered = Some(self.last_low);
+        }
+    }
+
+    fn are_last(&self, count: usize, is_so: impl Fn(f64, f64) -> bool) -> bool {
+        let mut last = self.samples.iter().rev().take(count);
+        self.present.is_some_and(|present| last.all(|&(_, sample)| is_so(sample, present)))
+    }
+
+    pub fn has_fallen(&self, count: usize) -> bool {
+        self.are_last(count, |sample, present| sample * LARGE_CHANGE < present)
+    }
+
+    /// If the last `count` samples all show the same large change, it is believed now, and the earlier ones are void.
+    pub fn believe(&mut self, count: usize) {
+        let has_risen = self.are_last(count, |sample, present| sample > present * LARGE_CHANGE);
+        let Some(&(now, newest)) = self.samples.back().filter(|_| has_risen || self.has_fallen(count)) else {
+            return;
+        };
+        self.samples.iter_mut().for_each(|(_, sample)| *sample = newest);
+        self.record(now, newest);
     }
 }
 

@@ -24,6 +24,9 @@ use crate::{Situation, Usage};
 /// Input comes in bursts, so a link cannot be kept full. This part of its rate is what clusters were seen to use.
 const USABLE_LINK: f64 = 0.85;
 
+/// While output slips, a large fall is believed after so many reports. A pause spoils fewer.
+const URGENT_SAMPLES: usize = 3;
+
 #[derive(Clone)]
 pub(crate) struct Model {
     nodes: BTreeMap<NodeId, NodeModel>,
@@ -59,6 +62,21 @@ impl Model {
         node.observe(now, usage, &self.norms);
     }
 
+    /// Whether a node's last reports may call for a decision at once.
+    pub fn is_alarming(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.has_fallen(URGENT_SAMPLES))
+    }
+
+    /// Call while output slips, when there is no time to see whether a large fall lasts.
+    ///
+    /// Nodes that change together report it a moment apart, and one plan should answer them all. So once one fall is
+    /// believed, other changes need one report less.
+    pub fn hurry(&mut self) {
+        if self.nodes.values().any(|node| node.has_fallen(URGENT_SAMPLES)) {
+            self.nodes.values_mut().for_each(|node| node.believe(URGENT_SAMPLES - 1));
+        }
+    }
+
     /// Prices are learnt only while `is_settled`, since building kernels is no cost of traffic.
     pub fn learn(&mut self, at: &Situation, is_settled: bool, is_behind: bool) {
         let nodes = || at.machines.nodes.iter().filter_map(|node| self.nodes.get(&node.id));
@@ -79,6 +97,7 @@ impl Model {
         let input = rates.speed.unwrap_or(0.0) * cores / predicted.seconds_per_byte;
         self.norms =
             Norms { rates, timings, ample_link: predicted.wire_ratio * input, ample_disk: 2.0 * input };
+        self.nodes.values_mut().for_each(|node| node.judge(at.now, &self.norms));
         let units = at.plan.plan.pieces.iter().zip(&predicted.piece_seconds).map(|(piece, seconds)| {
             let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
             seconds * piece.span as f64 / shards as f64
@@ -109,11 +128,19 @@ impl Model {
     }
 
     /// `known` with the rates that its nodes are about to be depended on for. Plans are made for these.
-    ///
+    pub fn upcoming(&self, known: &Machines) -> Machines {
+        self.for_planning(known, Level::upcoming)
+    }
+
+    /// The same if every recovery is believed.
+    pub fn hopeful(&self, known: &Machines) -> Machines {
+        self.for_planning(known, |level| Some(level.upcoming()?.max(level.present()?)))
+    }
+
     /// A node that is named as slow is counted on for less than it shows. Its rates are the least certain, and if it
     /// cannot keep up with a shard it holds back all the others.
-    pub fn upcoming(&self, known: &Machines) -> Machines {
-        let mut machines = self.machines(known, Level::upcoming);
+    fn for_planning(&self, known: &Machines, level: fn(&Level) -> Option<f64>) -> Machines {
+        let mut machines = self.machines(known, level);
         for node in &mut machines.nodes {
             match self.slowness(node.id).map(|slowness| slowness.cause) {
                 Some(Cause::Processor(_) | Cause::Stopped(_)) => node.speed /= NOISE,
@@ -170,13 +197,27 @@ impl Model {
         self.nodes.get(&node)?.slowness()
     }
 
+    /// The bytes of input in so many positions.
+    pub fn bytes(&self, positions: f64) -> f64 {
+        positions * self.position_bytes
+    }
+
     /// As bytes of input.
     pub fn rate_text(&self, positions_per_second: f64) -> String {
-        rate_text(positions_per_second * self.position_bytes)
+        rate_text(self.bytes(positions_per_second))
     }
 }
 
 fn medians(all: &[Rates]) -> Rates {
     let of = |rate: fn(&Rates) -> Option<f64>| median(all.iter().filter_map(rate));
     Rates { speed: of(|it| it.speed), link: of(|it| it.link), disk: of(|it| it.disk) }
+}
+
+/// Whether they are the same nodes, and their rates differ only by noise.
+pub(crate) fn are_alike(a: &Machines, b: &Machines) -> bool {
+    a.nodes.len() == b.nodes.len()
+        && a.nodes.iter().zip(&b.nodes).all(|(a, b)| {
+            let pairs = [(a.speed, b.speed), (a.link_rate, b.link_rate), (a.disk_rate, b.disk_rate)];
+            a.id == b.id && pairs.into_iter().all(|(a, b)| apart(a, b) < NOISE)
+        })
 }

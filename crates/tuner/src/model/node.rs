@@ -95,6 +95,10 @@ pub enum Cause {
 }
 
 impl Cause {
+    pub fn is_processor(self) -> bool {
+        matches!(self, Cause::Stopped(_) | Cause::Processor(_))
+    }
+
     /// The one word for it in `retune status`.
     pub fn resource(self) -> &'static str {
         match self {
@@ -190,7 +194,7 @@ impl NodeModel {
             let (usual, own) = self.new_work(usage, norms);
             self.efficiency.record(seconds, usual, own);
         }
-        let Service { speed, stopped, link_rate, disk_rate } = usage.service;
+        let Service { speed, stopped, link_rate, disk_rate, was_link_full } = usage.service;
         let running = (stopped > MOSTLY_STOPPED).then_some(1.0 - stopped);
         if let Some(granted) = speed.into_iter().chain(running).reduce(f64::min) {
             self.speed.record(now, granted * self.efficiency.get());
@@ -201,9 +205,26 @@ impl NodeModel {
             // The node times only its input, which shares the link with the answers of other nodes.
             let received = usage.meters.received_bytes.saturating_sub(self.latest.meters.received_bytes);
             self.link.record(now, link_rate.max(received as f64 / seconds));
+            if was_link_full {
+                self.link.believe(1);
+            }
             disk_rate.into_iter().for_each(|rate| self.disk.record(now, rate));
         }
         self.latest.clone_from(usage);
+        self.judge(now, norms);
+    }
+
+    /// Whether the last `samples` of its speed all show a large fall.
+    pub fn has_fallen(&self, samples: usize) -> bool {
+        self.speed.has_fallen(samples)
+    }
+
+    /// See [`Level::believe`].
+    pub fn believe(&mut self, samples: usize) {
+        self.speed.believe(samples);
+    }
+
+    pub fn judge(&mut self, now: Duration, norms: &Norms) {
         let since = self.slowness.map_or(now, |old| old.since);
         self.slowness = self.cause(norms).map(|cause| Slowness { since, cause });
     }

@@ -1,4 +1,4 @@
-//! Remembers what each structure really cost, so that one that disappointed is not tried again and again.
+//! Remembers what each structure really cost and delivered, so that measured plans are compared by their measurements.
 
 use std::time::Duration;
 
@@ -16,17 +16,24 @@ pub(super) struct Lessons(Vec<Lesson>);
 #[derive(Clone)]
 struct Lesson {
     structure: Choices,
+    choices: Choices,
     costs: Costs,
-    /// The part of its modelled rate that it delivered if it failed, and otherwise 1.
-    delivered: f64,
+    /// The part of its modelled rate that it is known to deliver.
+    realised: f64,
     until: Duration,
 }
 
 impl Lessons {
-    pub fn learn(&mut self, now: Duration, plan: &Compiled, costs: &Costs, delivered: f64) {
-        let structure = structure(plan);
+    pub fn learn(&mut self, now: Duration, plan: &Compiled, costs: &Costs, realised: f64) {
+        let (structure, choices) = (structure(plan), Choices::of(plan));
         self.0.retain(|lesson| lesson.structure != structure);
-        self.0.push(Lesson { structure, costs: costs.clone(), delivered, until: now + REMEMBERED_FOR });
+        self.0.push(Lesson {
+            structure,
+            choices,
+            costs: costs.clone(),
+            realised,
+            until: now + REMEMBERED_FOR,
+        });
     }
 
     pub fn forget_old(&mut self, now: Duration) {
@@ -40,8 +47,17 @@ impl Lessons {
         let lesson = self.0.iter().find(|lesson| lesson.structure == structure);
         lesson.map_or(1.0, |lesson| {
             let then = predict(&proposal.compiled, &lesson.costs.apply(machines.clone()));
-            (then.rate / proposal.prediction.rate).min(1.0) * lesson.delivered
+            (then.rate / proposal.prediction.rate).min(1.0)
         })
+    }
+
+    /// The structure that ran before that of `plan`, placed on `machines`, and the positions a second that it would deliver.
+    pub fn predecessor(&self, plan: &Compiled, machines: &Machines) -> Option<(Proposal, f64)> {
+        let lesson = self.0.last().filter(|lesson| lesson.structure != structure(plan))?;
+        let proposal =
+            Proposal::new(&plan.graph, &lesson.choices, &lesson.costs.apply(machines.clone())).ok()?;
+        let rate = proposal.prediction.positions_per_second * lesson.realised;
+        Some((proposal, rate))
     }
 }
 

@@ -6,6 +6,7 @@ use std::fmt;
 use retune_compiler::{Choices, Compiled, Layout, Machines, Piece, Proposal, best_where, predict};
 
 use super::lessons::{Lessons, structure};
+use super::shortlist::Shortlist;
 use crate::Situation;
 use crate::numbers::percent;
 
@@ -38,6 +39,7 @@ pub(super) fn search(
     machines: &Machines,
     present: &Machines,
     lessons: &Lessons,
+    shortlist: &Shortlist,
 ) -> Result<Candidate, String> {
     let plan = at.plan;
     let (own, to_beat) = (structure(plan), predict(plan, machines).rate);
@@ -47,7 +49,12 @@ pub(super) fn search(
     // To insist on a faster plan would make the search try every combination whenever there is none.
     let obstacle = RefCell::new(None);
     let is_sound = |new: &Proposal| match gain(new) > 1.0 {
-        true => (at.obstacle)(new).map(|why| obstacle.replace(Some(why))).is_none(),
+        true => shortlist
+            .has_failed(&new.compiled)
+            .then(|| "it has lately been tried, and failed".into())
+            .or_else(|| (at.obstacle)(new))
+            .map(|why| obstacle.replace(Some(why)))
+            .is_none(),
         false => trust(new) == 1.0,
     };
     // Of equals the last wins, which is the present structure placed again.

@@ -48,6 +48,8 @@ pub struct Plant {
     pub hidden_loss: f64,
     /// What the controller would say against a plan.
     pub obstacle: fn(&Proposal) -> Option<String>,
+    /// Whether a plan would fail its rehearsal.
+    pub is_withdrawn: fn(&Proposal) -> bool,
     epoch: Epoch,
     preparing: Option<(f64, Proposal)>,
     usages: Vec<Usage>,
@@ -89,6 +91,7 @@ impl Plant {
             longest_decision: Duration::ZERO,
             hidden_loss: 1.0,
             obstacle: |_| None,
+            is_withdrawn: |_| false,
             epoch: Epoch(1),
             preparing: None,
             usages: vec![Usage::default(); nodes],
@@ -104,6 +107,9 @@ impl Plant {
             let conditions: Vec<_> = (0..self.usages.len()).map(|node| weather(node, self.now)).collect();
             self.flow(tuner, &conditions);
             match self.preparing.take_if(|(ready, _)| self.now >= *ready) {
+                Some((_, next)) if (self.is_withdrawn)(&next) => {
+                    tuner.note_withdrawal(Duration::from_secs_f64(self.now))
+                }
                 Some((_, next)) => {
                     (self.present, self.epoch) = (next, self.epoch.next());
                     self.usages.iter_mut().for_each(|usage| usage.pieces.clear());
@@ -151,7 +157,7 @@ impl Plant {
             usage.disk_bytes += 1 + (load.disk * time * it.disk) as u64;
             usage.meters.processor += seconds(load.processor * time * it.granted);
             let (link_rate, disk_rate) = (Some(it.link), Some(it.disk));
-            usage.service = Service { speed: Some(it.granted), stopped: 0.0, link_rate, disk_rate };
+            usage.service = Service { speed: Some(it.granted), link_rate, disk_rate, ..Service::default() };
             tuner.observe(usage.clock, NodeId(node as u32), usage);
         }
     }
@@ -172,6 +178,7 @@ impl Plant {
             obstacle: &self.obstacle,
             epoch: self.epoch,
             plan: &self.present.compiled,
+            cut: 0,
             ingested,
             delivered,
             wanted: ingested >= delivered + step,
@@ -184,7 +191,7 @@ impl Plant {
             match action {
                 Action::Stay => self.last_stay = reason,
                 Action::SwitchSeen => self.notes.push((self.now, reason)),
-                Action::Switch(proposal) => {
+                Action::Switch(proposal) | Action::Abandon(proposal, _) => {
                     self.preparing = Some((self.now + PREPARATION, *proposal));
                     self.switches.push((self.now, reason));
                 }

@@ -7,6 +7,7 @@
 
 pub mod amending;
 pub mod cut;
+mod link_tests;
 mod old_plans;
 pub mod orders;
 pub mod panics;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use retune_compiler::Plan;
 use retune_tuner::Tuner;
 
+use self::link_tests::LinkTests;
 use self::preparation::Unprepared;
 use self::retirement::Retirement;
 use self::switch::{SwitchRequest, Switching};
@@ -51,6 +53,7 @@ pub struct Switcher {
     next_retirement: Time,
     tuner: Option<Tuner>,
     deliberation: Option<Deliberation>,
+    link_tests: LinkTests,
     /// When the stream first moved with a reader, since the tuner started.
     read_since: Option<Time>,
 }

@@ -19,7 +19,7 @@ use crate::model::view::Standing;
 use crate::wire::report::NodeReport;
 use crate::wire::status;
 use crate::wire::status::DecisionKind;
-use crate::{Epoch, Time};
+use crate::{Epoch, Link, Time};
 
 /// A switch waits for the first timings of work for this long after the stream has begun to move. Perhaps none is done.
 const TIMINGS_TIMEOUT: Duration = ms(8000);
@@ -37,6 +37,8 @@ pub enum Verdict {
     Stay(String),
     SwitchSeen(String),
     Switch(Approved),
+    /// The plan does without these nodes, which are not to be waited for.
+    Abandon(Approved, Vec<NodeId>),
 }
 
 impl Switcher {
@@ -76,6 +78,12 @@ impl Switcher {
                 .iter_mut()
                 .for_each(|it| it.missed.push((seen.now, node, report.usage.clone())));
         }
+    }
+
+    /// The links to the nodes that are now to measure their own.
+    pub fn links_to_test(&mut self, seen: Observed) -> Vec<Link> {
+        let nodes = self.tuner.iter().flat_map(|tuner| self.link_tests.due(seen, tuner));
+        nodes.filter_map(|node| seen.membership.detector().link(node)).collect()
     }
 
     pub fn hold_tuner(&mut self, seen: Observed) {
@@ -141,7 +149,9 @@ impl Switcher {
         let names: BTreeMap<NodeId, String> =
             view.roster.iter().map(|(node, _)| (node, view.roster.name(node).to_string())).collect();
         let (now, machines, paused) = (seen.now, known_machines(seen, &nodes), !view.plans.tune);
-        let (ingested, delivered) = (view.marks.ingested.0, seen.flow().delivery.position().0);
+        // Outputs without state may run ahead of those that the plan holds back.
+        let (ingested, delivered) = (view.marks.ingested.0, view.marks.live.0);
+        let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0);
         let wanted = seen.consumers().any(|(consumer, _)| consumer.waiting.is_some());
         let planner = self.planner(seen, nodes.clone());
         jobs.start(Purpose::Tuning, &seen.log.draft.view, move || {
@@ -153,6 +163,7 @@ impl Switcher {
                 obstacle: &|new| planner.obstacle(new),
                 epoch,
                 plan: &plan,
+                cut,
                 ingested,
                 delivered,
                 wanted,
@@ -164,6 +175,12 @@ impl Switcher {
                 Action::Switch(proposal) => planner
                     .approve(*proposal, Overlap::Required, reason.clone())
                     .map_or_else(|why| Verdict::Stay(format!("{reason}; but {why}")), Verdict::Switch),
+                Action::Abandon(proposal, slow) => {
+                    match planner.approve(*proposal, Overlap::IfItFits, reason.clone()) {
+                        Ok(approved) => Verdict::Abandon(approved, slow),
+                        Err(why) => Verdict::Stay(format!("{reason}; but {why}")),
+                    }
+                }
             });
             Finished::Decision(tuner, verdict)
         });
@@ -181,6 +198,10 @@ impl Switcher {
         missed.iter().for_each(|(at, node, usage)| tuner.observe(*at, *node, usage));
         self.tuner = Some(tuner);
         true
+    }
+
+    pub fn tell_tuner_of_withdrawal(&mut self, now: Time) {
+        self.tuner.iter_mut().for_each(|tuner| tuner.note_withdrawal(now));
     }
 
     pub fn tell_tuner_of_amendment(&mut self, seen: Observed) {

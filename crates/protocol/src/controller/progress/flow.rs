@@ -6,6 +6,7 @@ use std::time::Duration;
 use retune_graph::Position;
 
 use super::frontier::Frontier;
+use super::savers::Savers;
 use super::trail::Trail;
 use crate::Time;
 use crate::model::block::SourceId;
@@ -26,6 +27,7 @@ pub struct Flow {
     pub state: Gauge,
     pub trail: Trail,
     pub arrivals: Arrivals,
+    pub savers: Savers,
 }
 
 impl Flow {

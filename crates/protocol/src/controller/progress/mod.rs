@@ -12,6 +12,7 @@ pub mod history;
 mod input;
 mod readers;
 pub mod reports;
+mod savers;
 pub mod subscriptions;
 pub mod tables;
 mod trail;
@@ -19,6 +20,7 @@ pub mod watermarks;
 
 use std::time::Duration;
 
+use retune_compiler::NodeId;
 use retune_graph::{Graph, Position};
 
 use self::flow::Flow;
@@ -89,6 +91,11 @@ impl StreamProgress {
     /// Records when ingress got to `marks.ingested`, which turns the run's `lead` and `keep` into positions.
     pub fn record_ingested(&mut self, now: Time, marks: &Watermarks, lead: Duration, keep: Duration) {
         self.flow.trail.record(now, marks, lead, keep);
+    }
+
+    /// `done` are the savers that have the next snapshot, and `serving` is the number of nodes in service.
+    pub fn time_savers(&mut self, now: Time, marks: &Watermarks, done: &[NodeId], serving: usize) {
+        self.flow.savers.follow(now, marks.saving.as_ref(), done, serving);
     }
 
     /// `stored` is the end of the newest input that is known to be on a node.

@@ -223,6 +223,7 @@ fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, du
             .filter(|&node| seen.report(node).is_some_and(|report| seen.has_snapshot(report, position)))
             .collect()
     };
+    let is_late = |node: &NodeId| seen.flow().savers.is_late(*node);
     let have = if marks.floor.0 > 0 { holders(marks.floor) } else { Vec::new() };
     // Nodes are asked in this order, and one that has lost the snapshot would only keep the asker waiting.
     marks.snapshot.sort_by_key(|node| !have.contains(node));
@@ -231,7 +232,7 @@ fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, du
     let begun = begun.filter(|&position| marks.floor < position && position <= confirmed);
     if let Some((position, nodes)) = marks.saving.take().filter(|&(position, _)| position >= marks.floor) {
         let have = holders(position);
-        let is_fit = |node: &NodeId| have.contains(node) || can_save(seen, *node);
+        let is_fit = |node: &NodeId| have.contains(node) || (can_save(seen, *node) && !is_late(node));
         if position > confirmed.max(marks.floor)
             || !nodes.iter().all(|node| roster.serves(*node) && is_fit(node))
         {
@@ -272,13 +273,26 @@ fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, du
         // Nodes with failing disks take turns, when no others are left.
         let turn = seen.now.div_duration_f64(DISK_TIMEOUT) as usize % troubled.len().max(1);
         troubled.rotate_left(turn);
-        let fit: Vec<NodeId> = kept.chain(others).collect();
+        let mut fit: Vec<NodeId> = kept.chain(others).collect();
+        // A late saver is still chosen if no other node is on another host.
+        fit.sort_by_key(is_late);
         let mut all = fit.iter().chain(&troubled).copied();
         marks.saving = all.next().and_then(|first| {
             let apart = fit.iter().copied().find(|&node| !roster.share_a_host(first, node));
             Some((position, vec![first, apart.or_else(|| all.find(|&node| node != first))?]))
         });
     }
+}
+
+/// The savers that have the next snapshot. One that is only being copied again says nothing of their pace.
+pub fn finished_savers(seen: Observed) -> Vec<NodeId> {
+    let marks = &seen.view().marks;
+    let Some((position, nodes)) = marks.saving.as_ref().filter(|it| it.0 > marks.floor) else {
+        return Vec::new();
+    };
+    let is_done =
+        |&node: &NodeId| seen.report(node).is_some_and(|report| seen.has_snapshot(report, *position));
+    nodes.iter().copied().filter(is_done).collect()
 }
 
 fn can_save(seen: Observed, node: NodeId) -> bool {

@@ -104,6 +104,7 @@ impl Controller {
     }
 
     pub(super) fn drop_switch(&mut self, why: impl Display) {
+        self.switcher.tell_tuner_of_withdrawal(self.now);
         self.withdraw_proposal();
         self.decide(None, format!("a switch was dropped, because {why}"));
     }
@@ -229,11 +230,20 @@ impl Controller {
                     format!("{reason}; but the last switch is still on trial"),
                 )
             }
-            Some(Verdict::Switch(approved)) => {
-                self.propose(approved);
-                edit!(self, plans).target = Target::Best;
+            Some(Verdict::Abandon(mut approved, slow)) => {
+                // They are spared the tasks of every plan so far. They rejoin the next like any node that has come.
+                let last = self.view().plans.log.last().expect("a plan is in force").since;
+                slow.iter().for_each(|&node| edit!(self, roster)[node].shrunk = last);
+                approved.nodes.retain(|node| !slow.contains(node));
+                self.heed_switch(approved);
             }
+            Some(Verdict::Switch(approved)) => self.heed_switch(approved),
         }
+    }
+
+    fn heed_switch(&mut self, approved: Approved) {
+        self.propose(approved);
+        edit!(self, plans).target = Target::Best;
     }
 
     /// Drops the switch that is under way if a node could not build its kernels, and tells whoever asked for it.

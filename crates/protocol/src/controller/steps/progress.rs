@@ -12,7 +12,9 @@ use crate::controller::progress::subscriptions::{Start, find_start};
 use crate::controller::progress::tables::{
     check_is_live, is_ready_to_set, passed_tables, tables_with, too_late, unused_tables,
 };
-use crate::controller::progress::watermarks::{furthest_delivered, furthest_state, move_bounds, move_live};
+use crate::controller::progress::watermarks::{
+    finished_savers, furthest_delivered, furthest_state, move_bounds, move_live,
+};
 use crate::controller::requests::Outcome;
 use crate::limits::MAX_GUEST_TABLES;
 use crate::model::view::{HistorySubscriptions, RunId, Subscription, TableEntry};
@@ -56,6 +58,8 @@ impl Controller {
         let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
         marks.ingested = marks.ingested.max(self.observed().ingested(run));
         self.progress.record_ingested(self.now, &marks, lead, keep);
+        let (done, serving) = (finished_savers(self.observed()), self.view().roster.serving().count());
+        self.progress.time_savers(self.now, &marks, &done, serving);
         move_bounds(self.observed(), run, &mut marks);
         marks.live_frame = self.ingest.live_frame(self.observed(), run);
 

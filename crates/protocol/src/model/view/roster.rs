@@ -45,7 +45,7 @@ pub struct Member {
     pub standing: Standing,
     /// Whether it was drained when it went down. Unless it has been restarted, it then comes back drained.
     pub was_drained: bool,
-    /// Plans that were proposed in this version or earlier may count on more memory than it has now.
+    /// Plans that were proposed in this version or earlier may count on more memory or speed than it has now.
     pub shrunk: ViewVersion,
     /// The version in which any of the above last changed.
     pub changed: ViewVersion,

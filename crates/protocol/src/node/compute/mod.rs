@@ -120,8 +120,8 @@ impl Compute {
         self.work.station(agent, next_frame, frame_bytes)
     }
 
-    pub fn is_slow(&self) -> bool {
-        self.work.processor.is_slow()
+    pub fn low_speed(&self) -> Option<f64> {
+        self.work.processor.service().speed.filter(|_| self.work.processor.is_slow())
     }
 
     pub fn needs_probe(&self) -> bool {

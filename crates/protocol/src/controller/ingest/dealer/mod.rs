@@ -35,6 +35,8 @@ const MAX_DEAL_RATE: f64 = 25.0;
 /// turns, and a slow link or disk is tried again now and then, and shows when it has recovered. A slow processor
 /// gets no such trials: its node measures it without a frame, which would only be late.
 const AGING: f64 = 0.05;
+/// A processor is slow below this part of the others' speed. On crowded cores none has full speed, and all need trials.
+const SLOW_PROCESSOR: f64 = 0.8;
 /// In a large cluster a frame goes to one of so many neighbours, which bounds the peers of each node.
 const NEIGHBOURHOOD: usize = 24;
 /// A source that trails the others by this long is short of processor time or of link, and every frame waits for it.
@@ -49,6 +51,9 @@ const MAX_LEEWAY: f64 = 1.2;
 /// A node that would store a frame late is still chosen if the others' queues are longer, but only up to this lateness.
 /// A link seems slow whenever its senders are, so such nodes would otherwise stand idle beside any backlog.
 const MAX_STORE_LATENESS: Duration = ms(1000);
+/// A node that takes this much longer than the quickest to store a frame comes after those with their share of the backlog.
+/// Their disks have room to do without it, as they would if it were dead.
+const HOPELESS_LATENESS: Duration = ms(1000);
 /// In rounds.
 const LAG_MEMORY: f64 = 8.0;
 
@@ -383,6 +388,10 @@ impl Dealer {
         let from = self.log.cursor().end;
         let backlog = table.limit.saturating_sub(table.first_frame) as f64;
         let leeway = self.leeway(table);
+        let speed = |node: NodeId| self.nodes[&node].load().and_then(|load| load.probed_speed).unwrap_or(1.0);
+        let mut speeds = Vec::from_iter(pool.iter().map(|&node| speed(node)));
+        speeds.sort_by(f64::total_cmp);
+        let usual_speed = speeds.get(speeds.len() * 3 / 4).copied().unwrap_or(1.0);
         let bidder = |node: NodeId| {
             let share =
                 table.shares.binary_search_by_key(&node, |&(node, _)| node).map(|at| table.shares[at].1);
@@ -394,15 +403,12 @@ impl Dealer {
             let absent = (self.silence(now, node, table) * SILENCE_FACTOR).as_secs_f64();
             // Without the jitter, equal nodes would always come in one order, and each would have only two partners.
             let jitter = 0.75 + (mix(from << 20 | u64::from(node.0)) % 512) as f64 / 1024.0;
-            let is_probing = forecast.load().is_some_and(|load| load.is_probing);
             let trail = table.trailing.get(&node).copied().unwrap_or(0);
             let is_trailing = trail > self.max_trail;
+            let is_slow = speed(node) < SLOW_PROCESSOR * usual_speed;
             let penalty = if is_trailing { TRAIL_PENALTY.as_secs_f64() } else { 0.0 };
-            let credit = if is_probing || is_trailing {
-                0.0
-            } else {
-                AGING * forecast.idle(now).as_secs_f64() * jitter
-            };
+            let credit =
+                if is_slow || is_trailing { 0.0 } else { AGING * forecast.idle(now).as_secs_f64() * jitter };
             Bidder {
                 node,
                 is_excluded: share.is_err(),
@@ -414,6 +420,11 @@ impl Dealer {
             }
         };
         let mut bidders: Vec<Bidder> = pool.into_iter().map(bidder).collect();
+        let quickest =
+            bidders.iter().filter(|it| !it.is_excluded).map(|it| it.stored).fold(f64::INFINITY, f64::min);
+        bidders
+            .iter_mut()
+            .for_each(|it| it.is_full |= it.stored > quickest + HOPELESS_LATENESS.as_secs_f64());
         // Input must be acknowledged in time whatever the backlog, so a node that would store it late comes last.
         let is_fit = |it: &&Bidder| !it.is_excluded && !it.is_full && !it.is_spared;
         let soonest = bidders.iter().filter(is_fit).map(|it| it.stored).fold(f64::INFINITY, f64::min);

@@ -72,11 +72,11 @@ impl Cluster {
                 per_frame: Some(self.links.get(&node).copied().unwrap_or_default()),
             };
             let (dealt, disk) = (self.dealer.log.cursor(), Station::default());
-            let is_probing = self.probing == Some(node);
+            let probed_speed = (self.probing == Some(node)).then_some(0.3);
             self.dealer.hear(
                 now,
                 node,
-                Load { run: RUN, dealt, awaited: None, next_frame, link, disk, processor, is_probing },
+                Load { run: RUN, dealt, awaited: None, next_frame, link, disk, processor, probed_speed },
             );
         }
         let table = Table {

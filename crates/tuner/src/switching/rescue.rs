@@ -1,0 +1,57 @@
+//! Gives up on nodes that hold the stream back by more than their death would.
+//!
+//! An ordinary switch is rehearsed, and takes state from its owners. If those crawl, it is quicker to go back to the last
+//! snapshot without them.
+
+use std::collections::BTreeSet;
+
+use retune_compiler::{Choices, NodeId, Proposal};
+
+use super::standing::Standing;
+use crate::model::{LARGE_CHANGE, Model, NOISE};
+use crate::{Cause, Situation};
+
+/// Slow processors with state are given up if the others would carry so many times as much without them.
+const CRAWL: f64 = 2.0;
+/// The model is rough about a node that crawls. It explains a backlog if it gives the plan under so many times the load.
+const ROUGHNESS: f64 = 3.0;
+/// A replay from the snapshot may take so many seconds for each time as much that the plan would then carry. An ordinary
+/// switch would take about as long.
+const REPLAY_SECONDS: f64 = 2.0;
+
+/// The present plan placed on the other nodes, and those that are given up.
+pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Option<(Proposal, Vec<NodeId>)> {
+    if !standing.is_behind && (!standing.is_slipping || standing.modelled > ROUGHNESS * standing.demand()) {
+        return None;
+    }
+    let teams = at.plan.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
+    let owners = BTreeSet::from_iter(teams.flat_map(|team| &team.shards).map(|shard| shard.nodes[0]));
+    let causes = owners.into_iter().filter_map(|node| Some((node, model.slowness(node)?.cause)));
+    let (slow, causes): (Vec<_>, Vec<_>) =
+        causes.filter(|(_, cause)| !matches!(cause, Cause::Disk { .. })).unzip();
+    let mut rest = standing.machines.clone();
+    rest.nodes.retain(|node| slow.binary_search(&node.id).is_err());
+    if slow.is_empty() || rest.nodes.len() < 2 {
+        return None;
+    }
+    let proposal = Proposal::new(&at.plan.graph, &Choices::of(at.plan), &rest).ok()?;
+    let expected = proposal.prediction.positions_per_second;
+    let replay = at.delivered.saturating_sub(at.machines.floor.0) as f64 / expected;
+    let pieces = at.plan.plan.pieces.iter().enumerate().filter(|&(index, _)| at.plan.is_sequential(index));
+    let mut with_state = pieces.flat_map(|(_, piece)| piece.crew.teams()).flat_map(|team| &team.shards);
+    let has_state = with_state.any(|shard| slow.binary_search(&shard.nodes[0]).is_ok());
+    if has_state && replay > REPLAY_SECONDS * expected / standing.modelled {
+        return None;
+    }
+    // A full link would hold up the state that it must hand over, and delivers well below its rate.
+    let is_worth_it = match causes.into_iter().all(Cause::is_processor) {
+        true => has_state && expected > CRAWL * standing.modelled,
+        false if expected > LARGE_CHANGE * standing.modelled => true,
+        false => {
+            standing.is_lagging
+                && expected > standing.modelled
+                && standing.recent_delivery * NOISE < standing.modelled
+        }
+    };
+    is_worth_it.then_some((proposal, slow))
+}

@@ -1,0 +1,53 @@
+//! Bounds how many plans are tried. The model ranks the structures, and the best few are rehearsed in turn.
+
+use std::time::Duration;
+
+use retune_compiler::{Choices, Compiled, Machines};
+
+use super::lessons::structure;
+use crate::model::are_alike;
+
+/// No more than so many structures are tried in one round.
+const LENGTH: usize = 3;
+/// A round lasts this long from its first failure, and each further one four times as long.
+const FIRST_ROUND: Duration = Duration::from_secs(60);
+
+/// The structures that have failed on the nodes as they are now.
+#[derive(Clone, Default)]
+pub(super) struct Shortlist {
+    failed: Vec<Choices>,
+    machines: Option<Machines>,
+    /// Whether nothing more is tried in this round.
+    is_closed: bool,
+    round: Duration,
+    until: Duration,
+}
+
+impl Shortlist {
+    /// Ends the round when its time is up, and forgets all rounds if the nodes have changed.
+    pub fn follow(&mut self, now: Duration, machines: Machines) {
+        if self.round.is_zero() || self.machines.as_ref().is_none_or(|old| !are_alike(old, &machines)) {
+            *self = Shortlist { machines: Some(machines), ..Shortlist::default() };
+        } else if now >= self.until {
+            (self.failed, self.is_closed) = Default::default();
+        }
+    }
+
+    /// A rehearsal that fails costs the output nothing. A plan that `has_run` and failed did, so it closes the round.
+    pub fn strike(&mut self, now: Duration, structure: Choices, has_run: bool) {
+        if self.failed.is_empty() {
+            self.round = FIRST_ROUND.max(self.round.saturating_mul(4));
+            self.until = now.saturating_add(self.round);
+        }
+        self.failed.push(structure);
+        self.is_closed |= has_run || self.failed.len() >= LENGTH;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    pub fn has_failed(&self, plan: &Compiled) -> bool {
+        !self.failed.is_empty() && self.failed.contains(&structure(plan))
+    }
+}
