@@ -79,6 +79,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Dealing late](dealing.md): each frame goes to the node that would finish it first, and receivers grant its blocks. It replaces the remedies of the next entries.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
 - [The tuner](tuner.md): it chooses structure only, by the nodes' own rates, and switches once staying has lost what a switch costs.
+- [Slow nodes](slow-nodes.md): links are tested, a node that crawls is treated as dead, and a plan that cannot carry the load is left at once.
 - [The tuner against frozen plans](tuner-phases.md): what held it back when conditions changed, and how the control is searched for.
 - [Full links](full-links.md): every cure for a straggler took a full link for one, and answered with more traffic.
 

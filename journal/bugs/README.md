@@ -183,6 +183,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C67](C67-many-restarts-on-the-smallest-disks.md) | On the smallest disks, input that was kept for dumps could stop new input | with its test | [the_tightest_program_still_does_at_every_interval_between_restarts](../../crates/sim/tests/main/room.rs) | Protocol. Less input is kept while all nodes but one are full |
 | [C68](C68-reader-refused-beyond-an-empty-output.md) | A reader could not resume, because its output had been ended before its place | with its test | [test_a_reader_that_resumes_beyond_a_discarded_end_finds_its_output_ended](../../tests/guests/test_removal.py) | None |
 | [C69](C69-refusals-starve-older-copies.md) | A full node's refusals kept repair from offering it older blocks |  | [a_node_that_refuses_later_frames_is_still_offered_older_ones](../../crates/protocol/src/node/storage/repair.rs) | A few more offers |
+| [C70](C70-slow-link-under-state.md) | A slow link under a node with state stopped the stream until it healed | with its test | [test_output_keeps_up_when_the_link_of_the_node_with_state_is_slow](../../tests/switches/test_slow_link_with_state.py) | Protocol; padding while output is far below forecast |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/security/test_watch_right.py) | One more copy of some answers |

@@ -1,0 +1,63 @@
+# Slow nodes
+
+2027-01-08. A link is tested when output is far below its forecast. A node that crawls gives up its shards as a dead one does. A plan that cannot carry the load is left at once.
+
+**The problem.** A slow link under state stopped the stream until it healed ([C70](bugs/C70-slow-link-under-state.md)). And when pairs of nodes slowed to a quarter, delay reached 4 to 15 s at 60% of the calm rate.
+
+**The method.** The drift model now runs any program, flat out or at a fixed rate, with killed nodes and slow links and disks. Its tasks take what the compiler guesses, so the tuner's model is truer there than in life.
+Unless it says otherwise, each figure below is one run in that model.
+
+    cargo run --release -p retune-sim --example drift -- scenarios/tuner/slow-pairs.toml --rates 0.066
+    cargo test -p retune-sim --example drift -- --show-output
+
+## Finding a slow link
+
+| option | verdict |
+|---|---|
+| Time blocks of input, as before | A full link completes none, and blocks that come on credit are not timed. A link of 12 MB/s read as 35. |
+| Time pings, or messages that are half received | Not built. A slow sender makes all its receivers look slow. |
+| Blame whoever is waited for | Not built. It cannot tell a node's link from its reader's. It now only chooses whom to test. |
+| **Fill the link with echoes from three neighbours, and read the byte counters** | Links of 2.5 and 15 MB/s read as 2.6 and 15.1. |
+
+We first added both directions, to suit an idle link. Those two links then read as 4.35 and 24.5, and the second was never relieved.
+Taking the busier direction, and believing the test at once, cut the p99 delay under the first from 2.5 s to 1.8.
+The staged bug, a link of 110 kB/s under the search chain, went from a p99 of 15.9 s and rising to 1.3 s.
+
+## Leaving slow processors
+
+`scenarios/tuner/slow-pairs.toml`. `quake` and `predictor` were written for this. `sonar` and `predictor` have heavy state. Each row includes those above it.
+
+| p99 delay in s, at about 60% of the calm rate | sonar | predictor | quake | whiten |
+|---|--:|--:|--:|--:|
+| before | 2.95 | 16.9 | 0.84 | 0.54 |
+| While output slips, believe a fall after three reports, and switch at once | 1.59 | 3.26 | 0.78 | 0.41 |
+| The dealer tries nodes that are slow only as all are | 1.41 | 2.82 | 0.43 | 0.36 |
+| **Slow owners give up their shards** | 1.13 | 1.70 | 0.43 | 0.36 |
+
+| MB/s flat out, over the three slow phases | sonar | predictor | quake | whiten |
+|---|--:|--:|--:|--:|
+| the first plan, frozen | 53 | 22 | 241 | 174 |
+| before | 71 | 23 | 199 | 142 |
+| Believe a fall sooner | 74 | 28 | 217 | 156 |
+| The dealer's trials | 74 | 27 | 253 | 184 |
+| **Slow owners give up their shards** | 86 | 43 | 237 | 180 |
+
+The last rows gave up on owners for a gain of 1.5. That made light state move too often (7 switches for `quake`, against 4), so the product asks for 2.
+The dealer's row also includes a mend of the model, and the end of probation.
+
+- **Deciding was the smaller part.** `predictor` was switched 0.6 s after the change, and then waited 10 s for its slow owners to reach the cut.
+- **The dealer starved nodes that had recovered.** A node under 0.8 of a core gets no trial frames, since it measures its own speed. Under a quota that is every node, so costs that were timed while it was slow stood for ever. Slow is now relative to the others.
+- **A spared node, not one that is down.** Marking it down would put its blocks in doubt, and copy them all. `Member::shrunk` already routed tasks round a live node.
+- **A deadlock that was the model's own.** It handed bodies over by reference, so they counted against the sender's budget for as long as the receiver held them.
+
+Replacing late savers, and dealing to full disks before hopeless nodes, were not measured by themselves.
+
+## Probation
+
+It is deleted. It blamed a new plan while the old one was still finishing. Delivery now counts only from the cut on. A withdrawn plan gives way to the next best structure.
+A plan that has taken over is still left for its predecessor if it delivers far below its forecast, since a busy cluster has no room to try it first.
+
+## The frame is still chosen by a rule
+
+We meant the cost model to choose it at `submit`. On six nodes it gives a fourfold frame +9% for `whiten`, where 19 and 43% were measured. It gives +16 to 18% for `fm`, `resample` and `voltages`, and −3% for the standard chain.
+So it misses most of the cost that matters, and most of its large gains are for streams of small tokens, whose rate is not known at `submit` and whose delay would grow fourfold. The price of a frame must be measured first.
