@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::Node;
+use super::Context;
 use crate::agent::keep_alive::neighbours;
 use crate::machine::ms;
+use crate::wire::report::Meters;
 use crate::{Link, Message, Time};
 
 const PEERS: usize = 3;
@@ -57,6 +58,10 @@ pub(super) enum LinkRate {
     AtLeast(f64),
 }
 
+fn read(cx: &Context, meters: &Meters) -> Reading {
+    (cx.agent.now, [meters.sent_bytes, meters.received_bytes])
+}
+
 /// Of the busier direction.
 fn rate((then, before): Reading, (now, bytes): Reading) -> f64 {
     let [sent, received] = [0, 1].map(|way| bytes[way].saturating_sub(before[way]));
@@ -97,39 +102,34 @@ impl LinkTest {
     pub fn is_idle(&self) -> bool {
         self.running.is_none()
     }
-}
 
-impl Node {
-    fn link_reading(&self) -> Reading {
-        (self.cx.agent.now, [self.meters.sent_bytes, self.meters.received_bytes])
-    }
-
-    pub(super) fn start_link_test(&mut self) {
-        let (reading, agent) = (self.link_reading(), &mut self.cx.agent);
+    /// Sends the padding, unless a test is under way.
+    pub fn send(&mut self, cx: &mut Context, meters: &Meters) {
+        let (reading, agent) = (read(cx, meters), &mut cx.agent);
         let (mut peers, turn) = (neighbours(agent), agent.rng.roll() as usize);
         let (roster, count) = (&agent.view().roster, peers.len());
         peers.rotate_left(turn % count.max(1));
         peers.retain(|&node| !agent.peers.is_lost(node));
-        peers.sort_by_key(|&node| roster[node].profile.host == self.cx.profile.host);
+        peers.sort_by_key(|&node| roster[node].profile.host == cx.profile.host);
         peers.truncate(PEERS);
         let memories = peers.iter().map(|&node| roster[node].profile.memory_bytes);
-        let Some(memory) = memories.min().filter(|_| self.link_test.is_idle()) else { return };
-        let most_bytes = (memory.min(self.cx.profile.memory_bytes) / MEMORY_PARTS) as usize;
-        let padding = Bytes::from(vec![0; self.link_test.start(reading, most_bytes.min(MAX_PADDING_BYTES))]);
+        let Some(memory) = memories.min().filter(|_| self.is_idle()) else { return };
+        let most_bytes = (memory.min(cx.profile.memory_bytes) / MEMORY_PARTS) as usize;
+        let padding = Bytes::from(vec![0; self.start(reading, most_bytes.min(MAX_PADDING_BYTES))]);
         for node in peers {
             agent.send_with(Link::Node(node), Message::Echo { sent: reading.0 }, padding.clone());
         }
     }
 
     /// Call with each tick, before the agent's, and with the time that each echo bears.
-    pub(super) fn advance_link_test(&mut self, echo: Option<Time>) {
-        let reading = self.link_reading();
-        if let Some(rate) = self.link_test.advance(reading, self.cx.agent.next_tick(), echo) {
-            self.cx.load.correct_link(rate, self.cx.frame_bytes());
-            self.cx.agent.hurry();
+    pub fn follow(&mut self, cx: &mut Context, meters: &Meters, echo: Option<Time>) {
+        let reading = read(cx, meters);
+        if let Some(rate) = self.advance(reading, cx.agent.next_tick(), echo) {
+            cx.load.correct_link(rate, cx.frame_bytes());
+            cx.agent.hurry();
         }
-        if self.link_test.full.is_some_and(|full| reading.0 >= full.retest) {
-            self.start_link_test();
+        if self.full.is_some_and(|full| reading.0 >= full.retest) {
+            self.send(cx, meters);
         }
     }
 }
