@@ -220,6 +220,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off | afb3c720, f4aac4f4 | [test_a_switch_onto_links_that_were_never_used_does_not_stall](../../tests/switches/test_slow_links.py) | The old plan leaves a second later |
 | [E15](E15-stand-in-behind-a-slow-guest.md) | The old plan's stand-in waited behind a slow guest, and the host stalled | 2c35ee06, 51e2b471 | [the_old_plan_gets_past_the_tasks_of_a_slow_guest](../../crates/sim/tests/main/slow_plans.rs) | That of E16, whose fix replaced this one |
 | [E16](E16-guest-that-never-passes-its-trial.md) | A host stalled beside a slow guest | 51e2b471 | [a_slow_guest_does_not_stall_three_readers_up_to_the_end_of_its_trial](../../crates/sim/tests/main/slow_plans.rs) | A guest of a heavy stream needs more memory, links and processor time |
+| [E17](E17-switch-with-no-reader-drops-state.md) | A switch with no reader connected dropped the state, and the next reader waited for a replay | with its test | [the_promises_hold_through_amendments_under_drawn_faults](../../crates/sim/tests/main/amendments.rs) | None |
 | [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted | 906ac129 | [test_single_copies_are_counted_when_one_of_two_nodes_dies](../../tests/storage/test_last_two_nodes.py) | None |
 | [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster | 4f6d33d8 | [test_down_spares_another_program_that_names_a_nodes_folder](../../tests/operating/test_up_and_down.py) | `down` spares a node that was started by hand at another address |
 | [F3](F3-after-a-guest.md) | After a guest, a history could not replay the host, and a best-effort reader was not told what it missed | f57b2871 | [test_the_host_can_be_replayed_from_a_history_that_has_a_guests_table](../../tests/guests/test_after_a_guest.py) | Such a subscription stays in the view for longer |

@@ -24,7 +24,10 @@ const LEAD_PER_NODE: Duration = ms(2);
 
 /// Where a plan that was committed now would take over.
 pub fn usual_cut(seen: Observed) -> Position {
-    let reach = reach_of_state(seen).unwrap_or_default();
+    // With no reader, state rests where it has got to. After an earlier cut, the next reader would wait for a replay.
+    let at_rest =
+        || has_lost_none(seen).then(|| seen.flow().state.position().min(seen.view().marks.ingested));
+    let reach = reach_of_state(seen).or_else(at_rest).unwrap_or_default();
     Position(cut_past_the_work(seen).max(reach).0.next_multiple_of(cut_grid(seen)))
 }
 
