@@ -156,7 +156,7 @@ Raw TCP among the machines carried 70.4 GB/s, so two unpacked copies allow 35.2.
 | the same | 60 s | not held | 1.60, 5.0 s | 0.13% | 2.6 s |
 | 15.5 GB/s, with 40 nodes at 0.4 speed for 30 s and then one killed | 60 s | sustained | 0.82, 1.20 s | 0 | 0.51 s |
 
-![The worst delay in each second of those four trials](../docs/two-hundred-machines.svg)
+![The worst delay in each second of those four trials](two-hundred-machines-by-shares.svg)
 
 **That misses both the array's 40 GB/s and our bar of 70% for three minutes.** Every frame waits for every source, and among so many machines one is usually
 having a bad minute. The median machine was half idle. [The journal](real-machines.md) has the profile, and two short trials before these.

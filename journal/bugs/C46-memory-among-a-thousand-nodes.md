@@ -6,6 +6,8 @@ Open. No process ran out of memory, and every output was exact.
 
 [A later mend](../waiting.md#memory) takes what the process needs beyond its share out of the cache. Among 1,000 nodes, one still reached 52.5 MB, and the overload has not been run again.
 
+In [an overload of 960 real nodes](../thousand-machines.md) of 1 GB each, the largest took 806 MB. Small ones were not tried there.
+
 ## How it showed
 
 Found by the runs of 1,000 nodes that were made for [E13](E13-switches-on-a-thousand-nodes.md) and [G1](G1-overload-of-a-thousand-nodes.md). Who made them is not recorded.

@@ -6,6 +6,8 @@ Open. With the mends below it was run again on 16 cores, and three switches stal
 
 Standing requests, syncs on all nodes at once and searches for blocks were among its causes, and [are mended](../waiting.md). At 60 MB/s, switches with no fault near then stalled for up to 426 ms. The scenario's own rate has not been run again.
 
+[A run on 965 machines](../thousand-machines.md) was overloaded before its first switch, so it says nothing of this.
+
 ## How it showed
 
 Found by the review of a789985, which ran the scenario again. [The entry on overload](../overload.md) had already said that it fails.

@@ -2,22 +2,22 @@
 
 ## Status
 
-Open. Only hundreds of machines could show whether it still holds.
+Open. With the present design, [200 machines](../two-hundred-machines.md) took 22 GB/s with too long a delay, and [965](../thousand-machines.md) did not hold 2 GB/s.
 
 ## How it showed
 
 Who first found it is not recorded. The review of a789985 took it from the README.
 
-200 machines held 22 GB/s with an earlier design, and 66 nodes of the present design held [13 GB/s](../many-sources.md). Nothing has run on more than 600 machines.
+200 machines held 22 GB/s with an earlier design, and 66 nodes of the present design held [13 GB/s](../many-sources.md). Nothing had run on more than 600 machines.
 1,000 nodes have run only as processes on one machine, and [in a model](../../docs/scale.md).
 
 ## Cause
 
-At 22 GB/s the limit was the link of the slowest source. What limits the present design on so many machines is not known.
+The rate is limited by the slowest source's machine. The delay comes from late look-ahead, and from a window of requests that opens slowly.
 
 ## Fix
 
-None. It needs work on speed, and real machines.
+None. Each of those two entries lists what a rerun needs.
 
 ## Tests
 
@@ -33,4 +33,4 @@ None.
 
 ## What was tried and failed
 
-Nothing since a789985.
+Home copies alone did not raise the rate on 200 machines, whose links were a third slower than the earlier ones. Sending without grants collapsed.
