@@ -91,8 +91,8 @@ It may also make a bad start worse. Without it, 22 GB/s under drift recovered fr
 
 ## A run starts badly
 
-Every run at a constant rate began with a delay of 3 s or more, even at 11 GB/s. In the run at 20 GB/s, the median frame was on its worker after 0.5 s, but **no reader asked for it until 4.5 s.**
-Among more than 64 nodes, readers begin with a window of 8 frames. It grows with the input that all sources have had acknowledged, so one source with a slow start keeps every node idle.
+Every run at a constant rate began with a delay of 2.8 s or more, even at 11 GB/s. In the run at 20 GB/s, the median frame was on its worker after 0.5 s, but **no reader asked for it until 4.5 s.**
+We found the likely cause by reading. Among more than 64 nodes, readers begin with a window of 8 frames. It grows with the input that all sources have had acknowledged, so one source with a slow start keeps every node idle.
 
 ## The profile
 
