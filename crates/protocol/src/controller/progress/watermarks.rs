@@ -260,13 +260,10 @@ fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, du
     if position > marks.floor || !is_safe {
         let frame = position.0 / seen.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
         let kept = have.iter().copied().filter(|&node| position == marks.floor && roster.serves(node));
-        let others = seen
-            .log
-            .draft
-            .runners(frame)
-            .into_iter()
-            .chain(roster.serving())
-            .filter(|&node| can_save(seen, node));
+        let mut runners = seen.log.draft.runners(frame);
+        // An owner has up to three carries in its memory already. With a fourth it might have to let its chain go.
+        runners.sort_by_key(|&node| owns_state(seen, node));
+        let others = runners.into_iter().chain(roster.serving()).filter(|&node| can_save(seen, node));
         // A disk that is too full for a block may still take a snapshot, and only a snapshot can empty it.
         let mut troubled: Vec<_> =
             roster.serving().filter(|&node| !seen.is_quiet(node) && seen.report(node).is_some()).collect();
@@ -293,6 +290,11 @@ pub fn finished_savers(seen: Observed) -> Vec<NodeId> {
     let is_done =
         |&node: &NodeId| seen.report(node).is_some_and(|report| seen.has_snapshot(report, *position));
     nodes.iter().copied().filter(is_done).collect()
+}
+
+fn owns_state(seen: Observed, node: NodeId) -> bool {
+    let mut plans = seen.log.draft.run.iter().flat_map(|run| run.plans.values());
+    plans.any(|plan| bytes_from_state(plan).contains_key(&node))
 }
 
 fn can_save(seen: Observed, node: NodeId) -> bool {

@@ -364,6 +364,12 @@ impl Results {
         {
             self.remove(place);
         }
+        // If the carry cannot all stay even alone, no output and no tip should go for the sake of the rest.
+        while self.pinned_carry_bytes() > limits.total.max(limits.least_pinned)
+            && let Some(place) = self.largest_handover()
+        {
+            self.remove(place);
+        }
         let [_, carry] = self.pinned_bytes;
         while self.bytes() > limits.total.min(limits.unpinned + limits.pinned_outputs + carry)
             && let Some(place) = self.least_needed(limits.least_pinned.saturating_sub(limits.spilling))
@@ -375,6 +381,11 @@ impl Results {
             self.shrink_unpinned(limits.total);
         }
         self.by_pin.len() < pinned
+    }
+
+    fn largest_handover(&self) -> Option<Place> {
+        let pinned = self.by_pin.iter().filter(|&&(pin, _)| pin == Pin::Handover);
+        pinned.map(|&(_, place)| place).max_by_key(|place| self.by_name[place].part.bytes.len())
     }
 
     /// What goes next to make room for pinned results, unless only tips, pinned carry and `least_pinned` bytes are left.

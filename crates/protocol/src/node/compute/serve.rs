@@ -521,7 +521,11 @@ impl Compute {
             _ if cx.clients.contains(link) => cx.clients.charge(cx.agent.now, link, body),
             _ => cx.answer_budget.charge(link, body),
         };
-        let is_repeat = self.demand.requests.get(&asker).is_some_and(|request| request.is_repeat);
+        let request = self.demand.requests.get(&asker);
+        if let Some(ValueRequest { name, urgency: None, .. }) = request {
+            self.trailing.note_answer(name);
+        }
+        let is_repeat = request.is_some_and(|request| request.is_repeat);
         if link != MYSELF && !body.is_empty() && (is_repeat || self.offers.is_large(&body)) {
             self.offers.offer(cx, asker, body, crc, epoch);
             self.close_request(cx, asker);

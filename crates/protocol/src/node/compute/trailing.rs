@@ -25,6 +25,8 @@ use crate::{Epoch, Urgency};
 /// Output is made for a trailing subscription no further than so many windows behind the live position. Beyond that,
 /// what it is made from has left the memory, and nothing would be saved.
 const MAX_LAG_WINDOWS: u64 = 2;
+/// Of more regions than this, the one that was first answered is forgotten.
+const MAX_ANSWERED_REGIONS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Trailing {
@@ -35,12 +37,32 @@ pub(super) struct Trailing {
     prompted: Position,
     /// The stretches whose requests still stand, the oldest first.
     pending: VecDeque<(Epoch, Range<Position>)>,
+    /// The newest output that subscribers have had from this node, for each stream and region. One that only confirms
+    /// late seems to trail, and to make its output again could cost a replay of state.
+    answered: VecDeque<Name>,
 }
 
 impl Trailing {
     /// Whether a subscription that holds input back is over half a window behind another.
     pub fn is_any(&self) -> bool {
         self.is_any
+    }
+
+    pub fn note_answer(&mut self, name: &Name) {
+        match self.answered.iter_mut().find(|it| it.stream == name.stream && it.region == name.region) {
+            Some(newest) if newest.tokens.end < name.tokens.end => newest.tokens = name.tokens.clone(),
+            Some(_) => {}
+            None => {
+                self.answered.truncate(MAX_ANSWERED_REGIONS - 1);
+                self.answered.push_front(name.clone());
+            }
+        }
+    }
+
+    fn has_answered(&self, name: &Name) -> bool {
+        let mut around =
+            self.answered.iter().filter(|it| it.stream == name.stream && it.region.contains(&name.region));
+        around.any(|newest| newest.tokens.end >= name.tokens.end)
     }
 
     /// Call with each new view.
@@ -86,7 +108,8 @@ impl Trailing {
                 continue;
             }
             let origin = Origin::Need { epoch: entry.epoch, urgency: Urgency::Replay };
-            for name in self.own_share(agent, origin, &positions).iter().filter(|name| is_wanted(name)) {
+            let share = self.own_share(agent, origin, &positions);
+            for name in share.iter().filter(|name| is_wanted(name) && !self.has_answered(name)) {
                 puller.prompt(agent, Tag::Trailing(positions.start), origin, name);
             }
             self.prompted = end;
