@@ -118,6 +118,18 @@ impl Compiled {
         Some(carriers)
     }
 
+    /// Splits a name among the tasks of one unit.
+    pub fn makers_in(&self, piece: usize, unit: u64, name: &Name) -> Vec<(TaskId, Name)> {
+        let mut makers = Vec::new();
+        self.split(piece, unit, name, &mut makers);
+        makers
+    }
+
+    /// `None` if the task goes to the holders of its input, or if there is no such shard.
+    pub fn shard(&self, id: TaskId) -> Option<&Shard> {
+        self.team(id.piece, id.unit)?.get(id.shard)
+    }
+
     /// Whom to ask for a task, in order. `None` if it goes to the holders of its input.
     pub fn nodes(&self, id: TaskId) -> Option<&[NodeId]> {
         let shards = self.team(id.piece, id.unit)?;

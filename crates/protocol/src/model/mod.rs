@@ -14,4 +14,5 @@ pub(crate) mod resolved_view;
 pub(crate) mod revisions;
 pub(crate) mod route;
 pub(crate) mod storage;
+pub(crate) mod succession;
 pub mod view;

@@ -15,6 +15,7 @@ use crate::model::frames::{
 };
 use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
+use crate::model::succession::Succession;
 use crate::model::view::{
     Amendment, Amendments, Fingerprint, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View,
 };
@@ -49,6 +50,7 @@ pub struct ResolvedRun {
     pub hedging: bool,
     /// By epoch: those in the log, and the one proposed.
     pub plans: BTreeMap<Epoch, Arc<Compiled>>,
+    pub(super) succession: Succession,
     pub bounds: Bounds,
     pub floor: Front,
     pub ingested: Front,
@@ -329,6 +331,7 @@ impl ResolvedRun {
             revision: log.len(),
             revisions,
             hedging: run.hedging,
+            succession: Succession::new(&view.plans, &plans),
             plans,
             floor: graph.front(floor, &ends),
             ingested: view.ingested_front(&graph),

@@ -7,7 +7,7 @@ use crate::limits::MAX_BODY_BYTES;
 use crate::model::block::{Key, SourceId};
 use crate::model::frames::{frame_of, frame_tokens, is_covered, source_region};
 use crate::model::resolved_view::{ResolvedRun, ResolvedView};
-use crate::model::view::{CANDIDATES, PlanEntry};
+use crate::model::view::{CANDIDATES, PlanEntry, View};
 use crate::{Epoch, Job, Nodes, Urgency, Via};
 
 /// Why a name is wanted, which decides the plan that it is asked under.
@@ -19,6 +19,10 @@ pub(crate) enum Origin {
     Need { epoch: Epoch, urgency: Urgency },
     /// As part of the carry at `position`: by the next task of `epoch`, or else for a snapshot.
     Carry { position: Position, epoch: Option<Epoch>, urgency: Urgency },
+    /// As part of the carry at `position`, by the next task of a mirror.
+    Mirrored { position: Position, epoch: Epoch, urgency: Urgency },
+    /// As the carry from which a mirror starts. It comes from the old owner alone.
+    Borrowed { position: Position, urgency: Urgency },
     /// For a reader that trails, if this node has kept it. No plan has a say.
     Cache(NodeId),
 }
@@ -29,8 +33,19 @@ impl Origin {
         match self {
             Origin::Output => None,
             Origin::Cache(_) => Some(Urgency::Replay),
-            Origin::Need { urgency, .. } | Origin::Carry { urgency, .. } => Some(urgency),
+            Origin::Need { urgency, .. }
+            | Origin::Carry { urgency, .. }
+            | Origin::Mirrored { urgency, .. }
+            | Origin::Borrowed { urgency, .. } => Some(urgency),
         }
+    }
+
+    /// Whether it is for a plan that is only proposed.
+    pub fn is_rehearsal(self, view: &View) -> bool {
+        let (Origin::Need { epoch, .. } | Origin::Carry { epoch: Some(epoch), .. }) = self else {
+            return false;
+        };
+        view.plans.log.last().is_some_and(|newest| epoch > newest.epoch)
     }
 }
 
@@ -44,15 +59,22 @@ pub(crate) struct Route {
     pub width: usize,
     /// The frame whose deal it waits for, or would follow if a dealer came back.
     pub undealt: Option<u64>,
+    /// The route to a mirror that is asked for the same name.
+    pub rival: Option<Box<Route>>,
 }
 
 impl Route {
     fn unknown(name: Name, undealt: Option<u64>) -> Route {
-        Route { name, via: None, nodes: Nodes::new(), width: 0, undealt }
+        Route { name, via: None, nodes: Nodes::new(), width: 0, undealt, rival: None }
+    }
+
+    pub fn job(&self) -> Option<Job> {
+        if let Some(Via::Job(job)) = self.via { Some(job) } else { None }
     }
 
     pub fn leads_as(&self, other: &Route) -> bool {
         (&self.name, self.via, &self.nodes, self.width) == (&other.name, other.via, &other.nodes, other.width)
+            && self.rival == other.rival
     }
 }
 
@@ -75,11 +97,18 @@ impl Router<'_> {
                     nodes,
                     width: 1,
                     undealt: None,
+                    rival: None,
                 }])
             }
             (Origin::Output, _) => self.output(name),
             (Origin::Need { epoch, .. }, _) => self.written(epoch, name),
             (Origin::Carry { position, epoch, .. }, _) => self.carry(position, epoch, name),
+            (Origin::Mirrored { position, epoch, .. }, _) if position > self.run.bounds.floor => {
+                self.carriers(position, epoch, true, name)
+            }
+            (Origin::Mirrored { position, .. } | Origin::Borrowed { position, .. }, _) => {
+                self.carry(position, None, name)
+            }
         };
         let mut routes = routes.unwrap_or_else(|| vec![Route::unknown(name.clone(), None)]);
         let elements = MAX_BODY_BYTES / self.run.graph[name.stream].shape.elem.bytes();
@@ -117,7 +146,7 @@ impl Router<'_> {
                     let name = Name { stream: name.stream, tokens: tokens.clone(), region };
                     let via = Some(Via::Block(Key::Input { frame, source }));
                     let (nodes, width) = self.block(&runners, frame, source, is_look_ahead);
-                    routes.push(Route { name, via, nodes, width, undealt });
+                    routes.push(Route { name, via, nodes, width, undealt, rival: None });
                 }
             }
         }
@@ -203,8 +232,12 @@ impl Router<'_> {
         let latest = own.unwrap_or(plans.log.last()?.epoch);
         let ran_before = |entry: &&PlanEntry| entry.cut < position && entry.epoch <= latest;
         let epoch = plans.running().rfind(ran_before).or(plans.log.first())?.epoch;
+        self.carriers(position, epoch, own == Some(epoch), name)
+    }
+
+    fn carriers(&self, position: Position, epoch: Epoch, is_own: bool, name: &Name) -> Option<Vec<Route>> {
         let mut routes = self.jobs(epoch, self.run.plans.get(&epoch)?.carriers(name, position)?);
-        if own == Some(epoch) {
+        if is_own {
             // Whoever is asked for a unit also does the ones before it: a stand-in catches up by itself.
             routes.iter_mut().for_each(|route| route.nodes = self.me.into_iter().collect());
         }
@@ -218,28 +251,30 @@ impl Router<'_> {
             let mut nodes: Nodes =
                 view.marks.snapshot.iter().copied().filter(|&node| view.roster.is_readable(node)).collect();
             nodes.sort_by_key(|&node| !view.roster.is_alive(node));
-            Some(Route { name: stored.overlap(name)?, via, nodes, width: 1, undealt: None })
+            Some(Route { name: stored.overlap(name)?, via, nodes, width: 1, undealt: None, rival: None })
         });
         let routes: Vec<Route> = routes.collect();
         (routes.iter().map(|route| route.name.elements()).sum::<usize>() == name.elements()).then_some(routes)
     }
 
-    fn jobs(&self, epoch: Epoch, tasks: Vec<(TaskId, Name)>) -> Vec<Route> {
+    pub fn jobs(&self, epoch: Epoch, tasks: Vec<(TaskId, Name)>) -> Vec<Route> {
         let (plan, roster) = (&self.run.plans[&epoch], &self.resolved.view.roster);
-        let may_run = |node: &NodeId| roster.is_alive(*node) && !self.resolved.view.is_spared(*node, epoch);
         let routes = tasks.into_iter().map(|(task, name)| {
-            let via = Some(Via::Job(Job { epoch, task }));
+            let job = self.resolved.canonical(Job { epoch, task });
+            let via = Some(Via::Job(job));
+            let may_run =
+                |node: &NodeId| roster.is_alive(*node) && !self.resolved.view.is_spared(*node, job.epoch);
             if let Some(nodes) = plan.nodes(task) {
                 let nodes = nodes.iter().copied().filter(may_run).collect();
                 let width = if plan.is_mirrored(task.piece) && self.run.hedging { 2 } else { 1 };
-                return Route { name, via, nodes, width, undealt: None };
+                return Route { name, via, nodes, width, undealt: None, rival: None };
             }
             let frame = plan.home_frame(task);
             let undealt = self.undealt(frame);
             match self.resolved.is_routable(frame) {
                 true => {
                     let nodes = self.resolved.runners(frame).into_iter().filter(may_run).collect();
-                    Route { name, via, nodes, width: CANDIDATES, undealt }
+                    Route { name, via, nodes, width: CANDIDATES, undealt, rival: None }
                 }
                 false => Route::unknown(name, undealt),
             }

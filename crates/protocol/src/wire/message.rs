@@ -19,7 +19,7 @@ use crate::{Epoch, Incarnation, Right, Secret, SignedReceipt, Time, ViewVersion,
 
 pub type Nodes = SmallVec<[NodeId; 4]>;
 
-/// A task of one plan.
+/// A task of one plan. One that several plans have unchanged bears the epoch of the plan in charge of its position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Job {
     pub epoch: Epoch,
@@ -321,7 +321,7 @@ pub enum Message {
         bytes: u32,
     },
 
-    /// Ends a request [`Via::Cache`] for a value that the node lacks.
+    /// Ends a request [`Via::Cache`] for a value that the node lacks, or one for a job that its view does not have.
     NotCached {
         id: u64,
     },

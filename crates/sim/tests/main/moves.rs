@@ -2,11 +2,84 @@
 
 use std::time::Duration;
 
+use retune_compiler::Layout;
+use retune_graph::Graph;
 use retune_protocol::Epoch;
 use retune_sim::scale::{Cluster, Overload, Setup};
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Return, Scenario, Target};
+
+use crate::holds;
+use crate::switches::steady;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
+}
+
+/// A frame comes every 40 ms. The first switch leaves the last of five nodes without a shard, and the rest move shards.
+fn moving(index: u64, seconds: u64, percent_load: u32, moves: &[[usize; 2]]) -> Scenario {
+    let mut scenario = steady(index, 5, Graph::is_sequential, seconds, ms(40));
+    let workload = &mut scenario.programs[0];
+    (workload.layouts, workload.left_out, workload.moves) = (vec![Layout::Dealt], vec![4], moves.to_vec());
+    workload.cost = ms(4 * 40) * percent_load / 100;
+    scenario
+}
+
+/// Each switch gives one node's shards to the node that has none.
+const ROUND: [[usize; 2]; 5] = [[0, 4], [1, 0], [2, 1], [3, 2], [4, 3]];
+
+/// One node fails in this way at 6 s, and a second later its shards are to move.
+fn rescued(index: u64, fault: fn(usize) -> Fault) -> Scenario {
+    let node = index as usize % 4;
+    let mut scenario = moving(index / 4, 24, 15, &[[node, 4]]);
+    scenario.programs[0].switches = vec![ms(500), ms(7000)];
+    let faults = vec![(When::After(ms(6000)), fault(node))];
+    Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
+}
+
+fn slowed(index: u64) -> Scenario {
+    rescued(index, |node| Fault::SlowNode(node, 20, ms(60_000)))
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_slow_owner_need_not_reach_the_cut() {
+    let tally = holds(0..32, slowed);
+    assert!(tally.switches == 2 * tally.seeds && tally.mirrored_tasks > 100, "{tally:?}");
+    // The owner alone would take up to 20 s.
+    assert!(tally.worst_delay < ms(2500), "output was {:?} late", tally.worst_delay);
+}
+
+#[test]
+fn either_end_of_a_mirror_may_crash_or_pause() {
+    let tally = holds(0..64, |index| {
+        let mut scenario = slowed(index % 16);
+        let target = Target::Node([index as usize % 4, 4][index as usize / 16 % 2]);
+        let crash = Fault::Crash { target, has_power: true, disk: Return::Intact, duration: ms(2000) };
+        let fault = [crash, Fault::Pause(target, ms(2000))][index as usize / 32];
+        scenario.faults.push((When::After(ms(7500 + 170 * (index % 23))), fault));
+        scenario
+    });
+    assert!(tally.mirrored_tasks > 100, "{tally:?}");
+}
+
+#[test]
+fn switches_to_the_same_plan_repeat_next_to_no_work() {
+    let scenario = |index| moving(index, 16, 70, &[[0, 0]]);
+    let switched = holds(0..12, scenario);
+    let once = holds(0..12, |index| {
+        let mut scenario = scenario(index);
+        scenario.programs[0].switches.truncate(1);
+        scenario
+    });
+    assert!(switched.switches == 7 * once.switches, "{switched:?}");
+    assert!(switched.work < once.work * 201 / 200, "{:?} of work, against {:?}", switched.work, once.work);
+}
+
+#[test]
+fn two_hundred_moves_in_a_row_do_not_stall() {
+    let tally = holds(0..4, |index| moving(index, 404, [70, 125][index as usize % 2], &ROUND));
+    assert_eq!(tally.switches, 201 * tally.seeds);
 }
 
 #[test]

@@ -2,11 +2,12 @@
 //!
 //! Stragglers, crashes and switches all come down to asking someone else for the same name.
 
+mod mirrors;
 mod pending_request;
 mod promotion;
+mod rerouting;
 mod transfers;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Name, StreamId};
 use retune_packing::is_sound;
 
+use self::mirrors::Mirrors;
 use self::pending_request::PendingRequest;
 use self::transfers::{Assembled, Rank, Transfers};
 use crate::agent::{Agent, News};
@@ -62,6 +64,7 @@ pub(crate) struct Puller<T> {
     /// a search for each block in turn would be slower than the stream.
     overflows: BTreeMap<NodeId, Time>,
     transfers: Transfers,
+    mirrors: Mirrors,
     /// Whether the last tick found no answer due, and nothing has happened since.
     is_calm: bool,
     next_id: u64,
@@ -103,6 +106,7 @@ impl<T: Copy + Ord> Puller<T> {
             undealt: BTreeSet::new(),
             overflows: BTreeMap::new(),
             transfers: Transfers::default(),
+            mirrors: Mirrors::default(),
             is_calm: true,
             next_id: 0,
             hedge_budget: TokenBucket::new(HEDGE_RATE, HEDGE_BURST),
@@ -147,21 +151,28 @@ impl<T: Copy + Ord> Puller<T> {
 
     /// Answers will cover `name` exactly once.
     pub fn request(&mut self, agent: &mut Agent, tag: T, origin: Origin, name: &Name) {
-        for route in routes(agent, origin, name) {
+        for route in self.routes(agent, origin, name) {
             self.add(agent, tag, origin, route);
         }
     }
 
     /// Asks for one element of each part of `name`, which sets all who make it to work without bringing the value here.
     pub fn prompt(&mut self, agent: &mut Agent, tag: T, origin: Origin, name: &Name) {
-        for Route { mut name, .. } in routes(agent, origin, name) {
+        for Route { mut name, .. } in self.routes(agent, origin, name) {
             name.tokens.end = name.tokens.start + 1;
             name.region.0.iter_mut().for_each(|range| range.end = range.start + 1);
             self.request(agent, tag, origin, &name);
         }
     }
 
-    fn add(&mut self, agent: &mut Agent, tag: T, origin: Origin, route: Route) {
+    fn routes(&self, agent: &Agent, origin: Origin, name: &Name) -> Vec<Route> {
+        let Some(run) = &agent.resolved.run else { return Vec::new() };
+        let router = Router { resolved: &agent.resolved, run, me: agent.me };
+        self.mirrors.divert(agent, origin, router.route(origin, name))
+    }
+
+    /// Returns the request's id.
+    fn add(&mut self, agent: &mut Agent, tag: T, origin: Origin, route: Route) -> u64 {
         self.next_id += 1;
         self.is_calm = false;
         let mut request = PendingRequest::new(self.next_id, tag, origin, route);
@@ -176,7 +187,18 @@ impl<T: Copy + Ord> Puller<T> {
             .insert((request.route.name.tokens.start, request.id));
         self.by_tag.insert((tag, request.id));
         self.undealt.extend(request.route.undealt.map(|frame| (frame, request.id)));
-        self.requests.insert(request.id, request);
+        let (id, rival) = (request.id, request.route.rival.clone());
+        self.requests.insert(id, request);
+        rival.into_iter().for_each(|route| self.add_rival(agent, id, tag, *route));
+        id
+    }
+
+    /// Removes a request and its rival, and tells their nodes.
+    fn end(&mut self, agent: &mut Agent, id: u64) -> PendingRequest<T> {
+        let request = self.remove(id);
+        request.cancel(agent);
+        request.rival.into_iter().for_each(|rival| self.remove(rival).cancel(agent));
+        request
     }
 
     fn remove(&mut self, id: u64) -> PendingRequest<T> {
@@ -194,8 +216,8 @@ impl<T: Copy + Ord> Puller<T> {
     }
 
     pub fn cancel(&mut self, agent: &mut Agent, tag: T) {
-        for id in self.tagged(tag).collect::<Vec<_>>() {
-            self.remove(id).cancel(agent);
+        while let Some(id) = { self.tagged(tag).next() } {
+            self.end(agent, id);
         }
     }
 
@@ -260,6 +282,10 @@ impl<T: Copy + Ord> Puller<T> {
                 }
                 return None;
             }
+            Message::NotCached { id } => {
+                self.requests.get_mut(&id)?.dropped_by(agent, from);
+                return None;
+            }
             _ => return None,
         };
         let request = self.requests.get_mut(&id)?;
@@ -270,8 +296,15 @@ impl<T: Copy + Ord> Puller<T> {
             request.restart(agent);
             return None;
         }
-        let request = self.remove(id);
-        request.cancel(agent);
+        let owner = request.rival.filter(|_| request.is_to_mirror());
+        let owner = owner.and_then(|rival| self.requests[&rival].route.job());
+        let request = self.end(agent, id);
+        if owner
+            .zip(request.route.job())
+            .is_some_and(|(owner, heir)| self.mirrors.note_lead(agent, owner, heir))
+        {
+            self.reroute_all(agent);
+        }
         // In a large cluster, each block that overflows goes to other nodes, and the next pointer is soon enough.
         let is_worth_remembering = request.searches > 0
             || self.overflows.contains_key(&from)
@@ -336,38 +369,6 @@ impl<T: Copy + Ord> Puller<T> {
         }
     }
 
-    fn reroute_all(&mut self, agent: &mut Agent) {
-        self.stale = self.requests.keys().rev().copied().collect();
-        self.stale.sort_by_cached_key(|id| Reverse(self.requests[id].position(agent)));
-        self.reroute(agent);
-    }
-
-    /// For whoever pulls, this is the whole of a switch.
-    fn reroute(&mut self, agent: &mut Agent) {
-        // One ask can become dozens under a new plan. Making them all at once would keep the oldest from its answer.
-        let mut made = 0;
-        while made < MAX_ITEMS_PER_TICK
-            && let Some(id) = self.stale.pop()
-        {
-            let Some(request) = self.requests.get_mut(&id) else { continue };
-            let routes = routes(agent, request.origin, &request.route.name);
-            made += routes.len();
-            if let [route] = &routes[..]
-                && route.leads_as(&request.route)
-                && !request.has_spared_stand_in(agent)
-            {
-                let old = std::mem::replace(&mut request.route.undealt, route.undealt);
-                old.map(|frame| self.undealt.remove(&(frame, id)));
-                self.undealt.extend(route.undealt.map(|frame| (frame, id)));
-            } else {
-                // The new request goes first, so that a node that gets both does not drop work in between.
-                let old = self.remove(id);
-                routes.into_iter().for_each(|route| self.add(agent, old.tag, old.origin, route));
-                old.cancel(agent);
-            }
-        }
-    }
-
     /// Looks only at asks that should have been answered by now. The rest stand ahead of the data.
     pub fn tick(&mut self, agent: &mut Agent) {
         self.reroute(agent);
@@ -375,6 +376,7 @@ impl<T: Copy + Ord> Puller<T> {
         let (now, has_controller) = (agent.now, agent.has_controller());
         self.overflows.retain(|_, found| now < *found + OVERFLOW_MEMORY);
         self.is_calm = self.stale.is_empty();
+        let mut has_new_heirs = false;
         for queue in self.queues.values_mut() {
             let just_answered = queue.just_answered.take();
             let Some(&(first, oldest)) = queue.order.first() else { continue };
@@ -390,6 +392,7 @@ impl<T: Copy + Ord> Puller<T> {
                 let exists = is_known || !has_controller;
                 if exists && token == first {
                     request.awaited.get_or_insert(now);
+                    has_new_heirs |= self.mirrors.note_late(agent, request);
                 }
                 if just_answered >= Some(token) {
                     request.overtaken.get_or_insert(now);
@@ -409,7 +412,7 @@ impl<T: Copy + Ord> Puller<T> {
                 } else if is_late
                     && !is_costly
                     && run.hedging
-                    && !request.is_shadow()
+                    && !request.origin.is_rehearsal(agent.view())
                     && self.hedge_budget.has_credit(self.answer_clock)
                     && request.give_up(agent)
                 {
@@ -451,6 +454,9 @@ impl<T: Copy + Ord> Puller<T> {
                 }
             }
         }
+        if has_new_heirs {
+            self.reroute_all(agent);
+        }
     }
 
     /// What has been waited for longest among the values whose input is known to exist, blocks first.
@@ -476,12 +482,6 @@ impl<T: Copy + Ord> Puller<T> {
             waited: agent.now - since,
         })
     }
-}
-
-fn routes(agent: &Agent, origin: Origin, name: &Name) -> Vec<Route> {
-    let router =
-        agent.resolved.run.as_ref().map(|run| Router { resolved: &agent.resolved, run, me: agent.me });
-    router.map_or(Vec::new(), |router| router.route(origin, name))
 }
 
 #[cfg(test)]

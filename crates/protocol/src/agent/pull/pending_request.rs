@@ -28,6 +28,8 @@ pub(super) struct PendingRequest<T> {
     pub tag: T,
     pub origin: Origin,
     pub route: Route,
+    /// The other request for the same name, if one is to its owner and one to a mirror. They end together.
+    pub rival: Option<u64>,
     /// The route's nodes, and any stand-ins after them.
     nodes: Nodes,
     /// How many of them are no longer relied on. Their requests still stand: the first answer wins.
@@ -37,6 +39,10 @@ pub(super) struct PendingRequest<T> {
     pub searches: u32,
     /// Who has the request, and how many nodes it named as being ahead.
     sent: SmallVec<[(NodeId, usize); 3]>,
+    /// Who was sent it before the view last changed.
+    outdated: Nodes,
+    /// Whether a node has dropped it for a view that we have yet to see.
+    is_dropped: bool,
     /// Since when it has been the first of its stream with all its input there. Until then it only stands ahead.
     pub awaited: Option<Time>,
     /// When something no older was first answered, or when we last gave a node up.
@@ -52,17 +58,23 @@ impl<T> PendingRequest<T> {
             origin,
             route,
             nodes,
+            rival: None,
             given_up: 0,
             width,
             searches: 0,
             sent: SmallVec::new(),
+            outdated: Nodes::new(),
+            is_dropped: false,
             awaited: None,
             overtaken: None,
         }
     }
 
     pub fn position(&self, agent: &Agent) -> Option<Position> {
-        if let Origin::Carry { position, .. } = self.origin {
+        if let Origin::Carry { position, .. }
+        | Origin::Mirrored { position, .. }
+        | Origin::Borrowed { position, .. } = self.origin
+        {
             return Some(position);
         }
         let (graph, name) = (&agent.resolved.run.as_ref()?.graph, &self.route.name);
@@ -216,6 +228,7 @@ impl<T> PendingRequest<T> {
             }
             self.sent.retain(|(other, _)| *other != node);
             self.sent.push(told);
+            self.outdated.retain(|other| *other != node);
             let urgency = self.urgency(agent);
             let name = self.route.name.clone();
             // A shadow's node must have heard of the rehearsal, which changes no other route.
@@ -224,6 +237,25 @@ impl<T> PendingRequest<T> {
             let want = ValueRequest { id: self.id, run, routing, name, via, ahead, urgency, is_repeat };
             agent.send(Link::Node(node), Message::ValueRequest(want));
         }
+    }
+
+    /// Whether it is the request to a mirror, which is routed with its rival.
+    pub fn is_to_mirror(&self) -> bool {
+        self.rival.is_some() && self.route.rival.is_none()
+    }
+
+    /// It goes on standing under a new view.
+    pub fn keep(&mut self, agent: &mut Agent) {
+        self.outdated = self.sent.iter().map(|&(node, _)| node).collect();
+        if std::mem::take(&mut self.is_dropped) {
+            self.send(agent);
+        }
+    }
+
+    /// A node has no such job under its view. Under ours the job may have a new name by now, or else soon will.
+    pub fn dropped_by(&mut self, agent: &mut Agent, node: NodeId) {
+        self.forget(node);
+        if self.outdated.contains(&node) { self.send(agent) } else { self.is_dropped = true }
     }
 
     pub fn forget(&mut self, node: NodeId) {

@@ -18,6 +18,7 @@ impl<T: Copy + Ord> Puller<T> {
     pub fn promote(&mut self, old: T, tag: T, origin: Origin) {
         for id in Vec::from_iter(self.tagged(old)) {
             let request = self.requests.get_mut(&id).expect("a tag lists requests");
+            let origin = if request.is_to_mirror() { request.origin } else { origin };
             let place = (request.route.name.tokens.start, id);
             self.queues.entry(queue_of(request)).or_default().order.remove(&place);
             (request.tag, request.origin, request.overtaken) = (tag, origin, None);

@@ -175,16 +175,18 @@ impl Compute {
         }
     }
 
-    /// A node lacks what our request `id` has asked of its cache.
-    pub fn not_cached(&mut self, agent: &mut Agent, id: u64) {
-        if let Some(Tag::Recall(number)) = self.work.puller.tag_of(id) {
-            self.recall.give_up(agent, &mut self.work.puller, number);
+    /// A node lacks what our request `id` has asked of its cache, or has no such job.
+    pub fn not_cached(&mut self, agent: &mut Agent, from: NodeId, id: u64) {
+        match self.work.puller.tag_of(id) {
+            Some(Tag::Recall(number)) => self.recall.give_up(agent, &mut self.work.puller, number),
+            _ => _ = self.work.puller.answer(agent, from, Message::NotCached { id }, Bytes::new(), None),
         }
     }
 
     /// Another holder of a frame has bid for one of its tasks.
     pub fn hear_bid(&mut self, agent: &mut Agent, bid: Bid) {
         if agent.view().run_id() == Some(bid.run) {
+            let bid = Bid { job: agent.resolved.canonical(bid.job), ..bid };
             if bid.left.is_none() {
                 self.work.askers(bid.job).for_each(|asker| self.demand.mark_as_repeat(asker));
             }
@@ -310,6 +312,13 @@ impl Compute {
             self.work.follow_subscriptions(&cx.agent);
         }
         let mut orphans = if is_amended { self.work.follow_amendment(&mut cx.agent) } else { Vec::new() };
+        if view.plans.changed != old.plans.changed {
+            self.results.rename_unchanged(&cx.agent.resolved);
+            for asker in self.work.rename_unchanged(&mut cx.agent) {
+                self.demand.rename_job(&cx.agent, asker);
+                orphans.push(asker);
+            }
+        }
         orphans.extend(self.work.revise(&mut cx.agent, are_bounds_new, &self.tables.index));
         if is_work_void {
             orphans.extend(self.demand.requests.keys());

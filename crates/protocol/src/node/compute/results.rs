@@ -173,6 +173,18 @@ impl Results {
         }
     }
 
+    /// Puts the carry of each unchanged job under the name that the job has now, so that its chain goes on.
+    pub fn rename_unchanged(&mut self, resolved: &ResolvedView) {
+        let names =
+            self.by_chain.iter().map(|&(.., place)| (place, resolved.canonical(self.by_name[&place].job)));
+        let renamed = Vec::from_iter(names.filter(|(place, job)| self.by_name[place].job != *job));
+        renamed.iter().for_each(|&(_, job)| self.pins.note_carry(job));
+        for (place, job) in renamed {
+            let kept = self.remove(place);
+            self.insert(place, Kept { job, ..kept });
+        }
+    }
+
     fn pin(&self, kept: &Kept) -> Option<Pin> {
         match kept.role {
             Role::Stateless => None,

@@ -16,7 +16,7 @@ use super::results::Role;
 use super::reviews::Reviews;
 use super::trailing::owed_elements;
 use super::work::{Made, Work};
-use crate::agent::MYSELF;
+use crate::agent::{Agent, MYSELF};
 use crate::limits::MAX_MEMBER_REQUESTS;
 use crate::model::block::{Item, Key, Label, checksum};
 use crate::model::frames::block_name;
@@ -52,6 +52,11 @@ impl Demand {
 
     pub fn has_parked(&self) -> bool {
         !self.parked.is_empty()
+    }
+
+    /// Has a request name its job as our view does.
+    pub fn rename_job(&mut self, agent: &Agent, asker: Asker) {
+        self.requests.entry(asker).and_modify(|request| request.via = canonical(agent, request.via));
     }
 
     /// Another node has the value, and has most likely sent it.
@@ -92,8 +97,12 @@ impl Compute {
             return;
         }
         request.is_repeat |= self.demand.requests.get(&asker).is_some_and(|old| old.is_repeat);
-        if self.demand.requests.get(&asker).is_some_and(|old| old.via != request.via) {
-            self.cancel(cx, asker);
+        match self.demand.requests.get(&asker) {
+            Some(old) if canonical(&cx.agent, old.via) == canonical(&cx.agent, request.via) => {
+                request.via = old.via
+            }
+            Some(_) => self.cancel(cx, asker),
+            None => {}
         }
         // An asker sends a request only once on each link, so the only way to refuse one is to hang up.
         let is_full =
@@ -184,6 +193,8 @@ impl Compute {
             cx.agent.send(asker.0, Message::Pong { version: cx.agent.view().version() });
             return self.cancel(cx, asker);
         }
+        self.demand.rename_job(&cx.agent, asker);
+        let request = &self.demand.requests[&asker];
         if matches!(request.via, Via::Job(job) if self.is_far_off(cx, job) || self.is_spared(cx, job)) {
             self.demand.parked.insert(asker);
             return;
@@ -238,6 +249,7 @@ impl Compute {
                 } else if !self.work.demand(&mut cx.agent, &self.results, job, asker, is_first, urgency) {
                     // It is below our floor, or of a retired plan. The asker will learn that, and ask otherwise.
                     cx.agent.send(asker.0, Message::Pong { version: cx.agent.view().version() });
+                    cx.agent.send(asker.0, Message::NotCached { id: asker.1 });
                     self.cancel(cx, asker);
                 }
             }
@@ -353,7 +365,12 @@ impl Compute {
         let Some((part, job)) = self.spill.unwritten(name) else {
             return self.spill.request(cx.agent.now, name, asker);
         };
-        self.answer(cx, asker, cut_out(&part, name, cx.clients.contains(asker.0)), Some(job.epoch));
+        self.answer(
+            cx,
+            asker,
+            cut_out(&part, name, cx.clients.contains(asker.0)),
+            Some(cx.agent.resolved.served_epoch(job)),
+        );
         true
     }
 
@@ -379,7 +396,7 @@ impl Compute {
             match parts.iter().find(|part| part.name.contains(name)) {
                 Some(part) => {
                     let bytes = cut_out(part, name, cx.clients.contains(asker.0));
-                    self.answer(cx, asker, bytes, Some(job.epoch))
+                    self.answer(cx, asker, bytes, Some(cx.agent.resolved.served_epoch(job)))
                 }
                 None => self.cancel(cx, asker),
             }
@@ -397,7 +414,7 @@ impl Compute {
         if !is_client && part.name != *name && matches!(writer, Some(Writer::State(_))) {
             self.results.keep(Part { name: name.clone(), bytes: bytes.clone() }, job, Role::Stateless);
         }
-        self.answer(cx, asker, bytes, Some(job.epoch));
+        self.answer(cx, asker, bytes, Some(cx.agent.resolved.served_epoch(job)));
         true
     }
 
@@ -536,9 +553,15 @@ impl Compute {
     }
 }
 
+fn canonical(agent: &Agent, via: Via) -> Via {
+    if let Via::Job(job) = via { Via::Job(agent.resolved.canonical(job)) } else { via }
+}
+
 /// Makes a shadow request live if its plan has been committed since it was sent.
 pub(super) fn update_urgency(cx: &Context, work: &Work, link: Link, request: &mut ValueRequest) {
-    if request.urgency == Some(Urgency::Shadow) && !work.is_still_shadow(request.routing) {
+    let is_to_mirror =
+        || matches!(request.via, Via::Job(job) if cx.agent.resolved.mirrored_epoch(job).is_some());
+    if request.urgency == Some(Urgency::Shadow) && !work.is_still_shadow(request.routing) && !is_to_mirror() {
         request.urgency = Some(Urgency::Live).filter(|_| !cx.clients.contains(link));
     }
 }

@@ -53,8 +53,9 @@ impl Work {
                 // State advances only on request, and this task may be all that still asks for the old plan's.
                 let drives_state = lane.admitted.is_empty() && entry.plan.follows_state(task.piece);
                 // What the old plan has left is then for a reader that lags, and the foremost must not wait for that.
-                let feeds_reader =
-                    lane.admitted.is_empty() && class == Class::Live && is_reached(agent, epoch);
+                let feeds_reader = class == Class::Live
+                    && (entry.is_mirror(Job { epoch, task })
+                        || (lane.admitted.is_empty() && is_reached(agent, epoch)));
                 // Short of memory, a new plan leaves the old one to finish. But that one may be held up elsewhere.
                 let must_wait = self.has_older_plan(epoch)
                     && !drives_state

@@ -9,6 +9,7 @@ mod gather_budget;
 mod guests;
 mod priority;
 mod replay;
+mod revision;
 mod running;
 mod shadow;
 mod takeover;
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use retune_compiler::{Bounds, Compiled, Piece, Task, TaskId};
+use retune_compiler::{Compiled, Piece, Task, TaskId};
 use retune_graph::{Name, Position, Slice};
 
 use self::best_effort::BestEffortStages;
@@ -27,6 +28,7 @@ pub use self::priority::Priority;
 use self::priority::{Class, Deficit};
 pub(super) use self::replay::Chain;
 use self::replay::Chains;
+pub(super) use self::revision::task_of;
 pub(super) use self::running::{Made, Tally};
 use self::shadow::Shadows;
 pub(super) use self::takeover::Input;
@@ -36,11 +38,10 @@ use super::results::Results;
 use super::serve::{Asker, Demand};
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
-use crate::limits::MAX_TOKEN;
 use crate::model::block::Key;
 use crate::model::route::Origin;
+use crate::node::Effect;
 use crate::node::service::{Kind, Processor};
-use crate::node::{Effect, TableIndex};
 use crate::{Epoch, Job, PackedValue, Time, Urgency, timeline};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +73,10 @@ enum Phase {
 struct Entry {
     plan: Arc<Compiled>,
     task: Arc<Task>,
+    /// The plan whose values it reads. That is its own, unless it is a mirror.
+    served_epoch: Epoch,
+    /// Whether it is the first task of a mirror, and so takes its carry from the old owner.
+    is_borrowing: bool,
     priority: Priority,
     kind: Kind,
     /// Its positions, times the part of the piece that its shard covers.
@@ -123,19 +128,6 @@ impl Track {
 }
 
 impl Entry {
-    /// Whether it will do for the task as that is defined now. A rising floor trims the task in which it lies, and
-    /// that is the very task that output waits for. If it has all its input, it must not be begun again.
-    /// But one that has yet to start needs its tables too, and the floor may have expired those of the trimmed part.
-    fn stands_for(&self, task: &Task, tables: &TableIndex) -> bool {
-        let is_made = |name: &Name| self.task.makes.iter().any(|made| made.contains(name));
-        let has_input = match self.phase {
-            Phase::Ready => tables.reaches_back_to(&self.plan, &self.task),
-            phase => matches!(phase, Phase::Running { .. }),
-        };
-        *self.task == *task
-            || (has_input && self.task.carry_out == task.carry_out && task.makes.iter().all(is_made))
-    }
-
     /// Whether it is ours to run, and has yet to start.
     fn is_queued(&self) -> bool {
         matches!(self.phase, Phase::Waiting | Phase::Gathering | Phase::Ready)
@@ -166,8 +158,20 @@ impl Entry {
     }
 
     fn carry_origin(&self, job: Job) -> Origin {
-        let urgency = self.priority.class.urgency();
-        Origin::Carry { position: self.task.positions.start, epoch: Some(job.epoch), urgency }
+        let (position, urgency) = (self.task.positions.start, self.priority.class.urgency());
+        match self.is_mirror(job) {
+            true if self.is_borrowing => Origin::Borrowed { position, urgency },
+            true => Origin::Mirrored { position, epoch: job.epoch, urgency },
+            false => Origin::Carry { position, epoch: Some(job.epoch), urgency },
+        }
+    }
+
+    fn needs_origin(&self) -> Origin {
+        Origin::Need { epoch: self.served_epoch, urgency: self.priority.class.urgency() }
+    }
+
+    fn is_mirror(&self, job: Job) -> bool {
+        self.served_epoch != job.epoch
     }
 
     fn lane(&self, job: Job) -> LaneId {
@@ -375,11 +379,14 @@ impl Work {
         let fraction = share_of_piece(&plan, piece, &task.slice);
         let (kind, work) = (Kind::of(piece), (positions.end.0 - positions.start.0) as f64 * fraction);
         let time = self.processor.cost(kind, work).map(|cost| self.processor.time_for(cost));
-        let priority = Priority::new(agent.view(), job.epoch, positions, time, urgency);
+        let served_epoch = agent.resolved.served_epoch(job);
+        let priority = Priority::new(agent.view(), served_epoch, positions, time, urgency);
         let footprint = agent.me.map(|me| agent.view().roster[me].profile.footprint).unwrap_or_default();
         let entry = Entry {
             bytes: names.map(|name| footprint.in_memory(plan.graph.bytes(name))).sum(),
             speculation: plan.nodes(job.task).is_none().then(|| Speculation::new(plan.home_frame(job.task))),
+            served_epoch,
+            is_borrowing: false,
             priority,
             track: Track::of(&plan, &task, priority.class, agent.view().marks.delivered),
             kind,
@@ -476,7 +483,7 @@ impl Work {
             lane.bytes += entry.bytes;
             let carry = entry.task.carry_in.iter().chain(&entry.task.carry_out);
             lane.carry_bytes = carry.map(|name| entry.plan.graph.bytes(name)).sum();
-            let origin = Origin::Need { epoch: job.epoch, urgency: priority.class.urgency() };
+            let origin = entry.needs_origin();
             entry
                 .unasked
                 .drain(..)
@@ -526,65 +533,10 @@ impl Work {
         }
         self.check_gathered(agent, job);
     }
-
-    /// Drops the tasks that the view has changed or retired, and returns who wanted them.
-    /// Unless `all`, only the floor has moved, which can change only tasks that start before it.
-    pub fn revise(&mut self, agent: &mut Agent, all: bool, tables: &TableIndex) -> Vec<Asker> {
-        self.chains.review_all();
-        let floor = agent.view().marks.floor;
-        let suspects =
-            self.by_start.iter().take_while(|&&(start, _)| all || start <= floor).map(|&(_, job)| job);
-        let is_changed = |job: &Job| {
-            task_of(agent, *job).is_none_or(|(_, task)| !self.entries[job].stands_for(&task, tables))
-        };
-        let changed: Vec<Job> = suspects.filter(is_changed).collect();
-        changed.into_iter().flat_map(|job| self.remove(agent, job).askers).collect()
-    }
-
-    /// Drops the tasks that an amendment has changed, even those that are running, as a guest may have hung in one.
-    /// Those that failed are dropped too, and fail again if they are still the same. Returns who wanted them.
-    pub fn follow_amendment(&mut self, agent: &mut Agent) -> Vec<Asker> {
-        self.tally.fault = None;
-        let is_changed = |&(&job, entry): &(&Job, &Entry)| {
-            entry.phase == Phase::Failed || task_of(agent, job).is_none_or(|(_, task)| *entry.task != task)
-        };
-        let changed: Vec<Job> = self.entries.iter().filter(is_changed).map(|(&job, _)| job).collect();
-        changed.into_iter().flat_map(|job| self.remove(agent, job).askers).collect()
-    }
-
-    /// For a new run. Tasks that are running still count against the cores until they stop.
-    pub fn clear(&mut self, agent: &mut Agent) {
-        for job in self.entries.keys().copied().collect::<Vec<_>>() {
-            self.remove(agent, job);
-        }
-        self.puller.clear(agent);
-        self.processor.forget_costs();
-        self.tally.pieces.clear();
-        self.tally.state_reached = Position(0);
-        self.tally.fault = None;
-    }
 }
 
 /// The part of a piece's work that lies in `slice`.
 fn share_of_piece(plan: &Compiled, piece: &Piece, slice: &Slice) -> f64 {
     let shape = &plan.graph[plan.graph[piece.stages[0]].writes[0].stream].shape;
     shape.region(slice).elements() as f64 / shape.elements() as f64
-}
-
-pub(super) fn task_of(agent: &Agent, job: Job) -> Option<(Arc<Compiled>, Task)> {
-    let run = agent.resolved.run.as_ref()?;
-    // A guest that is only proposed may never join, and its names would then mean the next one's values.
-    let plan = run.plans.get(&job.epoch).filter(|plan| plan.graph.stages.len() <= run.graph.stages.len())?;
-    // Nobody gets so far honestly, and beyond it the arithmetic could overflow.
-    job.task
-        .unit
-        .checked_mul(plan.plan.pieces.get(job.task.piece)?.span)
-        .filter(|&start| start < MAX_TOKEN)?;
-    Some((
-        plan.clone(),
-        plan.task(
-            job.task,
-            &Bounds { floor: agent.resolved.base(job.epoch), ends: run.bounds.ends.clone() },
-        )?,
-    ))
 }

@@ -4,6 +4,9 @@
 //! carry that is at hand. After a crash that may be a million tasks away. So a task that lies more than a *stretch*
 //! beyond the nearest carry is *deferred*: it does not ask yet. The task at the end of the stretch becomes a *goal*,
 //! which is wanted although nobody has asked for it. Each task that finishes moves the stretch on by one unit.
+//!
+//! A mirror (see [`crate::model::succession`]) does not go back to a snapshot. The earliest task that is asked of it
+//! *borrows* its carry from the old owner, which has only just made that, or is about to.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -66,6 +69,9 @@ pub(super) struct Chains {
     goals: Units,
     /// The tasks that have all their carry, which the cache may have let go of since.
     supplied: Units,
+    /// The tasks of mirrors, and those of them that borrow their carry.
+    mirrors: Units,
+    borrowing: Units,
     /// The chains whose stretches may have moved.
     dirty: BTreeSet<Chain>,
 }
@@ -85,7 +91,18 @@ impl Chains {
         }
     }
 
+    pub fn rename(&mut self, old: Job, new: Job) {
+        for units in [&mut self.deferred, &mut self.goals, &mut self.supplied] {
+            if units.set(old, false) {
+                units.set(new, true);
+                self.dirty.extend([old, new].map(Chain::of));
+            }
+        }
+    }
+
     pub fn forget(&mut self, job: Job) {
+        self.mirrors.set(job, false);
+        self.borrowing.set(job, false);
         if self.deferred.set(job, false) | self.goals.set(job, false) | self.supplied.set(job, false) {
             self.dirty.insert(Chain::of(job));
         }
@@ -100,6 +117,9 @@ impl Chains {
 impl Work {
     /// Has a new task ask for its carry, whatever the memory, or defers it.
     pub(super) fn join_chain(&mut self, agent: &mut Agent, results: &Results, job: Job) {
+        if self.entries[&job].is_mirror(job) {
+            self.join_mirror(agent, results, job);
+        }
         let Entry { plan, task, .. } = &self.entries[&job];
         if task.carry_in.is_empty() {
             self.chains.note_carry(job, plan.is_sequential(job.task.piece));
@@ -113,6 +133,41 @@ impl Work {
         }
     }
 
+    /// Decides whether a new task of a mirror borrows its carry. A later one that still waits to then follows it instead.
+    fn join_mirror(&mut self, agent: &mut Agent, results: &Results, job: Job) {
+        let (chain, unit) = (Chain::of(job), job.task.unit);
+        let entry = self.entries.get_mut(&job).expect("it was just made");
+        // Once the mirror leads, the owner may have stopped.
+        let from = if entry.yields() { unit.saturating_sub(REQUESTS_IN_FLIGHT as u64) } else { 0 };
+        let can_go_on = self.chains.mirrors.within(chain, 0..unit).next().is_some()
+            || results.carriers(chain, from..unit).next().is_some()
+            || entry.task.carry_in.iter().all(|name| results.has(name));
+        let (old, is_first) =
+            (entry.served_epoch, entry.task.positions.start <= agent.resolved.base(entry.served_epoch));
+        entry.is_borrowing = is_first || !can_go_on;
+        self.chains.mirrors.set(job, true);
+        self.chains.borrowing.set(job, entry.is_borrowing);
+        for later in
+            Vec::from_iter(self.chains.borrowing.within(chain, unit + 1..u64::MAX).map(|it| chain.job(it)))
+        {
+            if !self.chains.supplied.contains(later) {
+                self.stop_borrowing(agent, later);
+            }
+        }
+        // Our own first task beyond the cut must not wait for the old owner either.
+        self.puller.ask_heirs_of(agent, old);
+    }
+
+    fn stop_borrowing(&mut self, agent: &mut Agent, job: Job) {
+        let entry = self.entries.get_mut(&job).expect("only tasks that exist borrow");
+        self.early_carry_bytes -= entry.early_carry_bytes();
+        (entry.is_borrowing, entry.carry, entry.declined_carry) = Default::default();
+        self.puller.cancel(agent, Tag::Carry(job));
+        self.chains.borrowing.set(job, false);
+        self.chains.deferred.set(job, true);
+        self.chains.dirty.insert(Chain::of(job));
+    }
+
     fn ask_for_carry(&mut self, agent: &mut Agent, job: Job) {
         let entry = &self.entries[&job];
         let origin = entry.carry_origin(job);
@@ -121,15 +176,17 @@ impl Work {
 
     /// The last unit of the stretch that leads towards this task.
     fn reach(&self, agent: &Agent, results: &Results, job: Job) -> u64 {
-        let (Entry { plan, task, .. }, chain, TaskId { piece, unit, .. }) =
+        let (Entry { plan, task, served_epoch, .. }, chain, TaskId { piece, unit, .. }) =
             (&self.entries[&job], Chain::of(job), job.task);
-        let base = agent.resolved.base(job.epoch).0.div_ceil(plan.plan.pieces[piece].span);
+        let base = agent.resolved.base(*served_epoch).0.div_ceil(plan.plan.pieces[piece].span);
         let cached = results.carriers(chain, 0..unit).next_back().map_or(0, |carrier| carrier + 1);
         let supplied = self.chains.supplied.within(chain, 0..unit).next_back().unwrap_or(0);
+        let borrowed = self.chains.borrowing.within(chain, 0..unit + 1).next_back().unwrap_or(0);
         // It is no shorter than admission would look ahead, unless the program has very many states.
         let wanted = self.cores + (2 * REQUESTS_IN_FLIGHT).max(units_in_window(agent, plan, piece));
         let names = task.carry_in.len().max(plan.sequential_pieces());
-        base.max(cached).max(supplied) + (MAX_CARRY_REQUESTS / names).clamp(MIN_STRETCH, wanted) as u64
+        base.max(cached).max(supplied).max(borrowed)
+            + (MAX_CARRY_REQUESTS / names).clamp(MIN_STRETCH, wanted) as u64
     }
 
     /// Moves the stretches on. Returns whether this node has requests of its own to hear before it goes further.

@@ -11,7 +11,6 @@ use super::{Class, Entry, Phase, Priority, Tag, Work, share_of_piece};
 use crate::agent::Agent;
 use crate::estimate::Average;
 use crate::machine::ms;
-use crate::model::route::Origin;
 use crate::model::view::View;
 use crate::node::service::{Kind, Processor};
 use crate::wire::report::{FrameTime, RehearsalReport};
@@ -59,7 +58,11 @@ impl Work {
         let is_committed = plans.log.iter().any(|entry| Some(entry.epoch) == rehearsed);
         if is_committed {
             self.shadows.promoted = plans.changed;
-            let shadows = self.entries.iter().filter(|(_, entry)| entry.is_shadow()).map(|(&job, _)| job);
+            let shadows = self
+                .entries
+                .iter()
+                .filter(|&(&job, entry)| entry.is_shadow() && !entry.is_mirror(job))
+                .map(|(&job, _)| job);
             // The other nodes do the same, so they need not be told.
             Vec::from_iter(shadows).into_iter().for_each(|job| self.promote(agent, job, Some(Urgency::Live)));
         }
@@ -76,14 +79,14 @@ impl Work {
         let time = Some(self.processor.time_for(self.cost(job)));
         let entry = self.entries.get_mut(&job).expect("only tasks that exist are promoted");
         let (old, lane) = (entry.priority, entry.lane(job));
-        entry.priority = Priority::new(agent.view(), job.epoch, &entry.task.positions, time, urgency);
+        entry.priority =
+            Priority::new(agent.view(), entry.served_epoch, &entry.task.positions, time, urgency);
         let (priority, phase) = (self.best_effort.for_a_core(job, entry), entry.phase);
         if self.ready.remove(&(old, job)) {
             self.ready.insert((priority, job));
         }
         self.speculative.extend(entry.speculation.as_ref().map(|_| (priority, job)));
-        let needs = Origin::Need { epoch: job.epoch, urgency: entry.priority.class.urgency() };
-        self.puller.promote(Tag::Needs(job), Tag::Needs(job), needs);
+        self.puller.promote(Tag::Needs(job), Tag::Needs(job), entry.needs_origin());
         self.puller.promote(Tag::Carry(job), Tag::Carry(job), entry.carry_origin(job));
         self.change_lane(job, lane, agent.view().marks.delivered);
         if let Phase::Running { ticket } = phase {

@@ -1,0 +1,134 @@
+//! What one plan takes over from another, so that a switch changes only the parts that differ.
+//!
+//! A task is *unchanged* if both plans give it the same stages, slice, span and node, and likewise all that it draws on.
+//! It is then one job, whichever plan asks for it, and bears the epoch of the plan that is in charge of its position.
+//!
+//! A piece with state has *moved* if the next plan has the same stages and span on other nodes, perhaps in other
+//! slices. Its new shards, the *heirs*, may then run it before their cut, as *mirrors* of the old ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use retune_compiler::{Compiled, Piece, Shard, TaskId};
+use retune_graph::Name;
+
+use crate::model::resolved_view::ResolvedView;
+use crate::model::view::Plans;
+use crate::{Epoch, Job};
+
+/// How the plans in the view compare, for each two of them, the older first.
+#[derive(Clone, Default)]
+pub(crate) struct Succession(BTreeMap<(Epoch, Epoch), Vec<Likeness>>);
+
+/// What has become of one piece of the older plan.
+#[derive(Clone, Copy, Default)]
+struct Likeness {
+    /// The piece of the newer plan that has the same stages and span.
+    successor: Option<usize>,
+    /// Whether that has the same number and tile too, and draws only on unchanged tasks.
+    has_same_tasks: bool,
+}
+
+impl Succession {
+    pub fn new(plans: &Plans, compiled: &BTreeMap<Epoch, Arc<Compiled>>) -> Succession {
+        let mut pairs = BTreeMap::new();
+        for (index, old) in plans.running().enumerate().filter(|&(index, old)| index == 0 || !old.held) {
+            // An amendment can change what the same stages make, and a held plan shares no work with those before it.
+            for new in
+                plans.running().skip(index + 1).take_while(|new| new.revision == old.revision && !new.held)
+            {
+                let both = compiled.get(&old.epoch).zip(compiled.get(&new.epoch));
+                pairs.extend(both.map(|(a, b)| ((old.epoch, new.epoch), compare(a, b))));
+            }
+        }
+        Succession(pairs)
+    }
+}
+
+fn compare(old: &Compiled, new: &Compiled) -> Vec<Likeness> {
+    let pieces = &old.plan.pieces;
+    let (mut likenesses, mut is_unchanged) =
+        (vec![Likeness::default(); pieces.len()], vec![false; pieces.len()]);
+    for &index in old.order() {
+        let piece = &pieces[index];
+        let is_alike = |other: &Piece| other.stages == piece.stages && other.span == piece.span;
+        let successor = new.piece_of(old.graph[piece.stages[0]].writes[0].stream);
+        let successor = successor.filter(|&other| is_alike(&new.plan.pieces[other]));
+        let reads = piece.stages.iter().flat_map(|&stage| &old.graph[stage].reads);
+        let mut makers = reads.filter_map(|read| old.piece_of(read.stream));
+        let has_same_tasks = successor == Some(index)
+            && new.plan.pieces[index].tile == piece.tile
+            && makers.all(|maker| maker == index || is_unchanged[maker]);
+        is_unchanged[index] = has_same_tasks && is_placed_alike(piece, &new.plan.pieces[index]);
+        likenesses[index] = Likeness { successor, has_same_tasks };
+    }
+    likenesses
+}
+
+fn is_placed_alike(a: &Piece, b: &Piece) -> bool {
+    let (a, b) = (a.crew.teams(), b.crew.teams());
+    a.len() == b.len()
+        && a.iter().zip(b).all(|(ours, theirs)| {
+            (a.len() == 1 || ours.share == theirs.share)
+                && ours.shards.len() == theirs.shards.len()
+                && ours.shards.iter().zip(&theirs.shards).all(|(a, b)| is_same_shard(a, b))
+        })
+}
+
+/// Stand-ins do not count, since leaving one node out changes those of other shards.
+fn is_same_shard(a: &Shard, b: &Shard) -> bool {
+    a.slice == b.slice && a.nodes.first() == b.nodes.first()
+}
+
+impl ResolvedView {
+    /// The one name of a job: its own, unless the plan in charge of its position has it unchanged.
+    pub(crate) fn canonical(&self, job: Job) -> Job {
+        let other = self.other_in_charge(job).filter(|&other| self.is_unchanged(job, other) == Some(true));
+        Job { epoch: other.unwrap_or(job.epoch), ..job }
+    }
+
+    /// If the job is a mirror, the epoch of the plan that it mirrors, and whose values it reads.
+    pub(crate) fn mirrored_epoch(&self, job: Job) -> Option<Epoch> {
+        let (old, run) = (self.other_in_charge(job)?, self.run.as_ref()?);
+        let mut likenesses = run.succession.0.get(&(old, job.epoch))?.iter();
+        let is_mirror = self.next_epoch(old) == Some(job.epoch)
+            && run.plans[&job.epoch].is_sequential(job.task.piece)
+            && likenesses.any(|it| it.successor == Some(job.task.piece));
+        is_mirror.then_some(old)
+    }
+
+    /// The epoch of the plan for whose readers a job works.
+    pub(crate) fn served_epoch(&self, job: Job) -> Epoch {
+        self.mirrored_epoch(job).unwrap_or(job.epoch)
+    }
+
+    /// Splits what a job with state makes among the tasks of the next plan that could mirror it.
+    pub(crate) fn heirs(&self, job: Job, name: &Name) -> Option<(Epoch, Vec<(TaskId, Name)>)> {
+        let (next, run) = (self.next_epoch(job.epoch)?, self.run.as_ref()?);
+        let piece = run.succession.0.get(&(job.epoch, next))?.get(job.task.piece)?.successor?;
+        let heir = Job { epoch: next, task: TaskId { piece, ..job.task } };
+        let is_mirror = self.mirrored_epoch(heir) == Some(job.epoch);
+        is_mirror.then(|| (next, run.plans[&next].makers_in(piece, job.task.unit, name)))
+    }
+
+    fn next_epoch(&self, epoch: Epoch) -> Option<Epoch> {
+        self.view.plans.log.iter().map(|entry| entry.epoch).find(|&other| other > epoch)
+    }
+
+    /// The committed plan that serves the start of a job's unit, unless that is the job's own.
+    fn other_in_charge(&self, job: Job) -> Option<Epoch> {
+        let (run, log) =
+            (self.run.as_ref().filter(|run| !run.succession.0.is_empty())?, &self.view.plans.log);
+        let start = run.plans.get(&job.epoch)?.positions(job.task.piece, job.task.unit)?.start;
+        let entry = log.iter().rfind(|entry| entry.cut <= start).or(log.first())?;
+        Some(entry.epoch).filter(|&epoch| epoch != job.epoch)
+    }
+
+    fn is_unchanged(&self, job: Job, other: Epoch) -> Option<bool> {
+        let (run, pair) = (self.run.as_ref()?, (job.epoch.min(other), job.epoch.max(other)));
+        run.succession.0.get(&pair)?.get(job.task.piece).filter(|it| it.has_same_tasks)?;
+        let [a, b] = [job.epoch, other].map(|epoch| &run.plans[&epoch]);
+        let go_to_holders = a.nodes(job.task).is_none() && b.nodes(job.task).is_none();
+        Some(go_to_holders || is_same_shard(a.shard(job.task)?, b.shard(job.task)?))
+    }
+}
