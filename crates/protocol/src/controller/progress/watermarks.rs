@@ -155,9 +155,15 @@ pub fn move_live(seen: Observed, graph: &Graph, marks: &mut Watermarks) {
     });
     let readers: Vec<_> = readers.collect();
     let (from_state, is_waiting) = readers.iter().copied().max().unwrap_or((marks.floor, false));
-    let near =
-        readers.iter().map(|&(at, _)| at).filter(|at| at.0 + NEAR_WINDOWS * marks.window >= from_state.0);
-    marks.trailing_from_state = near.min().unwrap_or(from_state);
+    // A chain that nobody reads follows the readers, and needs the chains that feed it just as a reader would.
+    let reports = seen.membership.reports().values().filter(|report| report.run == seen.view().run_id());
+    let chains = reports.filter_map(|report| report.hindmost_state).map(|at| at.max(marks.floor));
+    let near = readers
+        .iter()
+        .map(|&(at, _)| at)
+        .chain(chains)
+        .filter(|at| at.0 + NEAR_WINDOWS * marks.window >= from_state.0);
+    marks.trailing_from_state = near.fold(from_state, Position::min);
     let stays_live = is_waiting && from_state.0 + marks.window / 2 >= marks.live.0;
     marks.delivered_from_state = from_state;
     marks.live = if stays_live { from_state.min(marks.delivered) } else { marks.delivered };

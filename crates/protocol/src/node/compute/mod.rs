@@ -433,6 +433,7 @@ impl Compute {
         report.snapshots = snapshots::whole(agent, storage.blocks());
         report.awaited_state = self.snapshots.awaited(agent);
         report.state_reached = tally.state_reached;
+        report.hindmost_state = unread::hindmost_state(agent, &self.results);
         report.waiting = self.work.puller.waiting(agent);
         report.longest_task = self.work.longest_task(agent.now);
         report.rehearsal = self.work.rehearsal_report(agent);

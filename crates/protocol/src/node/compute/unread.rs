@@ -13,6 +13,7 @@ use super::work::{Chain, Tag, task_of};
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
 use crate::model::route::Origin;
+use crate::model::view::PlanEntry;
 use crate::{Epoch, Job, Urgency};
 
 #[derive(Default)]
@@ -40,29 +41,51 @@ impl UnreadState {
         }
         self.asked = None;
         puller.cancel(agent, Tag::Unread);
-        let entry = view.plans.log.iter().rfind(|entry| entry.cut < passed);
-        let (Some(run), Some(entry), Some(me)) = (&agent.resolved.run, entry, agent.me) else { return };
-        let Some(plan) = run.plans.get(&entry.epoch).cloned() else { return };
-        let epoch = entry.epoch;
-        for piece in (0..plan.plan.pieces.len()).filter(|&piece| plan.is_sequential(piece)) {
-            let span = plan.plan.pieces[piece].span;
-            let position = Position(passed.0 / span * span);
-            if position <= agent.resolved.base(epoch) || view.is_spared(me, epoch) {
-                continue;
-            }
-            let unit = position.0 / span - 1;
-            for task in (0..plan.shard_count(piece, unit)).map(|shard| TaskId { piece, unit, shard }) {
-                let job = Job { epoch, task };
-                let is_ours = plan.nodes(task).is_some_and(|nodes| nodes.first() == Some(&me));
-                if !is_ours || results.foremost_unit(Chain::of(job)) >= Some(unit) {
-                    continue;
-                }
-                let origin = Origin::Carry { position, epoch: Some(epoch), urgency: Urgency::Replay };
+        for OwnChain { job, position, reached } in own_chains(agent, results, passed) {
+            if reached < position {
+                let origin = Origin::Carry { position, epoch: Some(job.epoch), urgency: Urgency::Replay };
                 for name in task_of(agent, job).iter().flat_map(|(_, task)| &task.carry_out) {
                     puller.prompt(agent, Tag::Unread, origin, name);
                 }
-                self.asked = Some((epoch, self.asked.map_or(position, |(_, other)| position.min(other))));
+                self.asked = Some((job.epoch, self.asked.map_or(position, |(_, other)| position.min(other))));
             }
         }
     }
+}
+
+/// How far the hindmost of this node's chains has got. What feeds it must stay pinned from there on.
+pub(super) fn hindmost_state(agent: &Agent, results: &Results) -> Option<Position> {
+    let passed = agent.view().marks.passed;
+    own_chains(agent, results, passed).into_iter().map(|chain| chain.reached).min()
+}
+
+struct OwnChain {
+    /// Its last task before the readers, and where that ends.
+    job: Job,
+    position: Position,
+    reached: Position,
+}
+
+/// This node's chains under the plan that has served up to `passed`.
+fn own_chains(agent: &Agent, results: &Results, passed: Position) -> Vec<OwnChain> {
+    let log = &agent.view().plans.log;
+    let entry = log.iter().rfind(|entry| entry.cut < passed).or(log.first());
+    let (Some(run), Some(&PlanEntry { epoch, .. }), Some(me)) = (&agent.resolved.run, entry, agent.me) else {
+        return Vec::new();
+    };
+    let Some(plan) = run.plans.get(&epoch).filter(|_| !agent.view().is_spared(me, epoch)) else {
+        return Vec::new();
+    };
+    let mut chains = Vec::new();
+    for piece in (0..plan.plan.pieces.len()).filter(|&piece| plan.is_sequential(piece)) {
+        let span = plan.plan.pieces[piece].span;
+        let (position, unit) = (Position(passed.0 / span * span), (passed.0 / span).saturating_sub(1));
+        let tasks = (0..plan.shard_count(piece, unit)).map(|shard| TaskId { piece, unit, shard });
+        for task in tasks.filter(|&task| plan.nodes(task).is_some_and(|nodes| nodes.first() == Some(&me))) {
+            let job = Job { epoch, task };
+            let done = results.foremost_unit(Chain::of(job)).map_or(0, |unit| (unit + 1) * span);
+            chains.push(OwnChain { job, position, reached: agent.resolved.base(epoch).max(Position(done)) });
+        }
+    }
+    chains
 }
