@@ -4,6 +4,7 @@ mod blocks;
 mod builds;
 mod gateway;
 mod guests;
+mod moves;
 mod trailing;
 
 use std::path::Path;
@@ -22,12 +23,13 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 12] = [
+const SUBJECTS: [Subject; 13] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
     guests::RELIED_ON,
     trailing::SUBJECT,
+    moves::MIRRORS,
     blocks::ROOM,
     blocks::ROT,
     blocks::KEPT,

@@ -10,7 +10,7 @@ use retune_sim::scenario::When;
 use retune_sim::{Fault, Return, Scenario, Target};
 
 use crate::holds;
-use crate::switches::steady;
+use crate::switches::{slice_beside_a_slow_node, steady};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -28,20 +28,28 @@ fn moving(index: u64, seconds: u64, percent_load: u32, moves: &[[usize; 2]]) -> 
 /// Each switch gives one node's shards to the node that has none.
 const ROUND: [[usize; 2]; 5] = [[0, 4], [1, 0], [2, 1], [3, 2], [4, 3]];
 
-/// One node fails in this way at 6 s, and a second later its shards are to move.
-fn rescued(index: u64, fault: fn(usize) -> Fault) -> Scenario {
+/// One node slows down twentyfold at 6 s, and a second later its shards are to move.
+fn slowed(index: u64) -> Scenario {
     let node = index as usize % 4;
     let mut scenario = moving(index / 4, 24, 15, &[[node, 4]]);
     scenario.programs[0].switches = vec![ms(500), ms(7000)];
-    let faults = vec![(When::After(ms(6000)), fault(node))];
+    let faults = vec![(When::After(ms(6000)), Fault::SlowNode(node, 20, ms(60_000)))];
     Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
 }
 
-fn slowed(index: u64) -> Scenario {
-    rescued(index, |node| Fault::SlowNode(node, 20, ms(60_000)))
+/// `cargo xtask plant` runs this one.
+#[test]
+fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
+    let tally = holds(0..16, |index| {
+        let (mut scenario, node) = (slice_beside_a_slow_node(index), index as usize % 4);
+        scenario.programs[0].readings.truncate(1);
+        scenario.programs[0].left_out = vec![node];
+        let faults = vec![(When::After(ms(5000)), Fault::SlowNode(node, 30, ms(60_000)))];
+        Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
+    });
+    assert!(tally.mirrored_tasks > 100, "{tally:?}");
 }
 
-/// `cargo xtask plant` runs this one.
 #[test]
 fn a_slow_owner_need_not_reach_the_cut() {
     let tally = holds(0..32, slowed);
@@ -63,6 +71,7 @@ fn either_end_of_a_mirror_may_crash_or_pause() {
     assert!(tally.mirrored_tasks > 100, "{tally:?}");
 }
 
+/// `cargo xtask plant` runs this one.
 #[test]
 fn switches_to_the_same_plan_repeat_next_to_no_work() {
     let scenario = |index| moving(index, 16, 70, &[[0, 0]]);

@@ -531,6 +531,34 @@ mod tests {
     }
 
     #[test]
+    fn a_request_that_a_node_has_dropped_is_sent_again_once_the_view_has_changed() {
+        for is_dropped_first in [false, true] {
+            let (mut agent, mut puller) = (Agent::new(build, 1), Puller::new());
+            agent.resolved = ResolvedView::new(view(), build);
+            let graph = build(&Program::default()).unwrap();
+            let stream = graph[StageId(0)].writes[0].stream;
+            puller.request(
+                &mut agent,
+                (),
+                Origin::Output,
+                &Name { stream, tokens: 0..1, region: graph[stream].shape.whole() },
+            );
+            let node = puller.requests[&1].relied_on().unwrap();
+            agent.out.clear();
+            let sent = [is_dropped_first, !is_dropped_first, true].map(|is_dropped| {
+                match is_dropped {
+                    true => {
+                        _ = puller.answer(&mut agent, node, Message::NotCached { id: 1 }, Bytes::new(), None)
+                    }
+                    false => puller.reroute_all(&mut agent),
+                }
+                std::mem::take(&mut agent.out).len()
+            });
+            assert_eq!(sent, [0, 1, 0]);
+        }
+    }
+
+    #[test]
     fn a_stand_in_that_is_spared_after_it_was_asked_is_replaced() {
         let (mut agent, mut puller) = (Agent::new(build, 1), Puller::new());
         let mut view = view();
