@@ -42,9 +42,11 @@ fn slowed(index: u64) -> Scenario {
 fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
     let tally = holds(0..16, |index| {
         let (mut scenario, node) = (slice_beside_a_slow_node(index), index as usize % 4);
-        scenario.programs[0].readings.truncate(1);
-        scenario.programs[0].left_out = vec![node];
-        let faults = vec![(When::After(ms(5000)), Fault::SlowNode(node, 30, ms(60_000)))];
+        let workload = &mut scenario.programs[0];
+        workload.readings.truncate(1);
+        (workload.switches, workload.left_out) = (vec![ms(500)], Vec::new());
+        let faults = [(6000, Fault::SlowNode(node, 30, ms(60_000))), (7000, Fault::Drain(node, ms(60_000)))];
+        let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).into();
         Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
     });
     assert!(tally.mirrored_tasks > 100, "{tally:?}");

@@ -15,7 +15,7 @@ use super::answers::{cut_out, detached};
 use super::results::Role;
 use super::reviews::Reviews;
 use super::trailing::owed_elements;
-use super::work::{Made, Work};
+use super::work::{Chain, Made, Work};
 use crate::agent::{Agent, MYSELF};
 use crate::limits::MAX_MEMBER_REQUESTS;
 use crate::model::block::{Item, Key, Label, checksum};
@@ -244,7 +244,9 @@ impl Compute {
                 {
                     return;
                 }
-                if is_watcher && !self.work.has_room_to_watch(cx.agent.now, job, cx.profile.memory_bytes) {
+                let has_room =
+                    !is_watcher || self.work.has_room_to_watch(cx.agent.now, job, cx.profile.memory_bytes);
+                if !has_room || (urgency == Some(Urgency::Shadow) && self.is_dear_to_replay(cx, job)) {
                     self.demand.parked.insert(asker);
                 } else if !self.work.demand(&mut cx.agent, &self.results, job, asker, is_first, urgency) {
                     // It is below our floor, or of a retired plan. The asker will learn that, and ask otherwise.
@@ -260,6 +262,13 @@ impl Compute {
     fn has_missed(&self, cx: &Context, storage: &Storage, key: Key) -> bool {
         let is_past = |frame| cx.agent.has_controller() && !cx.agent.is_arriving(frame);
         matches!(key, Key::Input { frame, .. } if is_past(frame)) && storage.blocks().latest(key).is_none()
+    }
+
+    /// Whether a chain in force has passed the job, and memory is too short to start a second one for a mirror's sake.
+    fn is_dear_to_replay(&self, cx: &Context, job: Job) -> bool {
+        self.spill.is_memory_short(cx.agent.now)
+            && self.results.foremost_unit(Chain::of(job)) >= Some(job.task.unit)
+            && cx.agent.view().plans.log.iter().any(|entry| entry.epoch == job.epoch)
     }
 
     /// Whoever asks for such a task has an older view, and will turn to another node.
