@@ -138,7 +138,6 @@ impl Deficit {
         if class.yields() {
             return;
         }
-        self.lead = if class == Class::Overdue { self.lead + time } else { self.lead.saturating_sub(time) };
         self.owed = match passed_over {
             Some(other) if class.gives_turns_to(other) => self.owed + OUT_OF_TURN_SHARE * time.as_secs_f64(),
             None if class == Class::Live => 0.0,
@@ -146,12 +145,17 @@ impl Deficit {
         };
     }
 
+    /// A task has run for `time`. `is_lent` if it went out of turn for the foremost reader.
+    pub fn book_lead(&mut self, is_lent: bool, time: Duration) {
+        self.lead = if is_lent { self.lead + time } else { self.lead.saturating_sub(time) };
+    }
+
     /// Whether a task of this cost has earned a place ahead of the most urgent ones.
     pub fn covers(&self, cost: f64) -> bool {
         self.owed > cost
     }
 
-    /// Seconds of a core by which the tasks that went out of turn have had more than the others.
+    /// Seconds of a core by which the tasks that went out of turn for the foremost reader have had more than the others.
     pub fn lead(&self) -> f64 {
         self.lead.as_secs_f64()
     }

@@ -369,6 +369,12 @@ impl Work {
         let entry = self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket });
         let done =
             entry.filter(|_| matches!(outcome, Outcome::Made(_))).map(|entry| (entry.kind, entry.work));
+        let delivered = agent.view().marks.delivered;
+        let is_ahead =
+            priority.position >= delivered || entry.is_some_and(|it| it.task.positions.end > delivered);
+        if !priority.class.yields() {
+            self.deficit.book_lead(priority.class == Class::Overdue && is_ahead, processor);
+        }
         self.processor.finished(processor, done, self.running.is_empty());
         let passed_over = self.passed_over(agent).map(|(priority, _)| priority.class);
         self.deficit.book(priority.class, processor, passed_over);
