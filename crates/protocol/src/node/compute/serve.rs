@@ -26,6 +26,9 @@ use crate::node::storage::Storage;
 use crate::settings::{FETCHES_IN_FLIGHT, MAX_UNSEEN_FRAMES};
 use crate::{Epoch, Job, Link, Message, Urgency, ValueRequest, Via};
 
+/// An owner runs at most so many units again to give a mirror its first carry.
+const MAX_SHADOW_REPLAY: u64 = 8;
+
 /// A request's link and id.
 pub(super) type Asker = (Link, u64);
 
@@ -264,10 +267,11 @@ impl Compute {
         matches!(key, Key::Input { frame, .. } if is_past(frame)) && storage.blocks().latest(key).is_none()
     }
 
-    /// Whether a chain in force has passed the job, and memory is too short to start a second one for a mirror's sake.
+    /// Whether a chain in force has passed the job, and would have to go far back for the sake of a mere mirror.
     fn is_dear_to_replay(&self, cx: &Context, job: Job) -> bool {
-        self.spill.is_memory_short(cx.agent.now)
-            && self.results.foremost_unit(Chain::of(job)) >= Some(job.task.unit)
+        let (chain, unit) = (Chain::of(job), job.task.unit);
+        self.results.foremost_unit(chain) >= Some(unit)
+            && self.results.carriers(chain, unit.saturating_sub(MAX_SHADOW_REPLAY)..unit).next().is_none()
             && cx.agent.view().plans.log.iter().any(|entry| entry.epoch == job.epoch)
     }
 

@@ -107,13 +107,9 @@ impl Spill {
         self.needed_until = now + PERIOD;
     }
 
-    pub fn is_memory_short(&self, now: Time) -> bool {
-        now < self.needed_until
-    }
-
     /// Whether more copies should be begun now.
     pub fn wants_more(&self, now: Time) -> bool {
-        self.is_memory_short(now) && self.can_write(now)
+        now < self.needed_until && self.can_write(now)
     }
 
     pub fn can_write(&self, now: Time) -> bool {
