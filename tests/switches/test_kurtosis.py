@@ -30,7 +30,7 @@ def longest_gap(trial, start, end):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G8", timing=True)
+@pytest.mark.open_bug("G8", timing=True, only_late=True)
 def test_forced_switches_of_kurtosis_do_not_stall(tmp_path):
     scenario = Path(__file__).with_name("kurtosis.toml")
     options = ["--seed", "1", "--json", "--records", tmp_path / "records", "--scratch", tmp_path]
