@@ -44,6 +44,8 @@ fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
         let (mut scenario, node) = (slice_beside_a_slow_node(index), index as usize % 4);
         let workload = &mut scenario.programs[0];
         workload.readings.truncate(1);
+        // The stream ends before the drained node is back in service.
+        workload.lengthen(160, workload.period);
         (workload.switches, workload.left_out) = (vec![ms(500)], Vec::new());
         let faults = [(6000, Fault::SlowNode(node, 30, ms(60_000))), (7000, Fault::Drain(node, ms(60_000)))];
         let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).into();
