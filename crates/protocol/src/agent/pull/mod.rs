@@ -509,7 +509,7 @@ mod tests {
             &mut agent,
             (),
             Origin::Output,
-            Route { name, via, nodes: near[..1].into(), width: 1, undealt: None },
+            Route { name, via, nodes: near[..1].into(), width: 1, undealt: None, rival: None },
         );
         agent.out.clear();
 
