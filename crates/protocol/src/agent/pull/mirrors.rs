@@ -33,7 +33,7 @@ impl Mirrors {
     pub fn note_late<T>(&mut self, agent: &Agent, request: &PendingRequest<T>) -> bool {
         let Some(job) = request.route.job().filter(|job| Some(job.epoch) > self.late) else { return false };
         heirs(agent, request.origin, &request.route).is_some()
-            && is_recent(agent, job)
+            && is_recent(agent, request.origin, job)
             && self.ask_heirs_of(job.epoch)
     }
 
@@ -71,7 +71,8 @@ impl Mirrors {
                 let name = heir.name.clone();
                 Route {
                     name,
-                    rival: (is_elsewhere(&route, &heir) && is_recent(agent, owner)).then(|| Box::new(heir)),
+                    rival: (is_elsewhere(&route, &heir) && is_recent(agent, origin, owner))
+                        .then(|| Box::new(heir)),
                     ..route.clone()
                 }
             }));
@@ -85,10 +86,16 @@ fn is_elsewhere(owner: &Route, heir: &Route) -> bool {
 }
 
 /// Whether the readers of state have yet to leave the job far behind. If they have, an heir would need a second chain.
-fn is_recent(agent: &Agent, job: Job) -> bool {
+fn is_recent(agent: &Agent, origin: Origin, job: Job) -> bool {
     let (marks, plan) = (&agent.view().marks, agent.resolved.run.as_ref().map(|run| &run.plans[&job.epoch]));
     let positions = plan.and_then(|plan| plan.positions(job.task.piece, job.task.unit));
-    positions.is_some_and(|it| it.end.0 + marks.window / 2 > marks.trailing_from_state.0)
+    let oldest = match origin.urgency() {
+        None | Some(Urgency::Live | Urgency::Shadow) => {
+            marks.trailing_from_state.max(marks.passed).0.saturating_sub(marks.window / 2)
+        }
+        Some(Urgency::Replay | Urgency::Watch) => marks.trailing_from_state.max(marks.passed).0,
+    };
+    positions.is_some_and(|it| it.end.0 > oldest)
 }
 
 /// The routes to the heirs of a route's job, if any of them could be of use.

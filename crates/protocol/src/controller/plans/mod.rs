@@ -20,6 +20,7 @@ pub mod switch;
 pub mod trial;
 pub mod tuning;
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use retune_compiler::Plan;
@@ -47,6 +48,8 @@ pub struct Switcher {
     retirement: Retirement,
     /// The plan that ran until the last one that stopped the world.
     plan_before_stop: Option<Arc<Plan>>,
+    /// When work on a plan last began, whatever came of it.
+    last_planned: Cell<Time>,
     /// When a plan may next be made for a change of nodes.
     next_replan: Time,
     /// When a plan may next be made to leave removed stages out.

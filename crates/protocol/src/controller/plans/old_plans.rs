@@ -26,6 +26,11 @@ impl Switcher {
         self.retirement.next(seen.now, &old)
     }
 
+    /// Whether the view is full, and somebody has wanted another plan since it became so.
+    pub(super) fn needs_place(&self, seen: Observed) -> bool {
+        seen.view().plans.log.len() >= MAX_PLANS && self.last_planned.get() > self.switched
+    }
+
     /// Whether one more plan would push the oldest out of the view, while a reader still lives on it.
     pub(super) fn is_oldest_plan_needed(&self, seen: Observed) -> bool {
         let is_full = seen.view().plans.log.len() >= MAX_PLANS;

@@ -109,6 +109,7 @@ impl Switcher {
             awaits_timings: self.awaits_timings(seen),
             is_oldest_plan_needed: self.is_oldest_plan_needed(seen),
         };
+        self.last_planned.set(seen.now);
         Planner {
             run: seen.running().clone(),
             traffic,

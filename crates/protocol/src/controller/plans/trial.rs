@@ -145,7 +145,7 @@ impl Switcher {
     pub(super) fn must_clear_old_plans(&self, seen: Observed) -> bool {
         let view = seen.view();
         let is_draining = || view.roster.iter().any(|(_, member)| member.state == State::Draining);
-        seen.now > self.switched + TRIAL_TIMEOUT && (view.plans.log.len() >= MAX_PLANS || is_draining())
+        seen.now > self.switched + TRIAL_TIMEOUT && (self.needs_place(seen) || is_draining())
     }
 
     /// Whether nothing waits for this old plan to go, as a drain, an amendment or a stopped world does.

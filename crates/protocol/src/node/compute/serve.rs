@@ -15,7 +15,7 @@ use super::answers::{cut_out, detached};
 use super::results::Role;
 use super::reviews::Reviews;
 use super::trailing::owed_elements;
-use super::work::{Chain, Made, Work};
+use super::work::{Made, Work};
 use crate::agent::{Agent, MYSELF};
 use crate::limits::MAX_MEMBER_REQUESTS;
 use crate::model::block::{Item, Key, Label, checksum};
@@ -25,9 +25,6 @@ use crate::node::Context;
 use crate::node::storage::Storage;
 use crate::settings::{FETCHES_IN_FLIGHT, MAX_UNSEEN_FRAMES};
 use crate::{Epoch, Job, Link, Message, Urgency, ValueRequest, Via};
-
-/// An owner runs at most so many units again to give a mirror its first carry.
-const MAX_SHADOW_REPLAY: u64 = 8;
 
 /// A request's link and id.
 pub(super) type Asker = (Link, u64);
@@ -247,9 +244,7 @@ impl Compute {
                 {
                     return;
                 }
-                let has_room =
-                    !is_watcher || self.work.has_room_to_watch(cx.agent.now, job, cx.profile.memory_bytes);
-                if !has_room || (urgency == Some(Urgency::Shadow) && self.is_dear_to_replay(cx, job)) {
+                if is_watcher && !self.work.has_room_to_watch(cx.agent.now, job, cx.profile.memory_bytes) {
                     self.demand.parked.insert(asker);
                 } else if !self.work.demand(&mut cx.agent, &self.results, job, asker, is_first, urgency) {
                     // It is below our floor, or of a retired plan. The asker will learn that, and ask otherwise.
@@ -265,14 +260,6 @@ impl Compute {
     fn has_missed(&self, cx: &Context, storage: &Storage, key: Key) -> bool {
         let is_past = |frame| cx.agent.has_controller() && !cx.agent.is_arriving(frame);
         matches!(key, Key::Input { frame, .. } if is_past(frame)) && storage.blocks().latest(key).is_none()
-    }
-
-    /// Whether a chain in force has passed the job, and would have to go far back for the sake of a mere mirror.
-    fn is_dear_to_replay(&self, cx: &Context, job: Job) -> bool {
-        let (chain, unit) = (Chain::of(job), job.task.unit);
-        self.results.foremost_unit(chain) >= Some(unit)
-            && self.results.carriers(chain, unit.saturating_sub(MAX_SHADOW_REPLAY)..unit).next().is_none()
-            && cx.agent.view().plans.log.iter().any(|entry| entry.epoch == job.epoch)
     }
 
     /// Whoever asks for such a task has an older view, and will turn to another node.
