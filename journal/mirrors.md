@@ -53,10 +53,11 @@ What we decided against, on paper:
 - **Mirroring for a plan that is only proposed.** If it is withdrawn, readers are left ahead of the owner, which is a stall.
 - **Mirroring at live priority from the start.** Under overload every shard is late, and all would be computed twice.
 
-A wrong guess: we took a borrowed carry to be free. A quick owner in little memory has often dropped it, and replayed up to 160 units for a mirror that could never lead.
-Refusing while the node spills changed nothing, since it was not spilling. An owner now goes back at most 8 units for a shadow.
+A wrong guess: in little memory, shadow tasks ran up to 160 units behind their node's chain, and we took them for an owner's replay of a borrowed carry. Two ways of refusing such a replay changed no count at all, and were taken out.
+Requests that only a snapshot or unread state waits for now start no mirror.
 
 There is no mirror if the new plan fuses the state with other stages or gives it another span. In 15 of 16 seeds, a switch to a freshly made layout without the slow node gained nothing.
+Nor is there one for the part of a slice that stays on its node, so an owner that keeps a narrower slice still computes its wide one up to the cut.
 The old owner also goes on following the readers up to the cut, at a snapshot's priority.
 
 ## Unchanged tasks are one job

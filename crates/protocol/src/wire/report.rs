@@ -44,7 +44,7 @@ pub struct NodeReport {
     pub voted_until: u64,
     /// The end of the foremost unit with state that it has done.
     pub state_reached: Position,
-    /// How far the hindmost of its own chains has got.
+    /// How far the hindmost of its own chains has got, if it is behind the readers.
     pub hindmost_state: Option<Position>,
     pub single_copies: u64,
     /// Blocks of any kind that are on its disk, and whose last read failed.

@@ -13,7 +13,7 @@ use retune_compiler::{Compiled, NodeId};
 
 use super::Switcher;
 use super::planner::Approved;
-use super::switch::{MAX_PLANS, SwitchRequest};
+use super::switch::SwitchRequest;
 use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Reader;
 use crate::machine::ms;

@@ -53,10 +53,15 @@ impl UnreadState {
     }
 }
 
-/// How far the hindmost of this node's chains has got. What feeds it must stay pinned from there on.
+/// How far the hindmost of this node's chains has got, if it is behind the readers.
+/// What feeds it must stay pinned from there on.
 pub(super) fn hindmost_state(agent: &Agent, results: &Results) -> Option<Position> {
     let passed = agent.view().marks.passed;
-    own_chains(agent, results, passed).into_iter().map(|chain| chain.reached).min()
+    own_chains(agent, results, passed)
+        .into_iter()
+        .filter(|chain| chain.reached < chain.position)
+        .map(|chain| chain.reached)
+        .min()
 }
 
 struct OwnChain {
