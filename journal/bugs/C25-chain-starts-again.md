@@ -113,3 +113,11 @@ The spill and the announced snapshots were attacked last. No wrong answer, loss 
 
 With a least window of 16 units, `a_chain_does_not_start_again_and_again_in_the_least_memory_that_is_accepted` runs 940 tasks again, where it allows 600. It is marked as this bug, and still fails at 1,000.
 It passes with windows of 8, 12, 14, 18, 20 and 256, so the timing decides.
+
+Its traces then showed three more causes. With all three mended it ran 180 tasks again in place of 940, and it has no mark. They were not measured apart.
+
+- A reader that only confirmed late seemed to trail, so nodes made its output again, from state that had lost its pin. A node now remembers what it has answered (`compute/trailing.rs`).
+- An owner that also saved the snapshot held a fourth copy of its carry. Owners are now the last of a frame's runners to be chosen as savers.
+- When two carries did not fit, all pinned outputs went first, and then both carries. Now the one for the snapshot goes first.
+
+The guests' test still stalls in 2 of 100 seeds, for 0.63 s, so this stays open.

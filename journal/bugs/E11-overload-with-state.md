@@ -141,3 +141,20 @@ Spills leave no line in a trace, but that node's core was never idle. The causes
 - For seed 1 alone, a smaller change: `is_ahead` in that function could also accept tasks that end within the graph's longest peek before `delivered`, if their outputs are on the way to the foremost reader's.
 
 With a least window of 16 units, the two tests of readers that are apart no longer show this bug, and have lost their marks. Their remaining gaps are not put down to a switch. No cause was mended.
+
+## With mirrors
+
+[Mirrors](../mirrors.md) did not close this. Three causes that their traces showed are mended.
+
+| cause | fix | gain |
+|---|---|---|
+| Unread state follows the readers, so it asked for what feeds it just as that lost its pin | A node reports a chain that is behind the readers, and pins reach back to it | Its test in `spill.rs` ran 1,496 tasks again, and then 630. It runs 166 since snapshots start no mirrors, and has lost its mark |
+| The foremost reader's half of a core was also charged for the turns of the reader behind it | Only its own turns count | Of 120 seeds of `readers_apart` at 170 ms, a switch stalled 3, and now 2. That is too few to prove a gain, but both traced stalls went |
+| After 20 s a full view pushed out the plan that a reader lived on, although nobody wanted its place | It goes only if another plan is wanted | Under one timing, seed 10 of `a_fourth_plan_does_not_push_out_the_one_that_a_reader_lives_on` had stalled for 7 s |
+
+These are left:
+
+- That stall of seconds can still happen if a further plan is wanted, or the tuner is on, and the plans in between are slower than the one that the reader lives on.
+- Under one timing, seed 108 of the overloaded loop stalled for 544 ms. The plan in charge was two units of 230 ms behind its reader. A mirror brought the first output early, but the second had a part that stayed on the owner's node.
+  A later change shifted the timing, and did not mend that.
+- `a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` keeps its mark.

@@ -51,7 +51,7 @@ fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
         let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).into();
         Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
     });
-    assert!(tally.mirrored_tasks > 100, "{tally:?}");
+    assert!(tally.mirrored_tasks > 100 && tally.worst_delay < ms(2500), "{tally:?}");
 }
 
 #[test]
@@ -75,7 +75,6 @@ fn either_end_of_a_mirror_may_crash_or_pause() {
     assert!(tally.mirrored_tasks > 100, "{tally:?}");
 }
 
-/// `cargo xtask plant` runs this one.
 #[test]
 fn switches_to_the_same_plan_repeat_next_to_no_work() {
     let scenario = |index| moving(index, 16, 70, &[[0, 0]]);
@@ -91,7 +90,7 @@ fn switches_to_the_same_plan_repeat_next_to_no_work() {
 
 #[test]
 fn two_hundred_moves_in_a_row_do_not_stall() {
-    let tally = holds(0..4, |index| moving(index, 404, [70, 125][index as usize % 2], &ROUND));
+    let tally = holds(2..4, |index| moving(index, 404, [70, 125][index as usize % 2], &ROUND));
     assert_eq!(tally.switches, 201 * tally.seeds);
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use retune_graph::{Graph, StreamId, Writer};
 use retune_protocol::node::ReadError;
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target, open_bug};
+use retune_sim::{Fault, Return, Scenario, Target};
 use retune_stages::random::Case;
 
 use crate::holds;
@@ -66,7 +66,7 @@ fn state_that_nobody_reads_needs_no_replay_of_what_feeds_it_behind_a_backlog() {
         scenario.limit_memory(6);
         Scenario { seed: seed + timing, is_calm: false, ..scenario }
     });
-    open_bug("E11", || assert!(tally.rerun_tasks < FRAMES, "{} ran again", tally.rerun_tasks));
+    assert!(tally.rerun_tasks < FRAMES, "{} ran again", tally.rerun_tasks);
 }
 
 #[test]
