@@ -451,7 +451,7 @@ impl Work {
     fn enter(&mut self, agent: &mut Agent, job: Job, phase: Phase) {
         let entry = self.entries.get_mut(&job).expect("only tasks that exist change phase");
         self.early_carry_bytes -= entry.early_carry_bytes();
-        let (old, priority) = (std::mem::replace(&mut entry.phase, phase), entry.priority);
+        let old = std::mem::replace(&mut entry.phase, phase);
         self.early_carry_bytes += entry.early_carry_bytes();
         let is_admitted = |phase| matches!(phase, Phase::Gathering | Phase::Ready | Phase::Running { .. });
         let id = entry.lane(job);
