@@ -163,3 +163,23 @@ def test_privileged_an_antenna_whose_samples_do_not_arrive_is_named(site, visit)
         while_sending("the warning", lambda: "antenna 2: 0%" in page.locator("#waiting").inner_text())
         while_sending("the squares", lambda: page.locator("#gateways i.good").count() == 3)
         page.screenshot(path=site.folder / "gateways.png", full_page=True)
+
+
+def test_privileged_input_below_its_declared_rate_is_not_on_time_and_captions_are_whole(site, visit):
+    site.up("--nodes", 3).flow()
+    site.await_output()
+    status, moment = site.status() | {"waiting_for": [], "nodes": []}, site.api("GET", "history")[-1]
+    status["run"]["backlog_bytes"] = status["run"]["held_bytes"] = 888_800_000
+    declared = 39.0625e6 * site.api("GET", "program")["streams"][0]["bytes_per_position"]
+    page = visit(None)
+    page.set_viewport_size({"width": 1400, "height": 1000})
+    page.route("**/api/status", lambda route: route.fulfill(json=status))
+    page.route("**/api/history", lambda route: route.fulfill(json=[moment]))
+
+    moment["ingest_rate"] = declared / 20
+    expect(page.locator("#waiting:not(.good)")).to_contain_text("at 5% of its declared rate")
+    moment["ingest_rate"] = declared
+    expect(page.locator("#waiting.good")).to_contain_text("On time")
+
+    assert page.locator("#backlog").evaluate("figure => figure.scrollWidth <= figure.clientWidth")
+    page.screenshot(path=site.folder / "captions.png")

@@ -3,6 +3,8 @@
 import { $, bytes, counted, delay, duration, html, percent, svg } from "./common.js";
 
 const LATE_SECONDS = 1.5;
+const RATE_SECONDS = 10;
+const LEAST_RATE_SHARE = 0.9;
 
 // Seconds in which no leader answered stay blank.
 function chart(history, key, top) {
@@ -49,4 +51,15 @@ export function showFigures(status, history) {
       tone: used > 0.8 ? "warn" : "violet" },
     { title: "Copies", key: "single_copies", words: count => `${count} single`, least: 1, ...copies(status) },
   ].map(figure));
+}
+
+// What to say if input has lately come well below the program's `sample_rate`, from which the labels are made.
+export function inputShortfall(program, history) {
+  const output = program?.outputs.find(it => it.labels);
+  const recent = history.slice(-RATE_SECONDS);
+  if (!output || !recent.length) return undefined;
+  const positionRate = 1 / (output.labels.interval * program.streams[output.stream].tokens_per_position);
+  const declared = program.inputs.reduce((sum, it) => sum + positionRate * program.streams[it.stream].bytes_per_position, 0);
+  const share = recent.reduce((sum, it) => sum + it.ingest_rate, 0) / recent.length / declared;
+  return share < LEAST_RATE_SHARE ? `Input is coming at ${percent(share)} of its declared rate, ${bytes(declared)}/s.` : undefined;
 }

@@ -2,7 +2,7 @@
 
 import { showCandidates } from "./candidates.js";
 import { $, ask, counted, delay, html, order, pill, sourceName } from "./common.js";
-import { showFigures } from "./figures.js";
+import { inputShortfall, showFigures } from "./figures.js";
 import { gatewayTroubles, showGateways } from "./gateways.js";
 import { showGraph } from "./graph.js";
 import { showNodes } from "./nodes.js";
@@ -38,7 +38,7 @@ function absences({ nodes, store_members, run }) {
   return [...line(filled, "filled with zeros", "source"), ...line(nodes, "down", "node"), ...line(nodes, "silent", "node"), ...line(store_members, "down", "etcd member")];
 }
 
-function showHeader(status, mayControl) {
+function showHeader(status, mayControl, shortfall) {
   const { run, state, waiting_for } = status;
   showState(STATE_TONES[state] ?? "", state);
   const facts = run ? [run.program.split("/").pop(), `epoch ${status.epoch}`, run.tuning ? "tuner on" : "tuner paused"] : [];
@@ -50,7 +50,10 @@ function showHeader(status, mayControl) {
   $("#tune").onclick = () => order($("#tune"), run.tuning ? "tune/pause" : "tune/release");
   $("#switch").onclick = () => order($("#switch"), "switch", "Move to the best plan that differs from this one?");
   const troubles = [...waiting_for.map(what => `Waiting for ${what}`), ...absences(status), ...gatewayTroubles(run)];
+  // A file may be fed at any rate, but digitisers send by the clock.
+  if (shortfall && run.gateways.length) troubles.push(shortfall);
   if (troubles.length) showWaiting(state === "halted" ? "bad" : "warn", troubles);
+  else if (shortfall) showWaiting("", [`Nothing is being waited for. ${shortfall}`]);
   else showWaiting(state === "running" ? "good" : "", [AT_EASE[state] ?? "On time. Nothing is being waited for."]);
 }
 
@@ -74,7 +77,7 @@ async function refresh() {
   const plan = status.epoch ? `${status.run.id} ${status.epoch}` : undefined;
   if (plan !== planned) [program, planned] = [plan && (await look("program")), plan];
   document.body.dataset.run = status.run?.id ?? "";
-  showHeader(status, session.right === "control");
+  showHeader(status, session.right === "control", status.state === "running" && inputShortfall(program, history));
   showFigures(status, history);
   showGraph(program, status.run);
   showNodes(status.nodes, session.right === "control");
