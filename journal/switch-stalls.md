@@ -80,3 +80,9 @@ No other case was run, nor `large-state-unfused`, which is back in the script. N
 - Spare copies of input are never freed before the floor, so heavy overload still fills the disks. That now costs time only.
 - A plan with state that is run near or beyond its limit can still stall for a little over 500 ms ([E11](bugs/E11-overload-with-state.md)).
 - A node starts only one task beyond its cores. If a replay has been overtaken, a short urgent task then waits for a long one.
+
+## A long spacing at the cut
+
+2027-01-08. With a frame every 250 ms and a second of work in each, a switch from the corner turn to `dealt` stalled for 567 ms in one of 16 seeds. The reader waited a whole spacing and 100 ms
+before it asked the old plan, which then needed 365 ms more. Without the switch that plan would have begun before the last output came, because the input was there already.
+If the input has come by then, the first wait now counts at most 100 ms of the spacing. Streams with a shorter spacing are not affected. The old plan may now make one more unit in such a switch.

@@ -34,6 +34,8 @@ pub(super) struct Fallback {
     is_interrupted: bool,
     /// Since when the next token has been waited for.
     waiting_since: Option<Time>,
+    /// Whether its input had come by then, which shows that the old plan takes longer than the spacing over a unit.
+    had_input: bool,
     /// How much further apart outputs have turned out to be than the history says.
     extra_spacing: Duration,
     /// When the old plan was first asked, since the new one last answered.
@@ -81,6 +83,13 @@ impl Fallback {
             return None;
         }
         let (spacing, max_batch) = self.usual_pace().unwrap_or_default();
+        if self.waiting_since.is_none() {
+            self.had_input = has_input;
+        }
+        // The old plan would have begun the first unit beyond the cut already. If it waited out a long spacing too,
+        // the gap would be that spacing and all its own time.
+        let is_first = !self.is_patient && self.began.is_none();
+        let spacing = if is_first && self.had_input { spacing.min(TAKEOVER_TIMEOUT) } else { spacing };
         let timeout = if self.is_patient { TRIAL_TIMEOUT } else { TAKEOVER_TIMEOUT };
         if now < *self.waiting_since.get_or_insert(now) + spacing + self.extra_spacing + timeout {
             return None;
@@ -147,6 +156,16 @@ mod tests {
         assert_eq!([500, 649, 650].map(|now| fallback.poll(ms(now), 10, 1, true)), [None, None, Some(1)]);
         fallback.asked_until(11);
         assert_eq!(fallback.poll(ms(5000), 10, 1, true), None);
+    }
+
+    #[test]
+    fn a_long_spacing_is_not_waited_out_at_the_cut_if_the_input_had_come_already() {
+        for had_input in [false, true] {
+            let mut fallback = Fallback::default();
+            (1..=4).for_each(|count| fallback.plan_answered(ms(250 * count), count));
+            assert_eq!(fallback.poll(ms(1000), 4, 1, had_input), None);
+            assert_eq!(fallback.poll(ms(1200), 4, 1, true), had_input.then_some(1));
+        }
     }
 
     #[test]
