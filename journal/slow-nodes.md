@@ -52,6 +52,24 @@ The dealer's row also includes a mend of the model, and the end of probation.
 
 Replacing late savers, and dealing to full disks before hopeless nodes, were not measured by themselves.
 
+## On real processes
+
+The same scenario, in a debug build, two trials at a time on four cores. Other work took 54 to 74% of those cores, and the machine's load went from 20 to over 300. So these single runs are rough. Every output matched.
+
+| | sonar | predictor |
+|---|--:|--:|
+| flat out in the calm phase, MB/s: with the tuner, and frozen | 133, 157 | 138, 169 |
+| flat out over the slow phases, with the tuner | 151 | 166 |
+| the same with the first plan frozen | 75 | 92 |
+| p99 delay at 120 MB/s, s | 2.7 | 5.1 |
+| p99 delay at 84 MB/s, under the heavier load, s | 6.2 | 2.9 |
+
+**So the target of 2 s is met only in the model.** The worst gaps were 4.1 and 2.7 s, just after the first switch, while acknowledgements were late too. We did not separate the replay from the machine's load.
+Flat out, `sonar` switched eight times, of which three were needed. The best frozen plan and the best plan for each phase were not searched for.
+The next thing to try is to move state by mirrors, and to give up on owners only for a far larger gain.
+
+With a link of 110 kB/s under the node with state, 201 of 200 outputs came in the 20 s that the test judges. But its shard was given up only once output had been behind for 4 s.
+
 ## Probation
 
 It is deleted. It blamed a new plan while the old one was still finishing. Delivery now counts only from the cut on. A withdrawn plan gives way to the next best structure.
