@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use retune_compiler::budget;
 
 use super::Compute;
-use super::results::Limits;
+use super::results::{Limits, Role};
 use super::spill::Reason;
 use crate::node::Context;
 use crate::node::storage::Storage;
@@ -16,6 +16,8 @@ use crate::settings::WINDOW_MEMORY_PARTS;
 const PINNED_MEMORY_PARTS: usize = 8;
 /// However full the memory, one of so many parts of the allowance may be on its way to the disk.
 const MIN_SPILLING_PARTS: usize = 32;
+/// The same for the carry at a cut or a snapshot. It is pinned until it has been written, so that takes no more memory.
+const SPILLING_CARRY_PARTS: usize = 4;
 /// Spilled results that are being read back may fill one of so many parts of the room, and so may recalled ones.
 const SPILL_READING_PARTS: usize = 16;
 
@@ -87,10 +89,13 @@ impl Compute {
         let free = room.saturating_sub(self.work.bytes().max(self.work.held_bytes()) + pinned);
         let most_bytes =
             free.max(least_pinned.saturating_sub(carry)).clamp(allowance / MIN_SPILLING_PARTS, least_pinned);
+        let limit = |role| if role == Role::Carry { allowance / SPILLING_CARRY_PARTS } else { most_bytes };
         while self.spill.wants_more(now)
-            && self.results.spill_one(most_bytes.saturating_sub(self.spill.writing_bytes()), |part, job| {
-                self.spill.write(run, part, job, Reason::Shortage, block_bytes)
-            })
+            && let writing = self.spill.writing_bytes()
+            && self.results.spill_one(
+                |role| limit(role).saturating_sub(writing),
+                |part, job| self.spill.write(run, part, job, Reason::Shortage, block_bytes),
+            )
         {}
         while self.trailing.is_any()
             && self.spill.can_write(now)

@@ -190,7 +190,10 @@ impl Results {
             Role::Stateless => None,
             Role::FromState(_) if kept.is_spilled => None,
             Role::FromState(end) => self.pins.of_output(&kept.part.name, end, kept.worth == Worth::Served),
-            Role::Carry => self.pins.of_carry(&kept.part.name, kept.job),
+            Role::Carry => self
+                .pins
+                .of_carry(&kept.part.name, kept.job)
+                .filter(|&pin| pin == Pin::Tip || !kept.is_spilled),
         }
     }
 
@@ -278,10 +281,14 @@ impl Results {
     }
 
     /// Offers `write` the next result that is worth spilling and takes at most `most_bytes`. Returns whether it took one.
-    pub fn spill_one(&mut self, most_bytes: usize, write: impl FnOnce(&Part, Job) -> bool) -> bool {
+    pub fn spill_one(
+        &mut self,
+        most_bytes: impl Fn(Role) -> usize,
+        write: impl FnOnce(&Part, Job) -> bool,
+    ) -> bool {
         let next = self.unspilled.iter().take(NEIGHBOURS).map(|&(.., place)| (place, &self.by_name[&place]));
-        let Some((place, kept)) =
-            { next }.find(|(_, kept)| self.footprint.in_memory(kept.part.bytes.len()) <= most_bytes)
+        let Some((place, kept)) = { next }
+            .find(|(_, kept)| self.footprint.in_memory(kept.part.bytes.len()) <= most_bytes(kept.role))
         else {
             return false;
         };
