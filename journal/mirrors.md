@@ -77,4 +77,4 @@ These came from the traces of [C25](bugs/C25-chain-starts-again.md) and [E11](bu
 ## Other checks
 
 Four programs made 200 moves in a row each, two at 70% of the cores' capacity and two at 125%, and none stalled for over 500 ms. Three of them had a growing backlog, since their chains could not use all the cores. The longest stall was not recorded.
-The planted bug, which stops the owner without asking the heir, breaks 13 of 16 seeds. Two others broke none: asking an heir for the owner's whole slice, and not renaming a running task. So no test yet splits a slice among heirs or renames a running task.
+The planted bug, which stops the owner without asking the heir, breaks 13 of 16 seeds. Two others broke none: asking an heir for the owner's whole slice, and not renaming a running task. So neither of their tests seems to split a slice among heirs or to rename a running task.

@@ -158,3 +158,4 @@ These are left:
 - Under one timing, seed 108 of the overloaded loop stalled for 544 ms. The plan in charge was two units of 230 ms behind its reader. A mirror brought the first output early, but the second had a part that stayed on the owner's node.
   A later change shifted the timing, and did not mend that.
 - `a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` keeps its mark.
+- Under later timings, both 40-seed tests of readers that are apart stall again, for 502 to 562 ms. Those seeds were not traced. The first of the cures above is still the one to try.
