@@ -23,9 +23,11 @@ def test_prometheus_scrapes_the_metrics_and_notices_a_dead_node(site):
     metrics = site.http("GET", "metrics", right="watch").content
     subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
     alerts = (DEPLOY / "prometheus/alerts.yml").read_text()
-    # These are there only while a node is slow or a gateway runs. tests/gateway/test_senders.py checks the latter.
+    # These need a slow node, a gateway or an ended guest. The tests of gateways and guests check theirs.
     assert set(re.findall(r"retune_\w+", alerts)) <= {
         "retune_node_slow",
+        "retune_guest_output_ended",
+        "retune_antenna_arrived_ratio",
         "retune_gateway_unusable_sender",
         "retune_gateway_counts_total",
         *re.findall(r"retune_\w+", metrics.decode()),

@@ -63,7 +63,8 @@ def test_the_run_goes_on_where_it_was(site, archive):
     site.up()
     before, now = json.loads((site.folder / "status.json").read_text()), site.status()["run"]
     assert 0 < before["floor"] < before["ingested"] and before["filled"]
-    assert (now["id"], now["filled"]) == (before["id"], before["filled"])
+    filled = [{"other_axes": {}} | stretch for stretch in before["filled"]]
+    assert (now["id"], now["filled"]) == (before["id"], filled)
     for old, new in zip(before["subscriptions"], now["subscriptions"], strict=True):
         assert old["confirmed"] > 0 and all(old[key] == new[key] for key in ("name", "output", "confirmed"))
     versions = json.loads((site.folder / "tables.json").read_text())["version"]
