@@ -23,6 +23,8 @@ We first added both directions, to suit an idle link. Those two links then read 
 Taking the busier direction, and believing the test at once, cut the p99 delay under the first from 2.5 s to 1.8.
 The staged bug, a link of 110 kB/s under the search chain, went from a p99 of 15.9 s and rising to 1.3 s.
 
+Tests at first ran on any link, and while the tuner was paused. In `a_plan_that_the_links_cannot_carry_does_not_hold_up_input`, acknowledgements then took 5 s.
+
 ## Leaving slow processors
 
 `scenarios/tuner/slow-pairs.toml`. `quake` and `predictor` were written for this. `sonar` and `predictor` have heavy state. Each row includes those above it.

@@ -99,7 +99,7 @@ impl Tuner {
         self.estimate.filter(|&(about, _)| about == epoch).map(|(_, estimate)| estimate)
     }
 
-    /// Whether something that the model does not know of holds output back.
+    /// Whether something that the model does not know of holds output back, and the tuner could act on it.
     pub fn is_far_below_forecast(&self) -> bool {
         self.is_far_below_forecast
     }
@@ -125,8 +125,9 @@ impl Tuner {
         self.revise_estimate(at);
         self.model.learn(at, self.switching.is_settled(at.now), self.flow.is_behind(self.model.transit()));
         let delivery = self.model.bytes(self.flow.recent_delivery());
-        self.is_far_below_forecast =
-            is_slipping && self.estimate(at.epoch).is_some_and(|it| delivery < FAR_BELOW * it.present);
+        self.is_far_below_forecast = !at.paused
+            && is_slipping
+            && self.estimate(at.epoch).is_some_and(|it| delivery < FAR_BELOW * it.present);
         if interruption.is_some() || at.paused {
             return interruption;
         }

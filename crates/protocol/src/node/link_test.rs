@@ -105,6 +105,11 @@ impl LinkTest {
 
     /// Sends the padding, unless a test is under way.
     pub fn send(&mut self, cx: &mut Context, meters: &Meters) {
+        // A link that carries most of its timed rate has not slowed, and padding would only hold up its input.
+        let traffic = rate(self.readings[0], read(cx, meters));
+        if self.full.is_none() && cx.load.link().rate().is_some_and(|timed| 2.0 * traffic > timed) {
+            return;
+        }
         let (reading, agent) = (read(cx, meters), &mut cx.agent);
         let (mut peers, turn) = (neighbours(agent), agent.rng.roll() as usize);
         let (roster, count) = (&agent.view().roster, peers.len());
