@@ -40,6 +40,8 @@ pub struct ControlStore {
     renewed: Time,
     /// Numbers the terms of office.
     pub elections: u64,
+    /// When the weather held a commit up for over 100 ms.
+    pub slow_commits: Vec<std::ops::Range<Time>>,
 }
 
 pub struct Commit {
@@ -105,6 +107,7 @@ impl World {
                 .violate(Promise::Bounds, format!("a commit of {bytes} bytes is too large for the store"));
         }
         let mut delay = self.chance.heavy(ms(3), self.weather.worst);
+        self.control.slow_commits.extend((delay > ms(100)).then(|| self.agenda.now..self.agenda.now + delay));
         if self.agenda.now < self.control.uncertain_until || !self.reaches_store(commit.pid) {
             let gives_up = self.chance.spread(ms(2000)).max(self.stranded_for(commit.pid));
             self.agenda.after(gives_up, Event::Post(commit.pid, Input::Deposed(commit.term)));

@@ -141,11 +141,13 @@ fn tables_that_are_never_uploaded_do_not_hold_up_later_updates() {
         let tallies: Vec<_> = (0..16).into_par_iter().map(|seed| holds(seed..seed + 1, abandoning)).collect();
         // A few updates state a position that the horizon overtakes.
         assert!(tallies.iter().map(|it| it.table_updates).sum::<u64>() >= 16 * 16, "{tallies:?}");
+        // Beside slow commits, every seed has the calm limit and one slow message.
+        let net = Vec::from_iter(tallies.iter().map(|it| it.worst_net_delay));
+        assert!(net.iter().all(|&delay| delay < ms(1800)), "{net:?}");
         Vec::from_iter(tallies.iter().map(|it| it.worst_delay))
     };
     let (calm, mut rough) = (delays(true), delays(false));
     assert!(calm.iter().all(|&delay| delay < ms(1000)), "{calm:?}");
-    assert!(rough[..8].iter().all(|&delay| delay < ms(2000)), "{rough:?}");
     rough.sort();
     // Unless it is calm, the simulator itself may hold up a commit for 1.2 s and each message for 0.8 s. Output is
     // late then, with or without these tables, but seldom by two seconds.
