@@ -51,7 +51,7 @@ fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
         let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).into();
         Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
     });
-    assert!(tally.mirrored_tasks >= tally.seeds && tally.worst_delay < ms(1800), "{tally:?}");
+    assert!(tally.mirrored_tasks > 100 && tally.worst_delay < ms(1800), "{tally:?}");
 }
 
 #[test]
