@@ -69,8 +69,12 @@ impl Work {
                     .iter()
                     .rfind(|task| !is_running(task))
                     .filter(|&&young| young.unit > task.unit || (class == Class::Watch && young > task));
+                // The foremost reader must not wait for memory that later tasks of the same lane hold.
+                let is_crowded_out = must_wait && class == Class::Live && is_reached(agent, epoch);
                 match youngest {
-                    Some(&young) if !fits => self.enter(agent, Job { epoch, task: young }, Phase::Waiting),
+                    Some(&young) if !fits || is_crowded_out => {
+                        self.enter(agent, Job { epoch, task: young }, Phase::Waiting)
+                    }
                     _ if must_wait => break,
                     _ if (fits && !is_crowded)
                         || lane.admitted.first().is_none_or(|&oldest| task < oldest) =>
