@@ -159,3 +159,8 @@ These are left:
   A later change shifted the timing, and did not mend that.
 - `a_new_shard_need_not_redo_what_a_fast_old_one_has_answered` keeps its mark.
 - Under later timings, both 40-seed tests of readers that are apart stall again, for 502 to 562 ms. Those seeds were not traced. The first of the cures above is still the one to try.
+
+## The foremost reader's turns
+
+Two traces of `a_reader_that_is_beyond_the_cut_does_not_wait_for_one_that_has_yet_to_reach_it` showed a turn going to the old plan's fallback, although the new plan's shorter last step for that output was ready.
+That step now goes first. A third showed a unit of the chain between two short steps of one output. Such steps may now go in a row, up to 350 ms in all.

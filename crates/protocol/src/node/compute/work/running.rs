@@ -226,17 +226,36 @@ impl Work {
         tasks: impl Iterator<Item = (Priority, Job)>,
     ) -> Option<(Priority, Job)> {
         let (delivered, frame) = (agent.view().marks.delivered, agent.resolved.run.as_ref()?.graph.frame);
-        let may_lend = self.processor.time_for(self.deficit.lead()) < MAX_SHORT_TASK / 2;
-        if !may_lend || !self.is_catching_up(agent) {
+        // An output's steps may go in a row, if together they take no longer than one task may.
+        let lead = self.processor.time_for(self.deficit.lead());
+        let max_time = if lead < MAX_SHORT_TASK / 2 {
+            MAX_BRIDGING_TASK
+        } else {
+            MAX_BRIDGING_TASK.saturating_sub(lead)
+        };
+        if max_time.is_zero() || !self.is_catching_up(agent) {
             return None;
         }
         // An output may peek into the frame after its own.
         let end = Priority { class: Class::Live, position: Position(delivered.0.saturating_add(frame)) };
-        tasks.take_while(|&(priority, _)| priority <= end).find(|&(priority, job)| {
+        let mut awaited = tasks.take_while(|&(priority, _)| priority <= end).filter(|&(priority, job)| {
             let is_ahead =
                 self.entries[&job].task.positions.end > delivered || priority.position >= delivered;
-            is_ahead && self.processor.time_for(self.cost(job)) < MAX_BRIDGING_TASK
-        })
+            is_ahead && self.processor.time_for(self.cost(job)) < max_time
+        });
+        let first @ (_, old) = awaited.next()?;
+        // A fallback to an old plan ranks first, but the new plan may have only a shorter last step to go.
+        let is_quicker = |new: Job| new.epoch > old.epoch && self.cost(new) < self.cost(old);
+        Some(awaited.find(|&(_, new)| is_quicker(new) && self.make_one_output(old, new)).unwrap_or(first))
+    }
+
+    fn make_one_output(&self, one: Job, other: Job) -> bool {
+        let [a, b] = [one, other].map(|job| &self.entries[&job]);
+        let mut outputs = a.plan.graph.outputs.iter().map(|output| &output.stream);
+        a.task.positions == b.task.positions
+            && outputs.any(|it| {
+                a.plan.exports(one.task.piece).contains(it) && b.plan.exports(other.task.piece).contains(it)
+            })
     }
 
     /// A kind of task that has never been timed counts as short, or a new plan might never get its first turn.
