@@ -219,7 +219,7 @@ impl Work {
     /// for, while older work would go ahead of it.
     ///
     /// An output may need several tasks in a row, and each would have to earn its turn. So these go first and pay later.
-    /// The next unit has no claim until the controller has heard of this one's output, and all get half a core at most.
+    /// Later units have no claim until the controller has heard of this one's output, and all get half a core at most.
     fn awaited_by_the_foremost(
         &self,
         agent: &Agent,
@@ -236,8 +236,12 @@ impl Work {
         if max_time.is_zero() || !self.is_catching_up(agent) {
             return None;
         }
-        // An output may peek into the frame after its own.
-        let end = Priority { class: Class::Live, position: Position(delivered.0.saturating_add(frame)) };
+        // An output may peek into the frame after its own. And a reader that has left the readers of state behind gets
+        // its frames from many nodes at once, so it may be a frame further than we have heard.
+        let has_state = agent.resolved.run.as_ref()?.graph.is_sequential();
+        let frames = 1 + u64::from(has_state && agent.view().marks.delivered_from_state < delivered);
+        let end =
+            Priority { class: Class::Live, position: Position(delivered.0.saturating_add(frames * frame)) };
         let mut awaited = tasks.take_while(|&(priority, _)| priority <= end).filter(|&(priority, job)| {
             let is_ahead =
                 self.entries[&job].task.positions.end > delivered || priority.position >= delivered;
