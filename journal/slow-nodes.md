@@ -81,3 +81,19 @@ A plan that has taken over is still left for its predecessor if it delivers far 
 
 We meant the cost model to choose it at `submit`. On six nodes it gives a fourfold frame +9% for `whiten`, where 19 and 43% were measured. It gives +16 to 18% for `fm`, `resample` and `voltages`, and −3% for the standard chain.
 So it misses most of the cost that matters, and most of its large gains are for streams of small tokens, whose rate is not known at `submit` and whose delay would grow fourfold. The price of a frame must be measured first.
+
+## Delay that passes for a slow link
+
+Seed 44 of `output_flows_while_all_the_candidates_of_some_frames_are_full` trailed by 10.9 s. Its network often holds a message for over 200 ms, so link tests found one healthy link after another full.
+The tuner gave up four nodes in 8 s, for links of 5 to 63 kB/s where 34 to 182 kB/s was "usual".
+
+| change | worst delay |
+|---|--:|
+| none | 10.9 s |
+| sources ask last the nodes whose writes have failed (a wrong guess) | 15.3 s |
+| give up no node until the last plan has taken over | 12.6 s |
+| give up no node until the last plan has run for 2 s | 13.9 s |
+| give up no node | 6.8 s |
+
+So no node is now given up for its link while the usual link seems to carry under 1 MB/s. That bound is a judgement, and not measured.
+The link test still cannot tell delay from a full link, so the same could happen on a rough network that carries more.

@@ -1,7 +1,6 @@
 //! Chooses the structure of the plan: what is fused, how it is split, and where state lives.
 //!
-//! It does no I/O, and times no node itself. The controller rehearses each plan that it proposes. Balancing input over
-//! the nodes is the dealer's job.
+//! It does no I/O, and times no node itself. Balancing input over the nodes is the dealer's job.
 //!
 //! - `model` gathers the rates that nodes report ([`Service`]), names the slow ones, and corrects the compiler's costs.
 //! - `flow` says how fast the stream comes and goes, and whether the plan holds it back.

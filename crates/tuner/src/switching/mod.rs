@@ -74,7 +74,7 @@ impl Switching {
         self.held_until = now + OPERATOR_HOLD;
     }
 
-    /// The plan that was last asked for has failed its rehearsal.
+    /// The plan that was last asked for has been withdrawn.
     pub fn note_withdrawal(&mut self, now: Duration) {
         if let Some(asked) = self.asked.take() {
             self.shortlist.strike(now, asked.structure, false);
@@ -279,8 +279,7 @@ impl Switching {
         if are_alike(&hopeful, upcoming) { found } else { best_for(&hopeful).or(found) }
     }
 
-    /// The structure that ran before, if it delivered more than the present one does flat out. A busy cluster has no room
-    /// to rehearse a plan in full, so that may show only once it has taken over.
+    /// The structure that ran before, if it delivered more than the present one does flat out.
     fn better_by_measurement(
         &mut self,
         at: &Situation,

@@ -1,6 +1,6 @@
 //! Gives up on nodes that hold the stream back by more than their death would.
 //!
-//! An ordinary switch is rehearsed, and takes state from its owners. If those crawl, it is quicker to go back to the last
+//! An ordinary switch takes state from its owners. If those crawl, it is quicker to go back to the last
 //! snapshot without them.
 
 use std::collections::BTreeSet;
@@ -18,6 +18,18 @@ const ROUGHNESS: f64 = 3.0;
 /// A replay from the snapshot may take so many seconds for each time as much that the plan would then carry. An ordinary
 /// switch would take about as long.
 const REPLAY_SECONDS: f64 = 2.0;
+/// If even the usual link seems to carry fewer bytes a second, it is the network's delays that are being timed. Those
+/// make one node after another look slow, and giving each up would only add replays.
+const MIN_USUAL_LINK: f64 = 1e6;
+
+/// Whether the stream would be rid of this cause without the node's shards.
+fn is_cured_by_leaving(cause: Cause) -> bool {
+    match cause {
+        Cause::Stopped(_) | Cause::Processor(_) => true,
+        Cause::Link { usual, .. } => usual >= MIN_USUAL_LINK,
+        Cause::Disk { .. } => false,
+    }
+}
 
 /// The present plan placed on the other nodes, and those that are given up.
 pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Option<(Proposal, Vec<NodeId>)> {
@@ -27,8 +39,7 @@ pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Opt
     let teams = at.plan.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
     let owners = BTreeSet::from_iter(teams.flat_map(|team| &team.shards).map(|shard| shard.nodes[0]));
     let causes = owners.into_iter().filter_map(|node| Some((node, model.slowness(node)?.cause)));
-    let (slow, causes): (Vec<_>, Vec<_>) =
-        causes.filter(|(_, cause)| !matches!(cause, Cause::Disk { .. })).unzip();
+    let (slow, causes): (Vec<_>, Vec<_>) = causes.filter(|&(_, cause)| is_cured_by_leaving(cause)).unzip();
     let mut rest = standing.machines.clone();
     rest.nodes.retain(|node| slow.binary_search(&node.id).is_err());
     if slow.is_empty() || rest.nodes.len() < 2 {
