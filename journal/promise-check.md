@@ -826,6 +826,6 @@ These were read, and not run. Of the unit tests, only removals were looked for.
 | test | ruling |
 |---|---|
 | `tables_that_are_never_uploaded…` | Accepted. All 16 seeds have 1.8 s without the store's slow commits. It is looser in that any two seeds may pass 2 s with them. |
-| `the_slices_of_a_slow_owner…`, in 1a69857a | **Weaker** in its count of mirrored tasks, from over 100 to as many as there are seeds. Stricter in its delay. |
+| `the_slices_of_a_slow_owner…`, in 1a69857a | **Weaker** in its count of mirrored tasks, from over 100 to as many as there are seeds. Stricter in its delay. The count of over 100 has since been restored. |
 | `input_below_the_floor_is_freed_only_after_a_memo…` | Removed with that mechanism. `no_free_outlives_the_memo_that_was_set_before_it` and a second case in `test_rolled_back.py` take its place. |
 | Those of C25, C67, C68, E11, F20, F30, F31 and G8 | Stricter: a mark has gone, or excuses less. |

@@ -1,4 +1,4 @@
-//! Bounds how many plans are tried. The model ranks the structures, and the best few are rehearsed in turn.
+//! Bounds how many plans are tried. The model ranks the structures, and the best few are proposed in turn.
 
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ impl Shortlist {
         }
     }
 
-    /// A rehearsal that fails costs the output nothing. A plan that `has_run` and failed did, so it closes the round.
+    /// A proposal that is withdrawn costs the output little. A plan that `has_run` and failed did, so it closes the round.
     pub fn strike(&mut self, now: Duration, structure: Choices, has_run: bool) {
         if self.failed.is_empty() {
             self.round = FIRST_ROUND.max(self.round.saturating_mul(4));
