@@ -35,6 +35,7 @@ Touching used to borrow every idle page until it was done, which under load woul
 `tests/switches/test_kurtosis.py` failed without the fix, and so did two more runs of its scenario. With it there were six passes of six, and stalls of 0.37 s in the two runs whose figures were kept.
 That is about one task of `dealt`, so cores that are a third slower might fail it. It therefore keeps its mark.
 The test now gives the witness the longest gap of each switch that stalled, with the same limits. It passed once in that form, and has not been seen to fail in it.
+After the tests were regrouped, its scenario named a program that was not there, and the mark hid that. The mark now excuses only lateness. With the path mended, it has passed once.
 The 17 tests in `test_loop_memory.py`, `test_long_memory_programs.py` and `test_named_memory.py` passed once with the fix.
 `a_reserve_grows_without_taking_the_idle_pages_and_stops_at_the_limit` (`crates/buffer/src/pool.rs`) tests new code, so it was not run without the fix.
 
