@@ -819,6 +819,13 @@ This check is far from whole: four runs ended, at a load of 70 to 250 on 32 core
 
 Neither draft has had a whole, clean run, so no scene yet tests P125 to P135.
 
+An author of some of the changes then ran 32 of the existing scenes on 3a155aeb, beside the test suite. No promise was broken in 379 faults, 178 switches and 2,142,218 compared tokens.
+
+| seeds | scenes |
+|---|---|
+| 266045 to 266062 | `storm tight hoard full_store guests slow_link tuner bad_disk second_loss blackout rolling home_storm shrunk spill rack salvage deposed archive` |
+| 63625 to 63638 | `laggard lasting fill hasty array both_copies hosts machine lost_home relay home_machine away rotten leaderless` |
+
 ### Tests changed from 3bde4049 to afae89ba
 
 These were read, and not run. Of the unit tests, only removals were looked for.

@@ -1,6 +1,6 @@
 # Rehearsals
 
-2027-01-08. **Not finished.** Shadow requests and tasks are in the product. The rehearsal that uses them is built on the branch `rehearse`, where three switch tests still fail.
+2027-01-08. **Not finished.** Shadow requests and tasks are in the product. The rehearsal that uses them is built on the branch `rehearse` (dccb38f5), where three switch tests still fail.
 Until it is merged, a switch has [its forecast and its trial](switch.md).
 
 ## The problem

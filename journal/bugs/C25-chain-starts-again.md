@@ -120,7 +120,7 @@ Its traces then showed three more causes. With all three mended it ran 180 tasks
 - An owner that also saved the snapshot held a fourth copy of its carry. Owners are now the last of a frame's runners to be chosen as savers.
 - When two carries did not fit, all pinned outputs went first, and then both carries. Now the one for the snapshot goes first.
 
-The guests' test still stalls in 2 of 100 seeds, for 0.63 s under one timing and up to 3 s under another, so this stays open.
+The guests' test still stalls in 2 or 3 of 100 seeds, for 0.63 s under one timing and up to 3 s under another, so this stays open.
 
 Later the tuner put both chains on one node in one seed, and that test ran 1,721 tasks again. The snapshot's carry was too large to spill, so every snapshot cost a replay.
 A carry of up to a quarter of the memory is now spilled, and then needs no pin. The test passes again.
