@@ -2,6 +2,7 @@
 
 mod blocks;
 mod gateway;
+mod rehearsal;
 mod trailing;
 
 use std::path::Path;
@@ -23,6 +24,7 @@ struct Subject {
 const SUBJECTS: [Subject; 9] = [
     gateway::SUBJECT,
     trailing::SUBJECT,
+    rehearsal::SUBJECT,
     blocks::ROOM,
     blocks::ROT,
     blocks::KEPT,

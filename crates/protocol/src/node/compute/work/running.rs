@@ -255,7 +255,7 @@ impl Work {
         let running = running.map(|started| self.cost(started.job)).reduce(|a, b| a + b);
         let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
         let ready = ready.filter(|(_, job)| self.entries[job].speculation.is_none());
-        let left = running.map_or(0.0, |cost| self.processor.left_of(cost));
+        let left = running.map_or(0.0, |cost| self.processor.left_of(cost + self.shadows_progress()));
         left + ready.map(|&(_, job)| self.cost(job)).sum::<f64>()
     }
 
@@ -303,6 +303,7 @@ impl Work {
     }
 
     fn run(&mut self, agent: &mut Agent, job: Job, priority: Priority, tables: &Tables) {
+        self.note_start();
         self.next_ticket += 1;
         let ticket = self.next_ticket;
         self.enter(agent, job, Phase::Running { ticket });
