@@ -2,6 +2,7 @@
 //!
 //! Stragglers, crashes and switches all come down to asking someone else for the same name.
 
+mod look_ahead;
 mod pending_request;
 mod promotion;
 mod transfers;
@@ -16,6 +17,7 @@ use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Name, StreamId};
 use retune_packing::is_sound;
 
+use self::look_ahead::LookAheadHedges;
 use self::pending_request::PendingRequest;
 use self::transfers::{Assembled, Rank, Transfers};
 use crate::agent::{Agent, News};
@@ -62,6 +64,7 @@ pub(crate) struct Puller<T> {
     /// a search for each block in turn would be slower than the stream.
     overflows: BTreeMap<NodeId, Time>,
     transfers: Transfers,
+    look_ahead: LookAheadHedges,
     /// Whether the last tick found no answer due, and nothing has happened since.
     is_calm: bool,
     next_id: u64,
@@ -103,6 +106,7 @@ impl<T: Copy + Ord> Puller<T> {
             undealt: BTreeSet::new(),
             overflows: BTreeMap::new(),
             transfers: Transfers::default(),
+            look_ahead: LookAheadHedges::default(),
             is_calm: true,
             next_id: 0,
             hedge_budget: TokenBucket::new(HEDGE_RATE, HEDGE_BURST),
@@ -169,6 +173,7 @@ impl<T: Copy + Ord> Puller<T> {
             request.include(self.overflows.keys().copied());
         }
         request.send(agent);
+        self.look_ahead.add(agent, &request);
         self.queues
             .entry(queue_of(&request))
             .or_default()
@@ -184,6 +189,7 @@ impl<T: Copy + Ord> Puller<T> {
         self.is_calm = false;
         self.by_tag.remove(&(request.tag, id));
         self.transfers.close(id);
+        self.look_ahead.remove(&request);
         request.route.undealt.map(|frame| self.undealt.remove(&(frame, id)));
         self.queues
             .entry(queue_of(&request))
@@ -272,6 +278,7 @@ impl<T: Copy + Ord> Puller<T> {
         }
         let request = self.remove(id);
         request.cancel(agent);
+        self.look_ahead.note_answer(agent.now, &request);
         // In a large cluster, each block that overflows goes to other nodes, and the next pointer is soon enough.
         let is_worth_remembering = request.searches > 0
             || self.overflows.contains_key(&from)
@@ -374,7 +381,10 @@ impl<T: Copy + Ord> Puller<T> {
         self.transfers.tick(agent);
         let (now, has_controller) = (agent.now, agent.has_controller());
         self.overflows.retain(|_, found| now < *found + OVERFLOW_MEMORY);
-        self.is_calm = self.stale.is_empty();
+        for (id, home) in self.look_ahead.take_late(now) {
+            self.requests.get_mut(&id).expect("only requests that stand are watched").hedge(agent, home);
+        }
+        self.is_calm = self.stale.is_empty() && self.look_ahead.is_idle();
         for queue in self.queues.values_mut() {
             let just_answered = queue.just_answered.take();
             let Some(&(first, oldest)) = queue.order.first() else { continue };
