@@ -10,7 +10,8 @@ import threading
 import time
 
 PORT = 7399
-FAN_OUT = 4
+# One connection may get far less than a link carries.
+FAN_OUT = 16
 CHUNK = 1 << 20
 WARM_UP = 2
 
