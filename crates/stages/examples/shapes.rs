@@ -49,15 +49,15 @@ fn time(case: &str) -> Result<(), Box<dyn Error>> {
     if recipe.stages() < stages.len() {
         return Err("no one kernel covers this program".into());
     }
-    let stream = graph.inputs[0].stream;
-    let (shape, firings) =
-        (&graph[stream].shape, recipe.best_batch().max(graph[graph.outputs[0].stream].rate.count_in(1)));
-    let second = graph.stages.iter().rev().fold(firings..2 * firings, |tokens, stage| {
+    let (stream, last) = (graph.inputs[0].stream, &graph.stages[stages.len() - 1]);
+    let (shape, firings) = (&graph[stream].shape, recipe.best_batch().next_multiple_of(last.rate.count));
+    let written = firings * last.writes[0].push;
+    let second = graph.stages.iter().rev().fold(written..2 * written, |tokens, stage| {
         let push = stage.writes[0].push;
         stage.reads[0].items(&(tokens.start / push..tokens.end.div_ceil(push)))
     });
     let step = second.start;
-    let batches = (ROUND_BYTES / shape.bytes()).div_ceil(step as usize) as u64;
+    let batches = ROUND_BYTES.div_ceil(step as usize * shape.bytes()) as u64;
     let name = |batch, len| Name { stream, tokens: batch * step..batch * step + len, region: shape.whole() };
     let (noise, width, packs) = (noise(rms? as f32, random), width?, packed? != 0 && recipe.reads_strips());
     let blocks = Vec::from_iter(
@@ -65,7 +65,7 @@ fn time(case: &str) -> Result<(), Box<dyn Error>> {
     );
 
     let (kernel, mut scratch) = (recipe.build(&tables), Buffer::zeroed(recipe.scratch_bytes(firings)));
-    let mut output = Buffer::zeroed(firings as usize * graph[graph.outputs[0].stream].shape.bytes());
+    let mut output = Buffer::zeroed(written as usize * graph[graph.outputs[0].stream].shape.bytes());
     let mut costs = Vec::new();
     for _ in 0..rounds? {
         let start = processor_seconds();

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 
-use retune_graph::{Chain, Op, Recipe, Stage};
+use retune_graph::{Chain, Elem, Op, Recipe, Shape, Stage};
 
 use super::beams::Detection;
 use super::correlator::Correlator;
@@ -18,7 +18,7 @@ use crate::chain::channelize::Channelize;
 use crate::chain::correct::Correct;
 use crate::chain::correlate::Correlate;
 use crate::chain::detect::{Detect, PartialPowers, Products, is_wide};
-use crate::chain::feeds::pols;
+use crate::chain::feeds::{pols, spectrum};
 use crate::chain::peak::Peak;
 use crate::chain::unpack::Unpack;
 
@@ -66,10 +66,18 @@ fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Option
         .filter(|op| op.is_along_time && stages.get(1).is_some_and(is::<Channelize>));
     let channelizes = unpack.is_some() || is::<Channelize>(&stages[0]);
     let layout = if channelizes { None } else { Some(Layout::of(chain.graph, &stages)?) };
-    let stages = &stages[layout.as_ref().map_or(unpack.iter().len(), |layout| layout.stages)..];
-    let first = stages.first().filter(|it| channelizes || is::<Correct>(it) || is::<Beamform>(it))?;
-    let read = chain.graph[first.reads[0].stream].shape.sliced(chain.slice);
-    let (antennas, pols, channels) = (read.axes[0].len, pols(&read), written(first).axes.last()?.len);
+    let (before, stages) =
+        stages.split_at(layout.as_ref().map_or(unpack.iter().len(), |layout| layout.stages));
+    let (read, channels) =
+        match stages.first().filter(|it| channelizes || is::<Correct>(it) || is::<Beamform>(it)) {
+            Some(first) => (
+                chain.graph[first.reads[0].stream].shape.sliced(chain.slice),
+                written(first).axes.last()?.len,
+            ),
+            None => Some(written(before.last()?))
+                .and_then(|spectra| Some((spectra.clone(), many_channels(&spectra)?)))?,
+        };
+    let (antennas, pols) = (read.axes[0].len, pols(&read));
 
     let mut stages = stages.iter().copied().peekable();
     let channelize = stages.next_if(is::<Channelize>).map(|stage| stage.op.clone());
@@ -98,6 +106,14 @@ fn pipeline<S: Multiplies>(simd: S, costs: KernelCosts, chain: &Chain) -> Option
         detection: detection.map(|(detection, _)| detection),
         products: detection.map_or(Products::Power, |(_, products)| products),
     })
+}
+
+/// How many channels these voltages have, if they are in the chain's order and fill vectors. The intake then puts them
+/// in that order faster than the general stages do, whatever reads them.
+fn many_channels(voltages: &Shape) -> Option<usize> {
+    let lengths @ [_, pols, channels] =
+        [voltages.axes.first()?.len, pols(voltages), voltages.axes.last()?.len];
+    (pols <= 2 && channels >= 32 && *voltages == spectrum(Elem::Ci8, "antenna", lengths)).then_some(channels)
 }
 
 /// Whether detected powers always fit 64 bits. Those that might not are left to `detect`'s own kernel.

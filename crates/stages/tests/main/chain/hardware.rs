@@ -35,7 +35,11 @@ fn check_fused(token: &str, stages: &Stages, rng: &mut ChaCha8Rng) {
     let (first, detects) = (*[0, 1, 7, 50].choose(rng).unwrap(), stages.last().unwrap().0 == "detect");
     let firings = first..first + rng.random_range(1..=if detects { 2 } else { 80 });
     let levels = [Level::Full, *LEVELS.choose(rng).unwrap()];
-    let case = Case::of(graph, 0..stages.len(), firings, levels, rng.random(), rng);
+    // A narrow slice of these would be left to the general stages.
+    let is_whole = rng.random()
+        || (stages.len() > 1 || stages[0].0 == "transpose")
+            && ["transpose", "unstack", "unpack"].contains(&stages.last().unwrap().0);
+    let case = Case::of(graph, 0..stages.len(), firings, levels, is_whole, rng);
     check(&case, rng, &text);
     assert!(case.fast(Variant::in_use(), &ThreeCores, rng) == case.plain(), "on three cores:\n{text}");
 }
@@ -89,7 +93,7 @@ fn spectra_with_their_axes_in_any_order() {
         let corrects = elem == "ci16" || rng.random();
         stages.extend((corrects && rng.random()).then(|| ("cast", "type = 'cf32'".into())));
         stages.extend(corrects.then(|| ("correct", String::new())));
-        stages.extend(beams(usize::from(!corrects), rng));
+        stages.extend(beams(usize::from(!corrects && channels < 32), rng));
         let axes = Vec::from_iter(axes.iter().map(|(name, len)| format!("{name}={len}")));
         check_fused(&format!("{elem}[{}]", axes.join(", ")), &stages, rng);
     }

@@ -226,14 +226,18 @@ fn copy_box(
     }
     let [inner, middle, outer] = [0, 1, 2].map(|index| steps.get(index).copied().unwrap_or(NO_STEP));
     let ahead = if steps.is_empty() { token_bytes } else { inner.from };
+    let (stretches, stretch_bytes) = match channels.from < CACHE_LINE {
+        true => (1, channels.count * channels.from),
+        false => (channels.count, run.count * bytes),
+    };
     for (c, b) in (0..outer.count).flat_map(|c| (0..middle.count).map(move |b| (c, b))) {
         for a in 0..inner.count {
             let from = &from[c * outer.from + b * middle.from + a * inner.from..];
             let to = &mut to[c * outer.to + b * middle.to + a * inner.to..];
             // The processor does not follow so many short stretches by itself.
-            for channel in 0..if channels.from >= CACHE_LINE { channels.count } else { 0 } {
-                let next = from.as_ptr().wrapping_add(ahead + channel * channels.from);
-                (0..run.count * bytes).step_by(CACHE_LINE).for_each(|line| draw_in(next.wrapping_add(line)));
+            for stretch in 0..stretches {
+                let next = from.as_ptr().wrapping_add(ahead + stretch * channels.from);
+                (0..stretch_bytes).step_by(CACHE_LINE).for_each(|line| draw_in(next.wrapping_add(line)));
             }
             transpose(simd, [channels.count, run.count, bytes], (from, channels.from), (to, run.to));
         }
