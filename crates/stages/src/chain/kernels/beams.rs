@@ -36,6 +36,10 @@ pub struct Sum {
 }
 
 impl Sum {
+    pub fn range(&self) -> Range<usize> {
+        self.spectra.clone()
+    }
+
     pub fn spectra(&self) -> usize {
         self.spectra.len()
     }
@@ -163,13 +167,9 @@ impl<S: Simd, P: Power> Detector<'_, S, P> {
         [re, im]: Complex<&[Wide<S>]>,
         held: &mut Held<S>,
     ) {
-        // A token's values wait as `[channel][product][beam]` until they can fill cache lines.
-        let (beams, values) = (self.beams, N * width::<S>());
-        let held: &mut [P] = &mut cast_slice_mut(held)[panel * self.sums.len() * TILE_CHANNELS * values..];
-        let unfinished: &mut [Powers<S>; N] =
-            &mut self.unfinished.as_chunks_mut().0[channel * beams.div_ceil(width::<S>()) + panel];
-        for (index, Sum { spectra, token, starts, ends }) in self.sums.iter().enumerate() {
-            let mut sums: [Powers<S>; N] = if *starts { Zeroable::zeroed() } else { *unfinished };
+        for (index, Sum { spectra, starts, ends, .. }) in self.sums.iter().enumerate() {
+            let mut sums: [Powers<S>; N] =
+                if *starts { Zeroable::zeroed() } else { *self.unfinished(channel, panel) };
             if products == Products::Power {
                 for (re, im) in re[spectra.clone()].iter().zip(&im[spectra.clone()]) {
                     add_dots(simd, &mut sums[0], [re, im], [re, im]);
@@ -191,33 +191,83 @@ impl<S: Simd, P: Power> Detector<'_, S, P> {
                 }
             }
             if !ends {
-                *unfinished = sums;
+                *self.unfinished(channel, panel) = sums;
                 break;
             }
-            let held = &mut held[index * TILE_CHANNELS * values..][..TILE_CHANNELS * values];
-            let (sums, row): (&[u64], _) = (cast_slice(&sums), &mut held[channel * values..][..values]);
-            for at in 0..width::<S>() {
-                if products != Products::Iquv {
-                    row[at] = P::from_sum(sums[at]);
-                    continue;
-                }
-                let sum = |index: usize| sums[index * width::<S>() + at].cast_signed();
-                let stokes = [sum(0) + sum(1), sum(0) - sum(1), 2 * sum(2), 2 * sum(3)];
-                for (parameter, sum) in stokes.into_iter().enumerate() {
-                    row[parameter * width::<S>() + at] = P::from_signed(sum);
-                }
-            }
-            if channel + 1 < self.tokens.ncols() {
+            self.finish::<N>([channel, panel, index], &sums, held);
+        }
+    }
+
+    #[inline(always)]
+    fn unfinished<const N: usize>(&mut self, channel: usize, panel: usize) -> &mut [Powers<S>; N] {
+        &mut self.unfinished.as_chunks_mut().0[channel * self.beams.div_ceil(width::<S>()) + panel]
+    }
+
+    /// Takes a panel's powers over the spectra of one sum. The `place` is the channel, the panel and the sum's index.
+    pub fn take_powers(&mut self, simd: S, place: [usize; 3], powers: &[Powers<S>; 4], held: &mut Held<S>) {
+        simd.enter(
+            #[inline(always)]
+            || match self.products {
+                Products::Iquv => self.add_powers(place, *powers, held),
+                _ => self.add_powers(place, [powers[0]], held),
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn add_powers<const N: usize>(
+        &mut self,
+        place @ [channel, panel, index]: [usize; 3],
+        mut sums: [Powers<S>; N],
+        held: &mut Held<S>,
+    ) {
+        if !self.sums[index].starts {
+            let earlier: &[u64] = cast_slice(self.unfinished::<N>(channel, panel));
+            cast_slice_mut::<_, u64>(&mut sums)
+                .iter_mut()
+                .zip(earlier)
+                .for_each(|(sum, &it)| *sum = sum.wrapping_add(it));
+        }
+        match self.sums[index].ends {
+            true => self.finish(place, &sums, held),
+            false => *self.unfinished(channel, panel) = sums,
+        }
+    }
+
+    /// Takes the whole sums of a token.
+    #[inline(always)]
+    fn finish<const N: usize>(
+        &mut self,
+        [channel, panel, index]: [usize; 3],
+        sums: &[Powers<S>; N],
+        held: &mut Held<S>,
+    ) {
+        // A token's values wait as `[channel][product][beam]` until they can fill cache lines.
+        let (beams, values, token) = (self.beams, N * width::<S>(), self.sums[index].token);
+        let held: &mut [P] = &mut cast_slice_mut(held)[panel * self.sums.len() * TILE_CHANNELS * values..];
+        let held = &mut held[index * TILE_CHANNELS * values..][..TILE_CHANNELS * values];
+        let (sums, row): (&[u64], _) = (cast_slice(sums), &mut held[channel * values..][..values]);
+        for at in 0..width::<S>() {
+            if N == 1 {
+                row[at] = P::from_sum(sums[at]);
                 continue;
             }
-            for (word, beam) in (0..width::<S>()).zip(panel * width::<S>()..beams) {
-                let (vector, lane) = (word / S::LANES, word % S::LANES);
-                let at = (2 * vector + lane % 2) * S::LANES / 2 + lane / 2;
-                for product in 0..N {
-                    let row = row_of(&mut self.tokens, (token * beams + beam) * N + product);
-                    for (value, held) in row.iter_mut().zip(held.chunks_exact(values)) {
-                        *value = held[product * width::<S>() + at];
-                    }
+            let sum = |index: usize| sums[index * width::<S>() + at].cast_signed();
+            let stokes = [sum(0) + sum(1), sum(0) - sum(1), 2 * sum(2), 2 * sum(3)];
+            for (parameter, sum) in stokes.into_iter().enumerate() {
+                row[parameter * width::<S>() + at] = P::from_signed(sum);
+            }
+        }
+        if channel + 1 < self.tokens.ncols() {
+            return;
+        }
+        for (word, beam) in (0..width::<S>()).zip(panel * width::<S>()..beams) {
+            let (vector, lane) = (word / S::LANES, word % S::LANES);
+            let at = (2 * vector + lane % 2) * S::LANES / 2 + lane / 2;
+            for product in 0..N {
+                let row = row_of(&mut self.tokens, (token * beams + beam) * N + product);
+                for (value, held) in row.iter_mut().zip(held.chunks_exact(values)) {
+                    *value = held[product * width::<S>() + at];
                 }
             }
         }
