@@ -804,3 +804,28 @@ These are the changes from 8ea98fef to a937c217 that do more than follow a renam
 | Those of A43, A47, C38 and C64, and `a_clock_that_is_put_right…` | Stricter: their marks, or an allowed fate, have gone. |
 
 The manual had raised the bound on a gateway's queues beyond P103. 372a06b0 restored it.
+
+## After the memo in the journal, mirrors and slow guests
+
+This check is far from whole: four runs ended, at a load of 70 to 250 on 32 cores. Nothing ran with a control store that had gone back, with full disks, or with a drain.
+
+| commit | seeds | scenes | result |
+|---|---|---|---|
+| e28b1bee | 49573 to 49575 | `blackout salvage relay` | none broken |
+| | 49572 | a draft of `slow_guest`, with a change of leader | P63, because the scene told the judge the wrong input of the guest. The host was exact, and the guest was evicted. |
+| | 715289 to 715292 | `salvage relay least second_loss` | stopped early, and not judged |
+| 6fadd71b | 241944 | a draft of `mirrors` | no verdict: the fault `stuttering` fails if its victim is killed. The 52,427 tokens until then were exact. |
+| | 241945, 241946 | `slow_guest guests` | stopped early. The first had 11,182 exact tokens, and the second no input yet. |
+
+Neither draft has had a whole, clean run, so no scene yet tests P125 to P135.
+
+### Tests changed from 3bde4049 to afae89ba
+
+These were read, and not run. Of the unit tests, only removals were looked for.
+
+| test | ruling |
+|---|---|
+| `tables_that_are_never_uploaded…` | Accepted. All 16 seeds have 1.8 s without the store's slow commits. It is looser in that any two seeds may pass 2 s with them. |
+| `the_slices_of_a_slow_owner…`, in 1a69857a | **Weaker** in its count of mirrored tasks, from over 100 to as many as there are seeds. Stricter in its delay. |
+| `input_below_the_floor_is_freed_only_after_a_memo…` | Removed with that mechanism. `no_free_outlives_the_memo_that_was_set_before_it` and a second case in `test_rolled_back.py` take its place. |
+| Those of C25, C67, C68, E11, F20, F30, F31 and G8 | Stricter: a mark has gone, or excuses less. |
