@@ -18,6 +18,7 @@ from pathlib import Path
 
 import absences  # noqa: F401 (it adds its scenes)
 import homes  # noqa: F401 (it adds its scenes)
+import laggards  # noqa: F401 (it adds its scenes)
 import record
 import restarts  # noqa: F401 (it adds its scenes)
 import spoil
