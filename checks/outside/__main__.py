@@ -18,10 +18,12 @@ from pathlib import Path
 
 import absences  # noqa: F401 (it adds its scenes)
 import homes  # noqa: F401 (it adds its scenes)
+import laggards  # noqa: F401 (it adds its scenes)
 import record
 import restarts  # noqa: F401 (it adds its scenes)
 import spoil
 import upkeep  # noqa: F401 (it adds its scenes)
+import waivers  # noqa: F401 (it adds its scenes)
 from gateways import ARRAY_SCENES, ArrayJudge, ArrayTrial
 from judge import Judge
 from racks import CHAIN_SCENES, ChainJudge, ChainTrial

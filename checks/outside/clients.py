@@ -29,11 +29,12 @@ def patiently(opening):
 def source(index):
     """Sends what is due. It cannot repeat an earlier life's bytes, so it fills the gap before any strays and opens anew."""
     width = settings["lanes"] // 2
-    lanes = range(index * width, (index + 1) * width)
+    is_column = settings["rectangles"]
+    part = {"half": range(index, index + 1)} if is_column else {"lane": range(index * width, (index + 1) * width)}
     host = (folder / f"{name}.host").read_text() if settings["homes"] else None
     while True:
         began = time.monotonic()
-        opened = patiently(lambda cluster: cluster.source("x", lanes, host=host))
+        opened = patiently(lambda cluster: cluster.source("x", host=host, **part))
         life, stray = (
             time.monotonic_ns() // 10**5 % 2**31 + 1,
             min([each.start for each in opened.strays], default=2**62),
@@ -46,7 +47,8 @@ def source(index):
                 time.sleep(0.01)
                 continue
             log("sent", source=index, life=life, first=first, end=last)
-            opened.send(model.samples(first, np.full(last - first, life, np.uint32), width))
+            tokens = model.samples(first, np.full(last - first, life, np.uint32), width)
+            opened.send(tokens[..., None] if is_column else tokens)
             board[f"sent{index}"] = last
             if settings["flushes"] and random.random() < 0.005:
                 opened.flush()
@@ -65,22 +67,27 @@ def note_acknowledgements(opened, index, life, known=0):
         time.sleep(0.02)
 
 
-def reader(output):
-    """`who` and `loop` resume at their own index, and the others at their subscription's. `casual` is best-effort."""
+def reader(output, best_effort=False):
+    """`who` and `loop` resume at their own index, and the others at their subscription's."""
     slot, per_token = name if name in record.BOARD else "guest", 1 if output in model.UNSUMMED else model.OVER
     start = int(board[slot]) // per_token if name in ("who", "loop") else None
     lanes = {"lane": range(5, 21)} if name == "loop" and settings["sliced"] else {}
     opened = patiently(
         lambda cluster: cluster.read(
-            output, subscription=slot, start=start, best_effort=name == "casual", **lanes
+            output, subscription=slot, start=start, best_effort=best_effort, **lanes
         )
     )
-    log("reading", position=opened.position, asked=start, missed=list(opened.missed))
+    log("reading", position=opened.position, asked=start, missed=list(opened.missed), best_effort=best_effort)
     while True:
         while name == "trailing" and board["due"] - board[slot] < settings["trail"] * settings["rate"] * model.FRAME:
             time.sleep(0.02)
         told = len(opened.missed)
-        if (tokens := next(opened, None)) is None:
+        try:
+            tokens = next(opened, None)
+        except retune.Evicted as error:
+            tokens = None
+            log("evicted", output=output, position=error.position)
+        if tokens is None:
             return log("ended", output=output, position=opened.position, missed=opened.missed[told:])
         first, rows = opened.position - len(tokens), np.arange(len(tokens))
         if output == "who":  # Only the rows at which a sender changes are kept.

@@ -22,7 +22,7 @@ from salvage import Salvage, Sent  # noqa: E402
 
 ANTENNAS, HEAP, STRETCH, RATE, PORT = 8, 2048, 64, 50_000, 7148
 PAIRS = [["gateway0", "gateway1"], ["gateway2", "gateway3"]]
-ARRAY_SCENES = ("array", "pooling", "skewed")
+ARRAY_SCENES = ("array", "pooling", "skewed", "dark_antenna")
 PROGRAM = f"""frame = 4096
 [parameters]
 sample_rate = {RATE}
@@ -182,6 +182,25 @@ def skewed(t):
 
     background(step_clocks, random.Random(t.settings.seed))
     array(t)
+
+
+@scene(wait=[0.2, 1], nodes=3, tune=True, loss=["gateway", "leader"])
+def dark_antenna(t):
+    """Nobody hears one antenna. `status` must name it, also after the loss of its gateway or the leader, until it is back."""
+    antenna = t.dice.randrange(ANTENNAS)
+    pair = PAIRS[antenna // 4]
+
+    def named():
+        actives = [it for it in (eventually(t.status, 15) or t.latest)["run"]["gateways"] if it["active"]]
+        return {it["range"][0] + at for it in actives for at, share in enumerate(it["arrived"]) if share < 0.99}
+
+    with unheard(t, dict.fromkeys(pair, 1 << antenna)):
+        t.expect([135], eventually(lambda: named() == {antenna}, 15), "status names the antenna within 15 s")
+        t.for_good("killed", pair[:1] if t.settings.loss == "gateway" else [t.leader()])
+        time.sleep(8)
+        t.expect([135], eventually(lambda: named() == {antenna}, 15), "status still names the antenna")
+    t.expect([135], eventually(lambda: not named(), 15), "status names no antenna once all are heard")
+    t.record_salvage()
 
 
 @contextlib.contextmanager

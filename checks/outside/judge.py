@@ -30,6 +30,8 @@ class Judge:
         self.settings, self.faults = self.events["settings"][0], self.events["fault"]
         started = next(e.time for e in self.events["submit"] if e.ok)
         self.statuses = [(e, json.loads(e.said)) for e in self.events["status"] if e.ok and e.began > started]
+        for away in self.events["gone back"]:  # See K24.
+            self.statuses = [(e, it) for e, it in self.statuses if e.time < away.began or e.began > away.time]
         self.final = next(status["run"] for _, status in reversed(self.statuses) if status["run"])
         self.until = {output["name"]: output["until"] for output in self.final["outputs"]}
         # A wrong or lost output breaks these too, if the run has the faults that they speak of.
@@ -37,6 +39,7 @@ class Judge:
         self.under_faults += [10] * any(fault.fault == "lost_disk" for fault in self.faults)
         self.under_faults += [21] * any(fault.fault == "flipped_bits" for fault in self.faults)
         self.under_faults += [promise for e in self.events["at stake"] for promise in e.promises]
+        self.casuals = {e.name for e in self.events["reading"] if e.best_effort}
         for e in self.events["expected"]:
             self.rule(e.promises, e.holds, f"expected that {e.what} (waiting for: {e.waiting})", e)
         for check in self.checks():
@@ -46,6 +49,7 @@ class Judge:
             "faults in switches": sum(fault.aimed for fault in self.faults),
         }
         self.counts |= {verb: sum(e.ok for e in self.events[verb]) for verb in ("switch", "set", "add")}
+        self.counts["worst starvation, %"] = int(100 * np.mean([e.share for e in self.events["starved"]] or [0]))
         self.counts |= {e.what: e.count for e in self.events["counted"]}
         for verb in "switch", "add":
             self.counts[f"{verb} refused"] = sum(not (e.ok or e.unknown) for e in self.events[verb])
@@ -58,9 +62,12 @@ class Judge:
             if holds:
                 self.kept[promise] += 1
             else:
-                self.broken[promise].append(
-                    (f"at {event.time - self.settings.time:.1f} s: " if event else "") + complaint
-                )
+                self.broken[promise].append((self.when(event) if event else "") + complaint)
+
+    def when(self, event):
+        """Also says how crowded the machine was in the five seconds before. That excuses nothing."""
+        shares = [e.share for e in self.events["starved"] if event.time - 5 < e.time < event.time + 1] or [0]
+        return f"at {event.time - self.settings.time:.1f} s, starved {np.mean(shares):.0%}: "
 
     def acked_before(self, source, time):
         return max(
@@ -184,7 +191,7 @@ class Judge:
                 wrong = e.first + np.flatnonzero((e.data[: len(right)] != right).any(1))
                 promises = (
                     [72]
-                    if e.name == "casual"
+                    if e.name in self.casuals
                     else [63]
                     if "." in e.output
                     else [30] + [64] * (len(self.bases) > 2)
@@ -241,11 +248,11 @@ class Judge:
         for e in sorted(
             self.events["reading"] + self.events["got"] + self.events["ended"], key=lambda e: e.time
         ):
-            promises = [73] if e.name == "casual" else [3, 28] + [8] * (8 in self.under_faults)
+            promises = [73] if e.name in self.casuals else [3, 28] + [8] * (8 in self.under_faults)
             for missed in e.missed:
                 self.rule(
                     promises,
-                    e.name == "casual" and missed.start <= farthest[e.name],
+                    e.name in self.casuals and missed.start <= farthest[e.name],
                     f"{e.name} skipped to {missed}",
                     e,
                 )
@@ -281,6 +288,8 @@ class Judge:
                 )
 
     def removals(self):
+        for e in self.events["evicted"]:
+            self.rule([127], self.until[e.output] == e.position, f"{e.name} was told of an eviction at {e.position}", e)
         for e in self.events["stop"] + self.events["remove"]:
             first = next(
                 ask
@@ -454,6 +463,8 @@ class Judge:
         )
         for e in self.events["raised"]:
             if e.name.startswith("source") and any(each.time < e.time for each in self.events["refusable"]):
+                continue
+            if "rolled back" in e.error and any(each.began < e.time < each.time for each in self.events["gone back"]):
                 continue
             if not (e.name.startswith("source") and is_replaced and re.search("later source|zeros", e.error)):
                 self.rule(

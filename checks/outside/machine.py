@@ -5,6 +5,7 @@ Each process has a group id of its own, by which the firewall knows who dialled,
 
 import contextlib
 import fcntl
+import glob
 import hashlib
 import os
 import re
@@ -60,6 +61,7 @@ class Machine:
         self.members = [f"etcd{index}" for index in range(3 * etcd)]
         self.controllers = [f"controller{index}" for index in range(3 if etcd else 1)]
         shell(f"mkdir {self.data} && mount -t tmpfs none {self.data} && ip link set lo up mtu 9000")
+        shell("mount -t tmpfs none /dev/shm")
         self.mount = f"mount -o loop,discard {self.data}.memory/image {self.data}"
         if power:
             shell(f"mkdir {self.data}.memory && mount -t tmpfs none {self.data}.memory")
@@ -108,7 +110,8 @@ class Machine:
             )
         for name in self.nodes:
             self.start_node(name)
-        threading.Thread(target=self.supervise, daemon=True).start()
+        for watch in self.supervise, self.watch_cores:
+            threading.Thread(target=watch, daemon=True).start()
 
     def make_credentials(self):
         """Writes a file for each right, and returns a member's, less its list of controllers."""
@@ -211,6 +214,18 @@ class Machine:
                             )  # Less the mapped code.
                             self.peak(name, "disk", (self.data / name / "blocks").stat().st_blocks >> 11)
 
+    def watch_cores(self):
+        """Notes each second the largest share of it that a thread of ours was ready to run, and got no core."""
+        waits, began = {}, time.monotonic()
+        while not time.sleep(1):
+            before, waits = waits, {}
+            for path in glob.glob("/proc/[0-9]*/task/*/schedstat"):
+                with contextlib.suppress(OSError):
+                    waits[path] = int(Path(path).read_text().split()[1]) / 1e9
+            longest = max(wait - before.get(path, 0) for path, wait in waits.items())
+            self.log("starved", share=min(longest / (time.monotonic() - began), 1))
+            began = time.monotonic()
+
     def peak(self, node, what, mib):
         if mib > self.peaks.get((node, what), 0):
             self.peaks[node, what] = mib
@@ -260,6 +275,17 @@ class Machine:
         )
         yield from self.cut(senders, receivers, False, f'meta priority set "{queue}"')
 
+    def narrow(self, names, others, kilobytes_a_second):
+        """The link is slow in both directions."""
+        for _ in self.slow(names, others, kilobytes_a_second):
+            yield from self.slow(others, names, kilobytes_a_second)
+
+    def moved(self, names, host):
+        """A node restarts under another `--host`, with its disk."""
+        self.hosts[names[0]] = host
+        self.restart_with(names[0])
+        yield
+
     def killed(self, names):
         self.kill(*names)
         yield
@@ -293,7 +319,8 @@ class Machine:
 
     def paused(self, names, then_replaced=False):
         """A source that is replaced while it is paused wakes beside its successor."""
-        victims = [self.processes[name] for name in names]
+        with self.lock:  # One that stutters may have been killed meanwhile.
+            victims = [self.processes[name] for name in names if name in self.processes]
         send(victims, signal.SIGSTOP)
         if then_replaced:
             self.start(names[0])

@@ -1,5 +1,7 @@
 """The programs, what is sent to them, and what must come back. All is in wrapping integers, so any slip shows."""
 
+import functools
+
 import numpy as np
 
 FRAME, OVER, DELAY = 4096, 100, 9001
@@ -15,23 +17,61 @@ def keyed(x: Read(u32["lane"]), key: Table(u32["lane"]), y: Write(u32["lane"]), 
     y[0] = value
 """
 
-# A guest reads one stream of sums. Only the first kind has state.
+TOIL = """from retune.language import Read, Write, stage, u32
+@stage(independent="lane")
+def toil(x: Read(u32["lane"]), y: Write(u32["lane"]), turns: int = 1):
+    value = x[0] * 3
+    for turn in range(turns):
+        value = value * 69069 + 1
+    y[0] = value
+"""
+SLOW_TURNS = 3_000_000
+
+# A guest reads one stream of sums. Only `scale` has no state, and `slow` costs several times what the nodes can compute.
 GUESTS = {
-    "accumulate": ("", lambda tokens: np.cumsum(tokens, axis=0, dtype=np.uint32)),
-    "scale": (", by = 5", lambda tokens: tokens * np.uint32(5)),
+    "accumulate": (
+        'out = { kind = "accumulate", from = "feed", overflow = "wrap" }',
+        lambda tokens: np.cumsum(tokens, axis=0, dtype=np.uint32),
+    ),
+    "scale": ('out = { kind = "scale", from = "feed", by = 5, overflow = "wrap" }', lambda tokens: tokens * np.uint32(5)),
+    "slow": (
+        f'toil = {{ kind = "toil.py", from = "feed", turns = {SLOW_TURNS} }}\n'
+        'out = { kind = "accumulate", from = "toil", overflow = "wrap" }',
+        lambda tokens: np.cumsum(toiled(tokens, SLOW_TURNS), axis=0, dtype=np.uint32),
+    ),
 }
 
 
-def write_programs(folder, lanes, turns, state, readers, trails, **_):
+@functools.cache
+def in_one_step(turns):
+    """The factor and the offset that so many turns come to."""
+    factor, offset = 1, 0
+    for _ in range(turns):
+        factor, offset = factor * 69069 % 2**32, (offset * 69069 + 1) % 2**32
+    return np.uint32(factor), np.uint32(offset)
+
+
+def toiled(tokens, turns):
+    factor, offset = in_one_step(turns)
+    return tokens * np.uint32(3) * factor + offset
+
+
+def write_programs(folder, lanes, turns, state, readers, trails, toil, rectangles, **_):
     """Two sources feed half of the lanes each. `who` repeats the first lane of each half, which names its sender."""
     token, wrap = f'"u32[lane={lanes}]"', 'overflow = "wrap"'
-    stages = [
-        f'keyed = {{ kind = "keyed.py", from = "x", turns = {turns} }}',
-        f'who = {{ kind = "select", from = "x", axis = "lane", indices = [0, {lanes // 2}] }}',
+    # With `rectangles` each source owns a column of the input, and two stages put the lanes in their usual order.
+    shape, x = (f'"u32[row={lanes // 2}, half=2]"', "flat") if rectangles else (token, "x")
+    back = f'kind = "toil.py", turns = {toil}' if toil else f'kind = "scale", by = 3, {wrap}'
+    stages = rectangles * [
+        'turned = { kind = "transpose", from = "x", axes = ["half", "row"] }',
+        f'flat = {{ kind = "reshape", from = "turned", axes = ["lane={lanes}"] }}',
+    ] + [
+        f'keyed = {{ kind = "keyed.py", from = "{x}", turns = {turns} }}',
+        f'who = {{ kind = "select", from = "{x}", axis = "lane", indices = [0, {lanes // 2}] }}',
         f'plain = {{ kind = "sum", from = "keyed", over = {OVER}, {wrap} }}',
     ] + state * [
         f'mix = {{ kind = "add", from = ["keyed", {{ stream = "back", delay = {DELAY}, token = {token} }}], {wrap} }}',
-        f'back = {{ kind = "scale", from = "mix", by = 3, {wrap} }}',
+        f'back = {{ {back}, from = "mix" }}',
         f'loop = {{ kind = "sum", from = "mix", over = {OVER}, {wrap} }}',
     ]
     outputs = [f'{name} = "{name}"' for name in ["who", "plain"] + state * ["loop"]]
@@ -39,7 +79,7 @@ def write_programs(folder, lanes, turns, state, readers, trails, **_):
     lines = [
         f"frame = {FRAME}",
         "[inputs]",
-        f"x = {token}",
+        f"x = {shape}",
         "[tables]",
         "key = 1",
         "[stages]",
@@ -49,8 +89,8 @@ def write_programs(folder, lanes, turns, state, readers, trails, **_):
     ]
     (folder / "host.toml").write_text("\n".join(lines))
     (folder / "keyed.py").write_text(STAGE)
-    for kind, (arguments, _) in GUESTS.items():
-        stage = f'out = {{ kind = "{kind}", from = "feed"{arguments}, {wrap} }}'
+    (folder / "toil.py").write_text(TOIL)
+    for kind, (stage, _) in GUESTS.items():
         (folder / f"{kind}.toml").write_text(
             f'[inputs]\nfeed = {token}\n[stages]\n{stage}\n[outputs]\nout = "out"\n'
         )
@@ -76,22 +116,20 @@ def keyer(owners, versions, lanes, turns, **_):
 
     `owners[position, source]` is the life that sent a token, and `versions` maps positions to versions of the key.
     """
-    factor, offset = 1, 0
-    for _ in range(turns):
-        factor, offset = factor * 69069 % 2**32, (offset * 69069 + 1) % 2**32
+    factor, offset = in_one_step(turns)
     starts = np.array(sorted(versions))
-    keys = np.array([key(versions[start], lanes) for start in starts]) * np.uint32(factor)
+    keys = np.array([key(versions[start], lanes) for start in starts]) * factor
 
     def keyed(first, end):
         tokens = np.hstack([samples(first, owners[first:end, source], lanes // 2) for source in (0, 1)])
         tokens *= keys[np.searchsorted(starts, np.arange(first, end), "right") - 1]
-        tokens += np.uint32(offset)
+        tokens += offset
         return tokens
 
     return keyed
 
 
-def outputs(owners, versions, lanes, turns, **_):
+def outputs(owners, versions, lanes, turns, toil, **_):
     keyed = keyer(owners, versions, lanes, turns)
     length, step = len(owners) // OVER * OVER, DELAY // OVER * OVER
     plain, loop = np.zeros((2, length // OVER, lanes), np.uint32)
@@ -102,5 +140,5 @@ def outputs(owners, versions, lanes, turns, **_):
         plain[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)
         tokens += back[: end - first]
         loop[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)
-        back = np.vstack([back[end - first :], tokens * np.uint32(3)])
+        back = np.vstack([back[end - first :], toiled(tokens, toil)])
     return {"plain": plain, "loop": loop}

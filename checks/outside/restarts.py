@@ -175,3 +175,10 @@ def blackout(t):
         if not t.expect([15, 37], goes_on, "the stream goes on within 40 s of a power cut"):
             return t.finish([], 0)
     t.finish([15, 37])
+
+
+@scene(**STORMY, rectangles=True, credentials=[True, False], etcd=False, chains=None, homes=[0, 2])
+def rectangles(t):
+    """A storm in which the sources share the input's second axis, and not its first."""
+    t.log("at stake", promises=[133])
+    storm(t)

@@ -44,6 +44,8 @@ def draw(name, seed):
         "trail": 6,
         "homes": 0,
         "racks": True,
+        "toil": 0,
+        "rectangles": False,
     }
     dice = random.Random(seed)
     return {

@@ -107,7 +107,7 @@ class Trial:
             assert eventually(self.is_all_clear, 30), "the nodes did not return with larger disks"
             time.sleep(2)
         for name in self.readers:
-            self.client(name, "reader", outputs[name])
+            self.client(name, "reader", outputs[name], name == "casual")
         for index, name in enumerate(self.sources):
             self.client(name, "source", index)
         self.client("sleeper", "sleeper")
@@ -209,6 +209,20 @@ class Trial:
             lambda: seen.append(self.output()) or seen[-1] - seen[max(len(seen) - 50, 0)] >= least,
             seconds + 5,
         )
+
+    def delay(self):
+        """The seconds by which the slowest holding reader trails the input that is due."""
+        return (int(self.board["due"]) - self.output()) / (self.settings.rate * model.FRAME)
+
+    def states(self):
+        """Each node's state, by a fresh `status`."""
+        return {node["name"]: node["state"] for node in (eventually(self.status, 15) or self.latest)["nodes"]}
+
+    def are_all_up(self):
+        return set(self.states().values()) == {"up"}
+
+    def count(self, what, count):
+        self.log("counted", what=what, count=int(count))
 
     @contextlib.contextmanager
     def fault(self, kind, victims, *arguments):

@@ -1,5 +1,6 @@
 """Scenes of what an operator meets: signals, clocks, disks at a start, `forget`, the tuner and full limits."""
 
+import shutil
 import time
 
 from scenes import scene
@@ -164,3 +165,31 @@ def crowd(t):
     with t.fault("killed", [t.leader()]):
         t.expect([40, 99], t.flows(), "output flows under a new leader")
     t.finish([37, 99])
+
+
+@scene(etcd=False, nodes=4, lanes=32, force=True, readers="who,plain,loop", restarts=[True, True, False], age=[3, 8])
+def gone_back(t):
+    """The controller starts on an old copy of its store, perhaps with all nodes restarted. Later the right store is put back."""
+    t.log("at stake", promises=[132])
+    t.operate("switches", "updates")
+    store, old, right = (t.machine.data / name for name in ("controller0", "old", "right"))
+    time.sleep(4)
+    with t.fault("paused", t.controllers):
+        shutil.copytree(store, old)
+    time.sleep(t.settings.age)
+    t.rest_operators()
+    with t.fault("killed", t.controllers + t.nodes * t.settings.restarts):
+        began = time.monotonic()
+        store.rename(right)
+        old.rename(store)
+    with t.fault("killed", t.sources + t.readers):
+        time.sleep(0.5)
+        acked = int(t.board["acked0"]), int(t.board["acked1"])
+    time.sleep(15)
+    t.expect([46, 132], "up" not in t.states().values(), "the nodes refuse a controller that has gone back")
+    t.expect([46, 132], acked == (t.board["acked0"], t.board["acked1"]), "its sources get nothing acknowledged")
+    with t.fault("killed", t.controllers + t.sources + t.readers):
+        store.rename(old)
+        right.rename(store)
+        t.log("gone back", began=began)
+    t.finish([46, 132])
