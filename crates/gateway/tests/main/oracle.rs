@@ -102,11 +102,11 @@ impl Oracle {
             (samples.antenna, samples.label) == place && self.heard.contains(&samples),
             samples,
         );
-        self.demand(
-            "nothing from the future",
-            self.is_outvoted || self.leads[&samples] <= WAIT + 2 * self.longest_round_trip,
-            samples,
-        );
+        // Samples that were never heard have no lead, and have just been reported as inexact.
+        if let Some(&lead) = self.leads.get(&samples) {
+            let is_timely = lead <= WAIT + 2 * self.longest_round_trip;
+            self.demand("nothing from the future", self.is_outvoted || is_timely, samples);
+        }
     }
 
     /// What became of the packets that were heard.
