@@ -159,7 +159,8 @@ impl Backlog {
             .chain(&lane.extended)
             .chain(lane.behind.iter().map(|it| &it.1));
         let is_copy = || is_held() || waiting.rev().take(MAX_COMPARED).any(|it| it.span() == span);
-        let is_second = lane.heard.within(span.range()).next().is_some() && !is_copy();
+        let is_new = lane.heard.within(span.range()).next().is_none();
+        let is_second = !is_new && !is_copy();
         for runs in [&mut lane.heard].into_iter().chain((!stamp.is_behind).then_some(&mut lane.in_time)) {
             runs.insert(span.range());
             runs.keep_last(MAX_RUNS);
@@ -167,7 +168,10 @@ impl Backlog {
         if is_second && stamp.is_behind {
             lane.lags_from = Some(stamp.arrival);
         }
-        lane.note(stamp.arrival, is_second);
+        // The network's copy of a sign is not the packet after that sign.
+        if is_new || is_second {
+            lane.note(stamp.arrival, is_second);
+        }
     }
 
     pub fn remove_lane(&mut self, lane: usize) -> Vec<QueuedPacket> {
@@ -187,5 +191,33 @@ impl Backlog {
             self.memory_bytes -= EarlyQueue::cost(span);
         }
         removed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sign_of_a_wrong_clock_outlasts_a_silence_although_the_network_repeats_it() {
+        let is_doubted = |signs: u64| {
+            let mut backlog = Backlog::new(1);
+            let mut hear = |milliseconds, start, is_behind| {
+                let arrival = Duration::from_millis(milliseconds);
+                let stamp = Stamp { arrival, end: start + 1, is_last_of_heap: true, is_behind };
+                let span = Span { lane: 0, start, bytes: &[u8::from(is_behind)] };
+                backlog.hear(stamp, span, || false);
+                if is_behind {
+                    backlog.push(stamp, span);
+                }
+            };
+            hear(0, 0, false);
+            (0..signs).for_each(|copy| hear(300 + copy, 0, true));
+            hear(2000, 10, true);
+            hear(2001, 11, false);
+            let judged = backlog.remove_expired(Duration::MAX);
+            judged.iter().find(|it| it.span().start == 10).unwrap().stamp.is_behind
+        };
+        assert_eq!([0, 1, 2].map(is_doubted), [false, true, true]);
     }
 }

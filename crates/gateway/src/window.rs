@@ -180,7 +180,7 @@ impl Window {
         self.placed = self.placed.max(stamp.end);
         if !is_overdue || self.is_taken(span) {
             self.place(stamp, span);
-        } else if self.has_room(EarlyQueue::cost(span)) {
+        } else if self.make_room_for_backlog(EarlyQueue::cost(span)) {
             self.backlog.push(stamp, span);
         } else {
             self.salvage.save(Cause::Behind, span);
@@ -211,7 +211,7 @@ impl Window {
 
     fn place(&mut self, stamp: Stamp, span: Span) {
         let (late, open) = span.split_at(self.first_open() * self.settings.cell_bytes());
-        let (mut is_repeat, mut new_bytes) = (late.bytes.is_empty() || self.is_repeat(late), 0);
+        let (mut is_repeat, mut new_bytes) = (late.bytes.is_empty() || self.is_repeat(stamp, late), 0);
         if !is_repeat {
             self.salvage.save(Cause::Late, late);
         }
@@ -229,15 +229,15 @@ impl Window {
     }
 
     /// Whether a span for closed positions is a copy of what is held or stored there.
-    fn is_repeat(&self, span: Span) -> bool {
+    fn is_repeat(&self, stamp: Stamp, span: Span) -> bool {
         if span.start >= self.floor * self.settings.cell_bytes() {
             return self.frames.holds(span);
         }
         // Released bytes cannot be compared. A standby that is a little slow hears such packets all the time.
         // The active gateway expects them only where a standby's copy overtook its own. Any others may be new
-        // samples from a clock that has gone back.
+        // samples from a clock that has gone back, and so may any that are behind the array clock.
         let is_expected = self.sent.is_none() || self.supplied[span.lane].covers(span.range());
-        is_expected && self.real[span.lane].covers(span.range())
+        is_expected && !stamp.is_behind && self.real[span.lane].covers(span.range())
     }
 
     /// The first position that still takes samples.
@@ -269,6 +269,27 @@ impl Window {
         !self.has_room(self.memory_bytes())
     }
 
+    /// Up to this size, the backlog comes before the frames. A dump can use a frame's salvage, but not that of a packet
+    /// that has not been judged.
+    fn backlog_share(&self) -> usize {
+        let buffer = self.settings.buffer_bytes;
+        buffer.saturating_sub(2 * self.settings.frame_bytes()).min(buffer / 2)
+    }
+
+    /// A closed frame cannot give way to the backlog, so those in its share wait for earlier ones to be acknowledged.
+    fn must_stay_open(&self, start: u64) -> bool {
+        let Settings { frame, buffer_bytes, .. } = self.settings;
+        let most = ((buffer_bytes - self.backlog_share()) / self.settings.frame_bytes()).max(2);
+        self.frames.count() > most && start / frame - self.floor / frame >= most as u64
+    }
+
+    fn make_room_for_backlog(&mut self, bytes: usize) -> bool {
+        let is_within_share = self.backlog.memory_bytes() + bytes <= self.backlog_share();
+        let first_open_frame = self.first_open().div_ceil(self.settings.frame);
+        while is_within_share && !self.has_room(bytes) && self.evict(Cause::Overflowed, first_open_frame) {}
+        self.has_room(bytes)
+    }
+
     /// Adds a frame if there is room. Queued packets give way first, and then frames that are further ahead.
     fn add_frame(&mut self, number: u64) -> bool {
         while !self.has_room(self.settings.frame_bytes()) {
@@ -280,10 +301,10 @@ impl Window {
         true
     }
 
-    /// Salvages the backlog, or else the furthest early packet, or else the furthest frame from `min_number` on.
-    /// Returns whether there was any.
+    /// Salvages a backlog that is over its share, or else the furthest early packet, or else the furthest frame from
+    /// `min_number` on. Returns whether there was any.
     fn evict(&mut self, cause: Cause, min_number: u64) -> bool {
-        if self.backlog.memory_bytes() > 0 {
+        if self.backlog.memory_bytes() > self.backlog_share() {
             let packets = self.backlog.remove_expired(Duration::MAX);
             packets.iter().for_each(|it| self.salvage.save(Cause::Behind, it.span()));
             return true;
@@ -348,6 +369,8 @@ impl Window {
         } else if !start.is_multiple_of(settings.stretch) || wanted.end < stretch_end {
             // Another kind of source has fed a part of this stretch, so it cannot be flagged as ours.
             (stretch_end, None)
+        } else if self.must_stay_open(start) {
+            return None;
         } else {
             (self.closable_end(start, mark).min(settings.stretch_start(wanted.end)), Some(&self.frames))
         };

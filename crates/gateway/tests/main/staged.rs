@@ -539,3 +539,33 @@ fn a_clock_that_slips_back_into_a_long_hole_gets_no_longer_wait() {
     assert_eq!(salvage.len() as Tick, SECOND);
     assert!(salvage.values().filter(|cause| !cause.is_doubted()).count() as Tick <= 2 * WAIT + 1);
 }
+
+/// The cluster takes nothing for a while, so the buffer fills before, while or after the late stretch comes.
+#[test]
+fn a_late_stretch_is_not_doubted_because_the_buffer_fills() {
+    let doubted = [1000, 2000, 3000].map(|buffer_packets| {
+        let mut world = World::new(Setup { buffer_packets, ..Setup::of(&[4]) });
+        world.run(SECOND).around.full_until = 10 * SECOND;
+        world.run(SECOND);
+        for _ in 0..SECOND {
+            world.digitisers[0].delayed_until = world.around.now + 3 * SECOND;
+            world.run(1);
+        }
+        world.digitisers[0].delayed_until = 0;
+        world.run(9 * SECOND);
+        let salvage = world.finish().salvage;
+        assert!(salvage.values().any(|cause| *cause == Cause::Overflowed), "the buffer never filled");
+        salvage.values().filter(|cause| cause.is_doubted()).count()
+    });
+    assert_eq!(doubted, [0; 3], "right packets are left out of dumps");
+}
+
+#[test]
+fn a_standby_salvages_what_only_it_hears_of_a_clock_that_has_slipped_back() {
+    let mut world = pair();
+    world.drops = |id, samples| id == 0 && samples.label != samples.taken;
+    world.run(SECOND).digitisers[3].error = -SECOND;
+    world.run(10 * HEAP).digitisers[3].error = 0;
+    world.run(2 * SECOND);
+    assert_eq!(finish(world, &["Late", "Stream"]).salvage.len() as Tick, 10 * HEAP);
+}
