@@ -81,6 +81,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A45](A45-overdue-packets-of-a-wrong-clock.md) | Overdue packets of a wrong clock were believed in holes, after reordering, and after a pause | with its test | [no_seed_breaks_an_invariant_on_delayed_paths](../../crates/gateway/tests/main/adversary.rs) | Stragglers over `--wait` late are placed 0.4 s later |
 | [A46](A46-lagging-clock-heard-alone.md) | A clock that was behind was believed whenever it was heard alone | with its test | [a_clock_that_is_known_to_be_behind_is_not_believed_while_the_others_are_silent_or_held](../../crates/gateway/tests/main/staged.rs) | A path that is always over `--wait` slow stays in doubt while the others are silent |
 | [A47](A47-freed-input-and-a-store-gone-back.md) | Freed input got a second content if the control store went back by under 5 s | with its test | [test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back](../../tests/storage/test_rolled_back.py) | Up to 50 bytes of each leaf of the journal |
+| [A48](A48-packed-samples-unpacked-wrongly.md) | Packed samples were unpacked against what their headers said | with its test | [test_vdif_is_refused_if_the_program_would_unpack_it_wrongly](../../tests/formats/test_recorded_edges.py) | None |
+| [A49](A49-slices-begin-at-different-times.md) | Files that began at different times were fed side by side | with its test | [test_stations_whose_files_begin_at_different_times_are_not_put_side_by_side](../../tests/formats/test_recorded_edges.py) | Such files now need `--at 0` |
+| [A50](A50-forgotten-origin-or-step.md) | A gateway guessed a forgotten `--origin` or `--timestamp-step` | with its test | [test_a_forgotten_origin_or_step_is_refused](../../tests/gateway/test_layout_edges.py) | Beside another origin, 0 must be given |
+| [A51](A51-descriptor-of-the-channel.md) | The descriptor of a heap's first channel was ignored | with its test | [test_an_engine_that_describes_its_channel_as_little_endian_is_refused](../../tests/gateway/test_layout_edges.py) | None |
+| [A52](A52-band-checked-only-by-feed.md) | Only `feed` checked headers against the declared band | with its test | [test_commands_with_no_cluster_check_files_against_the_declared_band](../../tests/formats/test_recorded_edges.py) | None |
+| [A53](A53-fill-inside-a-frame.md) | A VDIF frame that ended in a recorder's fill pattern was flagged as real | with its test | [test_every_frame_that_a_recorder_has_filled_is_flagged](../../tests/formats/test_recorded_edges.py) | A second small read for each large frame |
+| [A54](A54-repeated-sign-of-a-wrong-clock.md) | A repeated packet cleared a wrong clock during a silence | with its test | [a_sign_of_a_wrong_clock_outlasts_a_silence_although_the_network_repeats_it](../../crates/gateway/src/backlog.rs) | None |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |
@@ -124,6 +131,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B41](B41-heaps-of-unknown-items.md) | Heaps with none of the expected items vanished, with every count at zero | b4f48413 | [test_heaps_with_none_of_the_expected_items_are_counted_and_salvaged](../../tests/gateway/test_senders.py) | They take room in the salvage file |
 | [B42](B42-salvage-never-resumed.md) | Salvage never resumed after trouble with its file | b3365065 | [test_salvage_goes_on_once_a_full_disk_has_room](../../tests/gateway/test_salvage_file.py) | None |
 | [B43](B43-hangup-lost-the-buffer.md) | A closed terminal lost a gateway's buffer | 3061a510 | [test_a_closed_terminal_loses_no_sample](../../tests/gateway/test_hangup.py) | None |
+| [B44](B44-standby-drops-slipped-clock.md) | A standby dropped the samples of a clock that had slipped back | with its test | [a_standby_salvages_what_only_it_hears_of_a_clock_that_has_slipped_back](../../crates/gateway/tests/main/staged.rs) | A standby whose path trails by over `--wait` salvages what it hears |
 | [C1](C1-retired-stage-returned.md) | After outputs were removed one by one, every node aborted at the next plan | f57b2871, 632be86d | [test_the_nodes_survive_a_switch_after_outputs_were_removed_one_by_one](../../tests/guests/test_retired_stage.py) | One node's panic refuses a plan; protocol |
 | [C2](C2-dead-logs.md) | A log that could not be written killed controllers, nodes and gateways | ba7fcf7a, 5bac4baa | [test_a_controller_outlives_its_log](../../tests/clients/test_logging.py) | Lines of a log can be lost |
 | [C3](C3-abandoned-upload.md) | One abandoned upload of a table made a later `set` stop output | f57b2871 | [tables_that_are_never_uploaded_do_not_hold_up_later_updates](../../crates/sim/tests/main/names.rs) | An upload that is left for 30 s must be repeated |
@@ -251,6 +259,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F29](F29-late-stretch-left-out-of-dumps.md) | `dump --salvage` left out a late stretch that came among timely packets | with its test | [a_late_stretch_that_comes_among_timely_packets_is_not_doubted](../../crates/gateway/tests/main/staged.rs) | Believing such packets outright was rejected |
 | [F30](F30-relay-falls-behind.md) | A source whose home was dead fell behind, although its workers could relay | with its test | [test_a_link_that_carries_one_and_a_quarter_copies_keeps_up](../../tests/ingest/test_relay.py) | Such a source can take up to 0.7 s longer to pass over a paused worker |
 | [F31](F31-reply-without-its-view.md) | A request could go ahead of the heartbeat on a new connection, and be answered without a view | with its test | [a_request_that_was_queued_for_a_lost_connection_follows_the_heartbeat_of_the_next](../../crates/protocol/src/agent/controller.rs) | None |
+| [F32](F32-full-buffer-doubts-late-packets.md) | A full buffer had rightly stamped late packets left out of dumps | with its test | [a_late_stretch_is_not_doubted_because_the_buffer_fills](../../crates/gateway/tests/main/staged.rs) | Only half of the buffer can be on its way to the nodes |
 | [G12](G12-orders-on-starved-cores.md) | On cores that other work starves, `add` and `drain` took over 25 s | 4f966d7b, 71c5ad57 | [it_steps_back_only_for_workers_that_get_their_cores](../../crates/node/src/preparer.rs) | On a starved node, a build takes up to half of the workers' time |
 | [G14](G14-gaps-in-timed-tests.md) | Five timed tests had long gaps in one run, three of them with no switch | 61599276 | [test_only_lateness_that_the_machine_accounts_for_has_no_verdict](../../tests/test_witness.py) | A stall while the machine falls short goes unjudged |
 | [G15](G15-orders-beside-a-starved-stream.md) | On starved cores, while input flows, a `drain` or a switch could take over 25 s | 24d8d0ba | [test_privileged_a_drain_returns_on_a_starved_core](../../tests/memory/test_starved_loop.py) | That of C43 |

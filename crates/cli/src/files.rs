@@ -7,8 +7,10 @@ use retune_formats::history::Folder;
 use retune_formats::npy::Writer;
 use retune_formats::overwrite::{Lock, remove_provenance};
 use retune_formats::{Contents, Error, FlagGrid, Reader, Stated};
-use retune_graph::{COUNT, Endpoint, Graph, Position, Shape, TableId, TableVersion, suggest};
-use retune_stages::Loaded;
+use retune_graph::{
+    CHANNEL, COUNT, DeclaredBand, Endpoint, Graph, Position, Shape, TableId, TableVersion, suggest,
+};
+use retune_stages::{Loaded, expected_of};
 
 use crate::log::note;
 use crate::overwrite::{claim, expect_extension, is_recomputable, is_same_file, mark_recomputable};
@@ -86,8 +88,13 @@ impl FileArgs {
         let mut free_flags = graph.input(&self.flags).filter(|&it| paths[it].is_none());
         for (input, path) in paths.iter().enumerate().filter_map(|(input, path)| Some((input, (*path)?))) {
             let Endpoint { name, stream, .. } = &graph.inputs[input];
-            let reader = Reader::open(&[path], &graph[*stream].shape, token_rate(graph, input, &stated));
+            let reader = Reader::open(&[path], &graph[*stream].shape, &expected_of(graph, input, &stated));
             let reader = reader.into_diagnostic()?;
+            if let Some((band, contents)) = graph[*stream].band.zip(reader.contents()) {
+                let shape = &graph[*stream].shape;
+                let channels = shape.axis(CHANNEL).map_or(1, |it| shape.axes[it].len);
+                refuse_other_band(contents.contradiction(&band, 0..channels, channels), name, &band)?;
+            }
             let flags = flag_grid(graph, input, &self.flags).and_then(|grid| reader.flags(&grid));
             match free_flags.take_if(|_| flags.is_some()) {
                 Some(free) => readers[free] = flags,
@@ -129,10 +136,10 @@ impl FileArgs {
     }
 }
 
-/// How many tokens of an input the program expects in a second.
-pub fn token_rate(graph: &Graph, input: usize, stated: &Stated) -> Option<f64> {
-    let rate = &graph[graph.inputs[input].stream].rate;
-    Some(stated.sample_rate? * rate.count as f64 / rate.per as f64)
+/// `found` is what the files' headers have that contradicts the input's band.
+pub fn refuse_other_band(found: Option<String>, input: &str, band: &DeclaredBand) -> Result<()> {
+    let Some(found) = found else { return Ok(()) };
+    bail!(help = "correct the input's `band`", "these files have {found}, but `{input}` is {band}")
 }
 
 pub fn flag_grid(graph: &Graph, input: usize, flags: &str) -> Option<FlagGrid> {

@@ -63,6 +63,8 @@ pub enum Error {
         "earlier files of this observation put these at sample {at} of the stream, but they would be appended at {end}"
     )]
     OutOfPlace { at: i128, end: u64 },
+    #[error("these files begin at {ours}, but those of another slice of the input began at {theirs}")]
+    OtherStart { ours: retune_formats::Timestamp, theirs: retune_formats::Timestamp },
     #[error(transparent)]
     Failed(#[from] Failure),
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::Bytes;
 use rayon::prelude::*;
 use retune_buffer::Buffer;
-use retune_formats::{Burst, BurstError, Contents, FlagGrid, Noise, Reader, Sky, Stated};
+use retune_formats::{Burst, BurstError, Contents, Expected, FlagGrid, Noise, Reader, Sky, Stated};
 use retune_graph::{CHANNEL, DeclaredBand, Elem, Name, Part, Region, Shape, Slice, StreamId};
 
 use crate::endpoint::check_slice;
@@ -41,13 +41,13 @@ impl Samples {
         paths: &[impl AsRef<Path>],
         whole: &Shape,
         slice: &Slice,
-        token_rate: Option<f64>,
+        expected: &Expected,
     ) -> Result<Samples> {
         check_slice(whole, slice)?;
-        let origin = match Reader::open(paths, &whole.sliced(slice), token_rate) {
+        let origin = match Reader::open(paths, &whole.sliced(slice), expected) {
             Ok(reader) => Origin::File { reader, holds_more: false },
             Err(error) => Origin::File {
-                reader: Reader::open(paths, whole, token_rate).map_err(|_| error)?,
+                reader: Reader::open(paths, whole, expected).map_err(|_| error)?,
                 holds_more: true,
             },
         };
@@ -211,7 +211,7 @@ mod tests {
             let mut file = Writer::create(&path, &whole.sliced(&slice)).unwrap();
             file.append(&tokens).unwrap();
             file.finish().unwrap();
-            Samples::files(&[path], &whole, &slice, None).unwrap().digest().unwrap()
+            Samples::files(&[path], &whole, &slice, &Expected::default()).unwrap().digest().unwrap()
         });
         assert_ne!(digests[0], digests[1]);
     }

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use crate::error::on_file;
 use crate::recording::unfit;
 use crate::spead::{self, Items, MAX_PLACED_AXES, Stored};
-use crate::{Error, Stated, vdif};
+use crate::{Error, Expected, vdif};
 
 /// What `order` and `heap` call the axis of time.
 const TIME: &str = "time";
@@ -124,11 +124,11 @@ impl Layout {
     }
 
     /// `token` must have a first axis.
-    pub fn fit(&self, token: &Shape, stated: &Stated) -> Result<Fitted, Unfit> {
+    pub fn fit(&self, token: &Shape, expected: &Expected) -> Result<Fitted, Unfit> {
         let fitted = match self.format {
-            Format::Vdif => self.fit_vdif(token, stated),
+            Format::Vdif => self.fit_vdif(token, expected),
             Format::Spead if self.place.is_empty() => self.fit_plain(token),
-            Format::Spead => self.fit_spead(token),
+            Format::Spead => self.fit_spead(token, expected),
         };
         fitted.map_err(|why| Unfit { token: token.clone(), why })
     }
@@ -157,13 +157,13 @@ impl Layout {
         })
     }
 
-    fn fit_vdif(&self, token: &Shape, stated: &Stated) -> Result<Fitted, String> {
+    fn fit_vdif(&self, token: &Shape, expected: &Expected) -> Result<Fitted, String> {
         let (stations, threads) = (self.stations.clone(), self.threads.clone());
         if *self != (Layout { format: Format::Vdif, stations, threads, ..Layout::default() }) {
             return Err("VDIF takes only --stations and --threads, since its headers say the rest".into());
         }
         let places = (indices(&self.stations, "station")?, indices(&self.threads, "thread")?);
-        let decoder = vdif::Decoder::new(token, places.0, places.1, stated.sample_rate)?;
+        let decoder = vdif::Decoder::new(token, places.0, places.1, expected)?;
         Ok(Fitted {
             heap: decoder.heap(),
             packets: Packets::Vdif(decoder),
@@ -173,7 +173,7 @@ impl Layout {
         })
     }
 
-    fn fit_spead(&self, token: &Shape) -> Result<Fitted, String> {
+    fn fit_spead(&self, token: &Shape, expected: &Expected) -> Result<Fitted, String> {
         let mut names = self.heap.keys().chain(&self.order).filter(|it| *it != TIME).chain(self.place.keys());
         if let Some(name) = names.find(|it| token.axis(it).is_none()) {
             return Err(format!("it needs an axis `{name}`"));
@@ -183,6 +183,11 @@ impl Layout {
             return Err(format!("it takes at most {MAX_AXES} axes"));
         } else if !(self.stations.is_empty() && self.threads.is_empty()) {
             return Err("--stations and --threads are only for VDIF".into());
+        } else if let Some(bits) = self.bits
+            && let Some(other) = expected.unpackings.iter().find(|it| it.sample_bits() != bits.get())
+        {
+            let (stage, taken) = (&other.stage, other.sample_bits());
+            return Err(format!("its samples have {bits} bits, and the stage `{stage}` takes {taken}"));
         }
         let (sample, samples_a_token) = (self.sample(token)?, self.samples_a_token(token)?);
         let tokens = match self.heap_len(TIME) {
@@ -257,6 +262,16 @@ impl Layout {
             Vec::from_iter(self.order.iter().map(|name| sample.axis(name).filter(|_| name != TIME)));
         if BTreeSet::from_iter(&axes).len() < axes.len() || !(axes.is_empty() || axes.contains(&None)) {
             return Err(format!("its `order` must have `{TIME}`, and no axis twice"));
+        }
+        let mut faster = axes.iter().skip_while(|it| it.is_some()).flatten().map(|&it| &sample.axes[it]);
+        if self.bits.is_some()
+            && self.order.iter().all(|it| it != BYTE)
+            && let Some(axis) = faster.find(|it| it.len > 1)
+        {
+            return Err(format!(
+                "packed samples cannot be parted along `{}`, so `{TIME}` must be last in its `order`",
+                axis.name
+            ));
         }
         axes.extend(self.order.is_empty().then_some(None));
         for (index, axis) in sample.axes.iter().enumerate() {

@@ -9,7 +9,7 @@ use retune_graph::{Elem, Shape};
 use crate::error::on_file;
 use crate::flags::Flags;
 use crate::recording::{Recording, unfit};
-use crate::{Contents, Error, FlagGrid, dada, guppi, npy, sigproc, vdif};
+use crate::{Contents, Error, Expected, FlagGrid, dada, guppi, npy, sigproc, vdif};
 
 /// The formats in which an observation may take several files.
 const JOINED: [&str; 3] = ["dada", "vdif", "raw"];
@@ -33,9 +33,8 @@ impl<R: Recording + 'static> From<(R, Contents)> for Reader {
 impl Reader {
     /// One `.npy` or `.fil` file, or the `.dada`, `.vdif` or `.raw` files of one observation.
     ///
-    /// `token_rate` is how many tokens a second the program expects. It settles only what headers leave open.
     /// A caller must refuse files with [damage](Contents::damage), or pass their [flags](Self::flags) on.
-    pub fn open(paths: &[impl AsRef<Path>], shape: &Shape, token_rate: Option<f64>) -> Result<Reader, Error> {
+    pub fn open(paths: &[impl AsRef<Path>], shape: &Shape, expected: &Expected) -> Result<Reader, Error> {
         let paths = &Vec::from_iter(paths.iter().map(AsRef::as_ref));
         let format = |path: &Path| JOINED.into_iter().find(|it| has_extension(path, it));
         let first = *paths.first().expect("a stream has a file");
@@ -47,7 +46,7 @@ impl Reader {
         }
         Ok(match format(first) {
             Some("dada") => dada::Reader::open(paths, shape)?.with_contents().into(),
-            Some("vdif") => vdif::Reader::open(paths, shape, token_rate)?.into(),
+            Some("vdif") => vdif::Reader::open(paths, shape, expected)?.into(),
             Some(_) => guppi::Reader::open(paths, shape)?.into(),
             None if has_extension(first, "fil") => {
                 on_file(first, || sigproc::Reader::open(first, shape))?.into()

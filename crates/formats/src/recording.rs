@@ -6,10 +6,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use jiff::Timestamp;
 use retune_graph::{ChannelOrder, DeclaredBand, Shape};
 
 use crate::error::on_file;
-use crate::{Error, Problem, Stated};
+use crate::{Error, Observation, Problem, Stated};
 
 /// The files of one observation. Any number of threads may read them at once.
 pub trait Recording: Debug + Send + Sync {
@@ -44,6 +45,13 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// When the first token was taken, if the headers say.
+    pub fn first_time(&self) -> Option<Timestamp> {
+        let sample_rate = self.stated.sample_rate.or((self.tokens_since_start == 0).then_some(1.0))?;
+        let observation = Observation { sample_rate, frequency: 0.0, start: self.stated.start? };
+        Some(observation.time(self.tokens_since_start as f64))
+    }
+
     /// What the headers have that contradicts a band of so many `channels`, of which the files hold those `taken`.
     pub fn contradiction(&self, band: &DeclaredBand, taken: Range<usize>, channels: usize) -> Option<String> {
         let frequencies = Vec::from_iter(taken.map(|it| band.frequency(it, channels)));

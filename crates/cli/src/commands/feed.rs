@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{Error, Failure, Feed as Feeding, FeedPosition, FlagFeed, Samples, SourceOptions};
+use retune_stages::expected_of;
 
 use crate::cluster::ClusterArgs;
-use crate::files::{FLAGS, flag_grid, refuse_damage, token_rate};
+use crate::files::{FLAGS, flag_grid, refuse_damage, refuse_other_band};
 use crate::log::note;
 use crate::progress::{byte_counter, explaining_stalls, waiting};
 use crate::slice::SliceArgs;
@@ -20,6 +21,8 @@ const INSIDE_SAMPLE_HELP: &str =
     "name the file before them too, and give --at with the sample where that one begins";
 const UNKNOWN_START_HELP: &str =
     "repeat the feed that was interrupted first, or give --at with the sample where this file begins";
+const OTHER_START_HELP: &str =
+    "cut the files so that all begin at one time; if their first samples do belong together, add --at 0";
 const RELEASED_HELP: &str =
     "nothing was added; if you are sure that these samples are in their place, add --skip-released";
 
@@ -109,7 +112,7 @@ impl Feed {
                 (_, Some(None)) => {
                     bail!(help = "use --from or --sky", "`{}` is {shape}, not a count", self.input)
                 }
-                (None, None) => Samples::files(&self.from, shape, &slice, token_rate(&graph, input, &stated)),
+                (None, None) => Samples::files(&self.from, shape, &slice, &expected_of(&graph, input, &stated)),
                 (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
             };
             let mut samples = samples.into_diagnostic()?;
@@ -123,9 +126,7 @@ impl Feed {
                 samples = samples.with_bursts(&self.burst, &stated).into_diagnostic()?;
             }
             if let Some(band) = graph[graph.inputs[input].stream].band {
-                if let Some(found) = samples.contradiction(&band) {
-                    bail!(help = "correct the input's `band`", "these files have {found}, but `{}` is {band}", self.input);
-                }
+                refuse_other_band(samples.contradiction(&band), &self.input, &band)?;
                 // The checks that follow are for a band that is not declared.
                 stated.frequency = None;
             }
@@ -189,6 +190,7 @@ impl Feed {
             };
             match explaining_stalls(&client, &bar, feed).await {
                 Err(error @ Error::Failed(Failure::Released { .. })) => bail!(help = RELEASED_HELP, "{error}"),
+                Err(error @ Error::OtherStart { .. }) => bail!(help = OTHER_START_HELP, "{error}"),
                 outcome => outcome.into_diagnostic(),
             }
         })

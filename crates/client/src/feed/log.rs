@@ -2,9 +2,13 @@
 
 use std::fmt;
 
-/// These keep the note under 800 bytes.
+use retune_formats::Timestamp;
+
+/// These keep the note under 830 bytes.
 const MAX_FILES: usize = 16;
 const MAX_OBSERVATIONS: usize = 8;
+/// In the note, this comes before the time of token 0, which is in nanoseconds.
+const FIRST_TIME: &str = "time";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FeedLog {
@@ -14,6 +18,8 @@ pub(crate) struct FeedLog {
     /// The digests of the observations that DADA files were of, oldest first. Each has the token of the stream at
     /// which its sample 0 would lie, going by the last of its files that was begun.
     observations: Vec<(String, i128)>,
+    /// When the stream's token 0 was taken, if the headers of its file said so.
+    pub first_time: Option<Timestamp>,
 }
 
 /// Where the newest file lies, in tokens of the stream.
@@ -45,6 +51,7 @@ impl FeedLog {
         let mut log = FeedLog { newest, ..FeedLog::default() };
         for word in files.split_whitespace() {
             match word.split_once('@').and_then(|(digest, origin)| Some((digest, origin.parse().ok()?))) {
+                Some((FIRST_TIME, time)) => log.first_time = Timestamp::from_nanosecond(time).ok(),
                 Some((digest, origin)) => log.observations.push((digest.into(), origin)),
                 None => log.files.push(word.into()),
             }
@@ -100,7 +107,7 @@ impl FeedLog {
             files.drain(1..=files.len() + 1 - MAX_FILES);
         }
         files.push(digest.into());
-        FeedLog { files, newest: Newest::Unfinished { start }, observations: self.observations.clone() }
+        FeedLog { files, newest: Newest::Unfinished { start }, ..self.clone() }
     }
 
     /// Records that this sample of an observation is put at `token`.
@@ -127,6 +134,7 @@ impl fmt::Display for FeedLog {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.files.is_empty() {
             write!(f, "files ")?;
+            self.first_time.iter().try_for_each(|it| write!(f, "{FIRST_TIME}@{} ", it.as_nanosecond()))?;
             self.observations.iter().try_for_each(|(digest, origin)| write!(f, "{digest}@{origin} "))?;
             write!(f, "{}", self.files.join(" "))?;
         }
@@ -149,6 +157,8 @@ mod tests {
         assert!(log.to_string().len() < 512);
         (0..100).for_each(|observation| log.place(format!("{observation:012}"), u64::MAX, 0));
         assert!(log.to_string().len() < 800);
+        log.first_time = Some(Timestamp::MAX);
+        assert!(log.to_string().len() < 830);
         assert_eq!([91, 92].map(|it| log.token_of(&format!("{it:012}"), u64::MAX - 1)), [None, Some(-1)]);
         assert!([0].into_iter().chain(85..100).all(|file| log.contains(&digest(file))));
         assert_eq!([98, 99].map(|file| log.unfinished_start(&digest(file))), [None, Some(u64::MAX)]);

@@ -4,6 +4,7 @@
 //! begins. After the last, the note says that it is finished. So a file that finds itself unfinished goes on, one
 //! that finds itself finished is refused, and any other is appended. DADA files say where in their
 //! observation they lie, so the note also has where that lies in the stream, and they are appended only in their place.
+//! It has the time of token 0 too, on which all slices of an input must agree.
 //!
 //! Zeros that stood in for the source take the place of its samples, and move none. So a file is appended to what
 //! the source itself has sent, and as much of it is left out as the zeros cover.
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use retune_formats::Contents;
 use retune_graph::overlap;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
@@ -48,6 +50,8 @@ pub struct Feed {
     log_due: Option<u64>,
     /// The token that follows those which the slice was given before. Only zeros lie beyond it.
     sent_before: u64,
+    /// Whether these samples begin the stream, and the caller has not said where they belong.
+    must_agree_on_start: bool,
 }
 
 impl Feed {
@@ -71,6 +75,10 @@ impl Feed {
                     }
                     let start = at.unwrap_or(sent_before);
                     let mut log = found.with_begun(&digest, start);
+                    if sent_before == 0 {
+                        log.first_time =
+                            samples.contents().and_then(Contents::first_time).filter(|_| at.is_none());
+                    }
                     if let Some((observation, sample)) = samples.place_in_observation() {
                         if position == FeedPosition::Append
                             && let Some(at) = found.token_of(&observation, sample)
@@ -93,7 +101,15 @@ impl Feed {
             None => source.seek(extent)?,
         }
         let log_due = (log != found).then_some(extent);
-        Ok(Feed { source, samples: samples.into(), start, log, log_due, sent_before })
+        Ok(Feed {
+            source,
+            samples: samples.into(),
+            start,
+            log,
+            log_due,
+            sent_before,
+            must_agree_on_start: start == 0 && at.is_none(),
+        })
     }
 
     pub fn samples(&self) -> &Samples {
@@ -129,13 +145,30 @@ impl Feed {
         self.end().saturating_sub(self.source.position())
     }
 
+    /// The other slices' notes are read only after this one is written, so of two feeds that start at once, one sees the other.
+    async fn write_log(&mut self) -> Result<()> {
+        let earlier = self.source.note().to_owned();
+        self.source.mark(&self.log.to_string()).await?;
+        let Some(ours) = self.log.first_time.filter(|_| self.must_agree_on_start) else { return Ok(()) };
+        // Times are rounded to nanoseconds.
+        let rate = self.samples.contents().and_then(|it| it.stated.sample_rate);
+        let slack = rate.map_or(0.0, |it| 0.5 / it).max(1.5e-9);
+        let mut times =
+            self.source.notes_of_input().into_iter().filter_map(|it| FeedLog::parse(&it).first_time);
+        let Some(theirs) = times.find(|it| it.duration_since(ours).as_secs_f64().abs() > slack) else {
+            return Ok(());
+        };
+        self.source.mark(&earlier).await?;
+        Err(Error::OtherStart { ours, theirs })
+    }
+
     /// Returns once everything is acknowledged. `rate` is in bytes a second, and `sent` is told of each piece.
     pub async fn run(mut self, rate: Option<f64>, close: bool, mut sent: impl FnMut(u64)) -> Result<()> {
         let (mut due, mut ahead) = (Instant::now(), Bytes::new());
         while self.tokens_left() > 0 {
             let position = self.source.position();
             if self.log_due.take_if(|due| position >= *due).is_some() {
-                self.source.mark(&self.log.to_string()).await?;
+                self.write_log().await?;
             }
             let before_note = self.log_due.map_or(u64::MAX, |due| due - position);
             let count = self.source.frame_rest().min(self.tokens_left()).min(before_note);

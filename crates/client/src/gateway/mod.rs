@@ -35,6 +35,7 @@ use retune_formats::Stated;
 use retune_formats::layout::Packets;
 use retune_formats::spead::salvage::stream_tag;
 use retune_gateway::{Phase, SILENCE_TIMEOUT};
+use retune_stages::expected_of;
 use tokio::time::sleep;
 
 pub use self::counts::{Counts, SalvageCounts};
@@ -93,8 +94,10 @@ impl Gateway {
         let (coverage, stated) =
             (Coverage::new(&graph, input, &options.flags, options.slice.clone())?, client.stated()?);
         let ([samples, _], token) = (coverage.inputs, coverage.grid.token().clone());
-        let layout =
-            options.layout.fit(&token, &stated).map_err(|error| Error::Invalid(error.to_string()))?;
+        let layout = options
+            .layout
+            .fit(&token, &expected_of(&graph, samples, &stated))
+            .map_err(|error| Error::Invalid(error.to_string()))?;
         let settings = settings(&graph, &coverage, &layout, stated.sample_rate, &options)?;
         let mut decoder = options.decoder(&layout.packets, unix_epoch)?;
         if settings.sample_rate.is_none() {
@@ -201,13 +204,23 @@ async fn choose_role(
     loop {
         let (progress, is_alone) = reporter.probe().await?;
         // Before any source is opened, so that a mistake does not cost a running gateway its place.
-        let noted = post.noted_origin();
-        post.settings.origin = origin.or(noted).or(usual_origin).ok_or_else(|| {
+        let noted = post.note();
+        post.settings.origin = origin.or(noted.map(|it| it.origin)).or(usual_origin).ok_or_else(|| {
             Error::Invalid(
                 "VDIF needs the time of sample 0, from the year 2000 on; submit with -D start=TIME".into(),
             )
         })?;
-        post.check_origin(noted)?;
+        post.check_timestamps(noted)?;
+        if let Some(other) = post.other_origin().filter(|_| noted.is_none()) {
+            if origin.is_none() {
+                return Err(Error::Invalid(format!(
+                    "another slice of this input began at timestamp {other}, so give --origin"
+                )));
+            }
+            tracing::warn!(
+                "another slice of this input has the origin {other}, which is right only if its senders count from another time"
+            );
+        }
         // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.
         if let Some(progress) = progress.filter(|it| noted.is_some() && (it.is_live() || !is_alone)) {
             return Ok((Role::Standby { first: progress.acknowledged / stretch * stretch }, None));

@@ -36,19 +36,35 @@ pub(super) struct Inlets {
 }
 
 impl Post {
-    pub fn noted_origin(&self) -> Option<u64> {
+    /// What an earlier gateway of the slice has left.
+    pub fn note(&self) -> Option<Note> {
         let sources = self.client.view().sources;
         let ([input, _], [part, _]) = (self.coverage.inputs, self.coverage.rectangles());
         let ours = sources.iter().find(|it| it.input == input && it.range == part);
-        Some(Note::parse(&ours?.note)?.origin)
+        Note::parse(&ours?.note)
     }
 
-    pub fn check_origin(&self, noted: Option<u64>) -> Result<()> {
-        match noted.filter(|&noted| noted != self.settings.origin) {
-            Some(noted) => {
-                Err(Error::Invalid(format!("this stream began at timestamp {noted}, and keeps that origin")))
+    /// An origin other than ours that some slice of the input has.
+    pub fn other_origin(&self) -> Option<u64> {
+        let sources = self.client.view().sources;
+        let notes = sources
+            .iter()
+            .filter(|it| it.input == self.coverage.inputs[0])
+            .filter_map(|it| Note::parse(&it.note));
+        notes.map(|it| it.origin).find(|&it| it != self.settings.origin)
+    }
+
+    /// Refuses to turn timestamps into other positions than an earlier gateway of the slice did.
+    pub fn check_timestamps(&self, noted: Option<Note>) -> Result<()> {
+        match noted {
+            Some(Note { origin, .. }) if origin != self.settings.origin => {
+                Err(Error::Invalid(format!("this stream began at timestamp {origin}, and keeps that origin")))
             }
-            None => Ok(()),
+            Some(Note { step, .. }) if step != self.settings.step => Err(Error::Invalid(format!(
+                "this stream's timestamps rise by {step} with each token, not {}; give the same --layout and --timestamp-step as before",
+                self.settings.step
+            ))),
+            _ => Ok(()),
         }
     }
 
@@ -66,8 +82,8 @@ impl Post {
         };
         let (mut samples, flags) = tokio::try_join!(open(0), open(1))?;
         let noted = Note::parse(samples.source.note());
-        self.check_origin(noted.map(|note| note.origin))?;
-        let note = Note { origin: self.settings.origin, flags: flags.input };
+        self.check_timestamps(noted)?;
+        let note = Note { origin: self.settings.origin, step: self.settings.step, flags: flags.input };
         if noted != Some(note) {
             samples.source.mark(&note.to_string()).await?;
         }

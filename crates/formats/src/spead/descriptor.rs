@@ -11,7 +11,7 @@ use retune_graph::Shape;
 use serde::{Deserialize, Serialize};
 
 use super::packet::{DESCRIPTOR, Number, Packet, big_endian};
-use super::{Layout, Refusal, Stored};
+use super::{Layout, MAX_PLACED_AXES, Refusal, Stored};
 use crate::npy::{Header, describe};
 
 pub(super) const NAME: u64 = 0x10;
@@ -33,12 +33,12 @@ const BYTE: Scalar = Scalar { kind: 'u', bits: 8, is_big_endian: false };
 /// What a sender has said of its items. Each is `None` until it is described.
 #[derive(Clone, Default)]
 pub(super) struct Description {
-    timestamp: Option<Result<Integer, Fault>>,
-    antenna: Option<Result<Integer, Fault>>,
+    /// The items that place a heap, by [`Item::index`].
+    integers: [Option<Result<Integer, Fault>>; 1 + MAX_PLACED_AXES],
     /// The size of a heap's samples, unless it varies.
     samples: Option<Result<Option<usize>, Fault>>,
     /// When each [`Item`] was last described.
-    heard_at: [Option<Duration>; 3],
+    heard_at: [Option<Duration>; 2 + MAX_PLACED_AXES],
 }
 
 /// How a descriptor contradicts the [`Layout`].
@@ -56,6 +56,8 @@ pub(super) enum Item {
     Timestamp,
     Antenna,
     Samples,
+    /// Where a heap begins on the axis with this index, which is not the first.
+    Place(u8),
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +94,16 @@ impl Item {
             Item::Timestamp => "timestamp",
             Item::Antenna => "antenna",
             Item::Samples => "samples",
+            Item::Place(_) => "first channel or other place",
+        }
+    }
+
+    fn index(self) -> usize {
+        match self {
+            Item::Timestamp => 0,
+            Item::Antenna => 1,
+            Item::Place(axis) => 1 + usize::from(axis),
+            Item::Samples => 1 + MAX_PLACED_AXES,
         }
     }
 }
@@ -108,29 +120,24 @@ impl Description {
                 is_complete = false;
                 continue;
             };
-            let found = ItemType::parse(&descriptor);
-            let item = match id.value {
-                id if id == layout.timestamp_item() => Item::Timestamp,
-                id if id == layout.antenna_item() => Item::Antenna,
-                id if layout.sample_items().contains(&id) => Item::Samples,
-                _ => continue,
-            };
-            match item {
-                Item::Timestamp => self.timestamp = Some(check_integer(item, found)),
-                Item::Antenna => self.antenna = Some(check_integer(item, found)),
-                Item::Samples => self.samples = Some(check_samples(found, layout)),
+            for (item, _) in layout.item_ids().filter(|it| it.1 == id.value) {
+                let found = ItemType::parse(&descriptor);
+                match item {
+                    Item::Samples => self.samples = Some(check_samples(found, layout)),
+                    _ => self.integers[item.index()] = Some(check_integer(item, found)),
+                }
+                self.heard_at[item.index()] = Some(time);
             }
-            self.heard_at[item as usize] = Some(time);
         }
         is_complete
     }
 
     pub fn heard_at(&self, item: Item) -> Option<Duration> {
-        self.heard_at[item as usize]
+        *self.heard_at.get(item.index())?
     }
 
     pub fn faults(&self) -> impl Iterator<Item = &Fault> {
-        let integers = self.timestamp.iter().chain(&self.antenna).filter_map(|it| it.as_ref().err());
+        let integers = self.integers.iter().flatten().filter_map(|it| it.as_ref().err());
         integers.chain(self.samples.iter().filter_map(|it| it.as_ref().err()))
     }
 
@@ -140,15 +147,15 @@ impl Description {
 
     /// The size of a heap's samples if that is described, or else why the sender cannot be used.
     pub fn check(&self) -> Result<Option<usize>, Fault> {
-        self.timestamp.clone().transpose()?;
-        self.antenna.clone().transpose()?;
-        Ok(self.samples.clone().transpose()?.flatten())
+        match self.faults().next() {
+            Some(fault) => Err(fault.clone()),
+            None => Ok(self.samples.clone().transpose()?.flatten()),
+        }
     }
 
-    /// The packet's timestamp or antenna, if it has the item `id`.
+    /// The packet's timestamp, antenna or other place, if it has the item `id`.
     pub fn number(&self, packet: &Packet, item: Item, id: u64) -> Result<Option<Number>, Refusal> {
-        let integer =
-            if item == Item::Timestamp { &self.timestamp } else { &self.antenna }.clone().transpose()?;
+        let integer = self.integers[item.index()].clone().transpose()?;
         let number = packet.number(id, integer.map(|it| it.bits));
         match integer.zip(number) {
             Some((Integer { bits, is_signed: true }, number)) if number.value >> (bits - 1) == 1 => {

@@ -5,6 +5,7 @@ use std::fmt;
 
 use retune_graph::Shape;
 
+use super::descriptor::{Description, Item};
 use super::packet::Packet;
 use super::{FIRST_ANTENNA, Refusal, SAMPLE_ITEMS, TIMESTAMP};
 use crate::layout::Field;
@@ -60,10 +61,23 @@ impl Layout {
         self.items.as_ref().map_or(&SAMPLE_ITEMS, |it| std::slice::from_ref(&it.samples))
     }
 
+    /// Each divided axis but the first, by its index.
+    fn other_fields(&self) -> impl Iterator<Item = (u8, Field)> {
+        let fields = self.items.iter().flat_map(|it| (0..).zip(&it.fields).skip(1));
+        fields.filter_map(|(axis, &field)| Some((axis, field?)))
+    }
+
+    /// All the items that are read. One id may serve as several.
+    pub(super) fn item_ids(&self) -> impl Iterator<Item = (Item, u64)> {
+        [(Item::Timestamp, self.timestamp_item()), (Item::Antenna, self.antenna_item())]
+            .into_iter()
+            .chain(self.other_fields().map(|(axis, field)| (Item::Place(axis), field.item)))
+            .chain(self.sample_items().iter().map(|&id| (Item::Samples, id)))
+    }
+
     /// Whether an item is one of those that place a heap.
     pub(super) fn places_by(&self, id: u64) -> bool {
-        let mut fields = self.items.iter().flat_map(|it| it.fields.iter().flatten());
-        [self.timestamp_item(), self.antenna_item()].contains(&id) || fields.any(|it| it.item == id)
+        self.item_ids().any(|it| it.0 != Item::Samples && it.1 == id)
     }
 
     /// The antenna that a value of its item stands for.
@@ -76,11 +90,12 @@ impl Layout {
         antenna.ok_or_else(|| Refusal::Misfit(format!("antenna id {id} is not among --antenna-ids")))
     }
 
-    pub(super) fn corner(&self, antenna: u64, packet: &Packet) -> Result<Corner, Refusal> {
-        let mut corner = [antenna, 0, 0, 0];
-        let fields = self.items.iter().flat_map(|it| it.fields.iter().enumerate().skip(1));
-        for (axis, field) in fields.filter_map(|(axis, &field)| Some((axis, field?))) {
-            let item = packet.number(field.item, None).ok_or(Refusal::Unplaced(field.item))?;
+    /// Where a heap begins on every axis but the first, which is left at 0.
+    pub(super) fn corner(&self, packet: &Packet, description: &Description) -> Result<Corner, Refusal> {
+        let mut corner = Corner::default();
+        for (axis, field) in self.other_fields() {
+            let item = description.number(packet, Item::Place(axis), field.item)?;
+            let (axis, item) = (usize::from(axis), item.ok_or(Refusal::Unplaced(field.item))?);
             corner[axis] = self.place(axis, field, item.value)?;
         }
         Ok(corner)
@@ -114,6 +129,7 @@ impl fmt::Display for Layout {
         };
         write!(out, " at {timestamp:#x} and {:#x}, in {samples:#x} as ", self.antenna_item())?;
         lens.iter().try_for_each(|len| write!(out, "[{}]", len.unwrap_or(0)))?;
+        self.other_fields().try_for_each(|(_, field)| write!(out, " at {:#x}", field.item))?;
         packed_bits.map_or(Ok(()), |bits| write!(out, " of {bits} bits"))
     }
 }

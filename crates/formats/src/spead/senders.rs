@@ -183,6 +183,7 @@ impl Senders {
             }
         })?;
         let timestamp = description.number(packet, Item::Timestamp, timestamp_item);
+        let corner = layout.corner(packet, description);
         // Another gateway's verdict may refuse it.
         let sender = if self.verdicts.is_empty() {
             sender
@@ -203,8 +204,9 @@ impl Senders {
             _ => Refusal::Unstamped,
         };
         let timestamp = timestamp?.ok_or_else(|| lacking(timestamp_item))?;
-        let corner =
-            layout.corner(layout.antenna(antenna?.ok_or_else(|| lacking(antenna_item))?)?, packet)?;
+        let (antenna, mut corner) =
+            (layout.antenna(antenna?.ok_or_else(|| lacking(antenna_item))?)?, corner?);
+        corner[0] = antenna;
         let known_bytes = end.unwrap_or(packet.end()).saturating_sub(start);
         let heap_bytes = end.map(|_| known_bytes).or(described_bytes.map(|it| it.max(known_bytes)));
         let samples = (known_bytes / sample_bytes) as u64;

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use jiff::Timestamp;
-use retune_graph::{BYTE, CHANNEL, Elem, Shape};
+use retune_graph::{BYTE, CHANNEL, Elem, Shape, Sideband};
 
 use super::coding::Coding;
 use super::header::{Format, Header, epoch_start};
+use crate::Expected;
 use crate::recording::expect_token;
 use crate::spead::{Arrival, Corner, Handler, Number, Piece, Refusal};
 use crate::time::elapsed_seconds;
@@ -22,6 +23,7 @@ pub struct Decoder {
     /// The index of each by its id.
     stations: BTreeMap<u16, u64>,
     threads: BTreeMap<u16, u64>,
+    expected: Expected,
     /// Tokens a second.
     rate: u64,
     /// Timestamps count tokens from this second, which is the first of 2000.
@@ -37,12 +39,13 @@ impl Decoder {
         token: &Shape,
         stations: BTreeMap<u16, u64>,
         mut threads: BTreeMap<u16, u64>,
-        rate: Option<f64>,
+        expected: &Expected,
     ) -> Result<Decoder, String> {
         let feed_axes = 1 + usize::from(token.axis("pol") == Some(1));
         let fits = match (token.elem, &token.axes[feed_axes..]) {
             (Elem::I8 | Elem::Ci8, []) => true,
             (Elem::I8 | Elem::Ci8, [last]) => last.name == CHANNEL,
+            (Elem::U8, []) => !expected.unpackings.is_empty(),
             (Elem::U8, [last]) => last.name == BYTE,
             _ => false,
         };
@@ -52,7 +55,7 @@ impl Decoder {
         if threads.is_empty() {
             threads = (0..=u16::MAX).zip(0..).take(feeds / stations.len().max(1)).collect();
         }
-        let rate = rate.filter(|it| it.fract() == 0.0);
+        let rate = expected.token_rate.filter(|it| it.fract() == 0.0);
         let rate = rate.ok_or("VDIF needs the parameter `sample_rate`, as a whole number")? as u64;
         if !fits {
             Err("VDIF gives i8 or ci8[antenna, pol, channel], or u8[antenna, pol, byte]; `pol` and `channel` may be left out".into())
@@ -66,7 +69,17 @@ impl Decoder {
             ))
         } else {
             let (pols, zero) = ((feeds / token.axes[0].len) as u64, elapsed_seconds(epoch_start(0)) as u64);
-            Ok(Decoder { cell, pols, stations, threads, rate, zero, coding: None, cells: Vec::new() })
+            Ok(Decoder {
+                cell,
+                pols,
+                stations,
+                threads,
+                expected: expected.clone(),
+                rate,
+                zero,
+                coding: None,
+                cells: Vec::new(),
+            })
         }
     }
 
@@ -94,7 +107,11 @@ impl Decoder {
             let header = Header::parse(frame).filter(|it| it.format.frame_bytes == frame.len())?;
             Some((header, &frame[header.format.header_bytes..]))
         };
-        let (header, payload) = frame_at(0).or_else(|| frame_at(SERIAL_BYTES)).ok_or(Refusal::NotVdif)?;
+        let (header, payload) = match (frame_at(0), frame_at(SERIAL_BYTES)) {
+            // After a serial number, a frame's second lies where its length would, and may happen to fit.
+            (Some(bare), Some(numbered)) if self.check(bare.0.format).is_err() => numbered,
+            (bare, numbered) => bare.or(numbered).ok_or(Refusal::NotVdif)?,
+        };
         if !header.is_valid {
             return Err(Refusal::Invalid);
         }
@@ -102,6 +119,7 @@ impl Decoder {
             Some(coding) => coding,
             None => *self.coding.insert(self.check(header.format).map_err(Refusal::Misfit)?),
         };
+        self.check_sideband(&header).map_err(Refusal::Misfit)?;
         let timestamp =
             Number { value: self.timestamp_of(&header, coding).map_err(Refusal::Misfit)?, bits: 64 };
         let corner = self.corner(&header).map_err(Refusal::Misfit)?;
@@ -118,7 +136,7 @@ impl Decoder {
     }
 
     fn check(&self, format: Format) -> Result<Coding, String> {
-        let (coding, rate) = (Coding::new(format, &self.cell)?, self.rate);
+        let (coding, rate) = (Coding::new(format, &self.cell, &self.expected)?, self.rate);
         expect_token(&coding.token(&[]), &self.cell).map_err(|problem| problem.to_string())?;
         let samples_a_token = format.samples() / coding.frame_tokens();
         // The other reading cannot be told from a program that states the band's width for the rate of real samples.
@@ -132,6 +150,15 @@ impl Decoder {
                 coding.frame_tokens()
             )),
             _ => Ok(coding),
+        }
+    }
+
+    fn check_sideband(&self, header: &Header) -> Result<(), String> {
+        match self.expected.sideband.zip(header.is_lower_sideband) {
+            Some((declared, is_lower)) if is_lower != (declared == Sideband::Lower) => {
+                Err(format!("its header contradicts the input's {} sideband", declared.name()))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -10,8 +10,8 @@ use crate::time::elapsed_seconds;
 
 pub(super) const HEADER_BYTES: usize = 32;
 const LEGACY_HEADER_BYTES: usize = 16;
-/// Recorders write this word over and over in the place of data that they have lost.
-const FILL_PATTERN: u32 = 0x1122_3344;
+/// Recorders write the word 0x11223344 over and over in the place of data that they have lost.
+pub(super) const FILL_PATTERN: [u8; 8] = 0x1122_3344_1122_3344_u64.to_le_bytes();
 /// The extended data version of frames that wrap Mark 5B, whose codes are in another order.
 const MARK_5B: u32 = 0xab;
 
@@ -59,7 +59,7 @@ impl Header {
         let valid_channels = (u64::from(word(7)) << 32 | u64::from(word(6))).trailing_ones();
         Some(Header {
             is_valid: field(0, 31, 1) == 0
-                && [word(0), word(1)] != [FILL_PATTERN; 2]
+                && !bytes.starts_with(&FILL_PATTERN)
                 && (extension != 4 || valid_channels >= field(4, 16, 8)),
             epoch: field(1, 24, 6),
             second: field(0, 0, 30),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::header::{Format, HEADER_BYTES, Header};
+use super::header::{FILL_PATTERN, Format, HEADER_BYTES, Header};
 use crate::Problem;
 use crate::recording::unfit;
 
@@ -74,10 +74,14 @@ impl Index {
         while let len = file.read_at(&mut bytes, offset)?
             && let Some(Header { is_valid, format, .. }) = Header::parse(&bytes[..len])
         {
-            if is_valid || format.frame_bytes == 0 {
-                return Ok(Index { format, threads: BTreeMap::new(), notes: Vec::new() });
-            }
-            offset += format.frame_bytes as u64;
+            offset +=
+                match bytes[..len].chunks(FILL_PATTERN.len()).take_while(|it| *it == FILL_PATTERN).count() {
+                    0 if is_valid || format.frame_bytes == 0 => {
+                        return Ok(Index { format, threads: BTreeMap::new(), notes: Vec::new() });
+                    }
+                    0 => format.frame_bytes as u64,
+                    filled => (filled * FILL_PATTERN.len()) as u64,
+                };
         }
         unfit("it has no valid frame of VDIF")
     }
@@ -86,11 +90,16 @@ impl Index {
         let (file, Format { frame_bytes, .. }) = (File::open(path)?, self.format);
         let file_bytes = file.metadata()?.len();
         let end = file_bytes - file_bytes % frame_bytes as u64;
-        let batch = if frame_bytes <= SMALL_FRAME_BYTES { SMALL_FRAMES_A_READ } else { 1 };
-        let mut buffer = vec![0; (batch - 1) * frame_bytes + HEADER_BYTES.min(frame_bytes)];
+        // Of a large frame, the buffer has only the header and the last bytes.
+        let is_small = frame_bytes <= SMALL_FRAME_BYTES;
+        let batch = if is_small { SMALL_FRAMES_A_READ } else { 1 };
+        let mut buffer =
+            vec![0; if is_small { batch * frame_bytes } else { HEADER_BYTES + FILL_PATTERN.len() }];
         for start in (0..end).step_by(batch * frame_bytes) {
             let len = buffer.len().min((end - start) as usize);
-            file.read_exact_at(&mut buffer[..len], start)?;
+            let (head, tail) = buffer[..len].split_at_mut(if is_small { len } else { HEADER_BYTES });
+            file.read_exact_at(head, start)?;
+            file.read_exact_at(tail, start + (frame_bytes - FILL_PATTERN.len()) as u64)?;
             for (bytes, offset) in buffer[..len].chunks(frame_bytes).zip((start..).step_by(frame_bytes)) {
                 self.add_frame(bytes, number, offset)?;
             }
@@ -110,13 +119,15 @@ impl Index {
         let Some(header @ Header { thread: id, station, format, .. }) = Header::parse(bytes) else {
             return unfit(format!("its frame at byte {offset} has no legacy header, unlike the first"));
         };
+        // A recorder fills whole blocks of its disks, and those begin inside frames.
+        let is_valid = header.is_valid && !bytes.ends_with(&FILL_PATTERN);
         if format != self.format {
             let first = self.format;
             let why = || unfit(format!("its frame at byte {offset} has {format}, but the first has {first}"));
-            return if header.is_valid { why() } else { Ok(()) };
+            return if is_valid { why() } else { Ok(()) };
         }
         let thread = self.threads.entry(id).or_default();
-        if header.is_valid {
+        if is_valid {
             thread.is_lower_sideband = thread.is_lower_sideband.max(header.is_lower_sideband);
             if let Some(other) = thread.station.replace(station).filter(|&it| it != station) {
                 return unfit(format!(
@@ -126,7 +137,7 @@ impl Index {
         }
         let frames = header.number.into()..u64::from(header.number) + 1;
         let run = Run { frames, second: header.elapsed(), file, offset, stride: 0 };
-        let runs = if header.is_valid { &mut thread.valid } else { &mut thread.invalid };
+        let runs = if is_valid { &mut thread.valid } else { &mut thread.invalid };
         if !runs.last_mut().is_some_and(|last| last.extend(&run)) {
             runs.push(run);
         }

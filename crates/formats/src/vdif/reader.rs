@@ -15,7 +15,7 @@ use super::index::{Index, Run, Thread};
 use crate::error::on_file;
 use crate::recording::{Contents, Recording, expect_token, read_at, unfit};
 use crate::time::time_of_elapsed;
-use crate::{Error, Problem, Stated};
+use crate::{Error, Expected, Problem, Stated};
 
 /// A longer silence of all threads is taken for a wrong time.
 const MAX_GAP_SECONDS: u64 = 600;
@@ -34,20 +34,16 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    /// The files may hold different times or threads. `token_rate` is what the program expects, which may be wrong.
-    pub fn open(
-        paths: &[&Path],
-        shape: &Shape,
-        token_rate: Option<f64>,
-    ) -> Result<(Reader, Contents), Error> {
+    /// The files may hold different times or threads.
+    pub fn open(paths: &[&Path], shape: &Shape, expected: &Expected) -> Result<(Reader, Contents), Error> {
         let mut index = on_file(paths[0], || Index::like(paths[0]))?;
-        let coding = on_file(paths[0], || Coding::new(index.format, shape).or_else(unfit))?;
+        let coding = on_file(paths[0], || Coding::new(index.format, shape, expected).or_else(unfit))?;
         for (number, path) in paths.iter().enumerate() {
             on_file(path, || index.add_file(number, path))?;
         }
         let paths = Vec::from_iter(paths.iter().map(PathBuf::from));
         let mut reader = Reader { paths: paths.clone(), coding, threads: Vec::new(), frames: 0..0 };
-        let contents = on_file(&paths[0], || reader.place(index, shape, token_rate))?;
+        let contents = on_file(&paths[0], || reader.place(index, shape, expected.token_rate))?;
         Ok((reader, contents))
     }
 
@@ -150,7 +146,7 @@ impl Reader {
             });
         }
         let Some(counted) = counted else { return Ok(expected.filter(|&it| it >= least)) };
-        Ok(expected.filter(|it| (counted..2 * counted).contains(it)).or_else(|| {
+        Ok(expected.filter(|it| (least..2 * counted).contains(it)).or_else(|| {
             notes.push(format!(
                 "the headers state no rate, so a second is taken to end with frame {}, after {} samples",
                 counted - 1,

@@ -13,7 +13,7 @@ fn a_file_that_lies_within_another_does_not_cut_it_short() {
         path
     });
     for (files, end) in [(2, 100), (4, 120)] {
-        let reader = Reader::open(&paths[..files], &shape, None).unwrap();
+        let reader = Reader::open(&paths[..files], &shape, &Default::default()).unwrap();
         assert_eq!(reader.read(0..reader.tokens()).unwrap(), (0..end).collect::<Vec<u8>>());
     }
 }
@@ -26,7 +26,7 @@ fn values_in_another_byte_order_are_refused() {
         bytes.resize(4100, 0);
         let path = dir.path().join("sky.dada");
         std::fs::write(&path, bytes).unwrap();
-        Reader::open(&[path], &Shape::new(elem, &[("antenna", 1)]), None)
+        Reader::open(&[path], &Shape::new(elem, &[("antenna", 1)]), &Default::default())
     };
     for elem in [Elem::I16, Elem::F32] {
         assert!(open(elem, "BIG").is_err_and(|error| error.to_string().contains("ENDIAN is BIG")));

@@ -30,6 +30,7 @@ pub use detect::detect;
 pub use kernels::{KernelCosts, Variant};
 pub use peak::peak;
 pub use unpack::unpack;
+pub(crate) use unpack::unpacking;
 
 /// A real part and an imaginary part, as they lie in a token.
 type Complex<T> = [T; 2];

@@ -1,11 +1,13 @@
 //! Widens samples of 2, 4 or 10 bits, so that links and disks can carry them packed.
 
+use retune_formats::Unpacking;
 use retune_graph::{
-    Axis, BYTE, Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval, MAX_COUNT, Op, Recipe, Shape,
-    Site,
+    Axis, BYTE, CHANNEL, Chain, Definition, Diagnostic, Elem, Fault, Firing, Graph, Interval, MAX_COUNT, Op,
+    Recipe, Shape, Site, Stage,
 };
 
 use super::Variant;
+use super::kernels::downcast;
 
 pub fn unpack(site: &Site) -> Result<Definition, Diagnostic> {
     let ([read], code) = (site.expect_reads()?, Code::of(site)?);
@@ -52,6 +54,26 @@ pub fn unpack(site: &Site) -> Result<Definition, Diagnostic> {
     }
     axes.push(Axis { name, len: op.samples() });
     Ok(definition.write(1, Shape { elem: op.elem(), axes }).bounded(code.bounds()))
+}
+
+/// How a stage reads packed bytes, if it is an `unpack`.
+pub(crate) fn unpacking(graph: &Graph, stage: &Stage) -> Option<Unpacking> {
+    let &Unpack { code, is_complex, .. } = downcast(&*stage.op)?;
+    let samples = &graph[stage.writes.first()?.stream];
+    let channels = samples.shape.axis(CHANNEL).map(|it| samples.shape.axes[it].len);
+    let is_channelized = samples
+        .readers
+        .iter()
+        .map(|&it| &graph[it])
+        .any(|it| it.op.is_channelizer() && it.life.guest.is_none());
+    Some(Unpacking {
+        stage: stage.name.clone(),
+        bits: code.bits,
+        is_complex,
+        is_little_endian: code.is_little_endian,
+        is_signed: code.coding == Coding::Signed,
+        channels: channels.or(is_channelized.then_some(1)),
+    })
 }
 
 /// How numbers are packed in a row of bytes.
