@@ -6,6 +6,7 @@ mod gateway;
 mod guests;
 mod moves;
 mod trailing;
+mod upgrades;
 
 use std::path::Path;
 
@@ -23,13 +24,14 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 13] = [
+const SUBJECTS: [Subject; 14] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
     guests::RELIED_ON,
     trailing::SUBJECT,
     moves::MIRRORS,
+    upgrades::VERSIONS,
     blocks::ROOM,
     blocks::ROT,
     blocks::KEPT,

@@ -10,8 +10,8 @@ use retune_graph::{Graph, Position};
 use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{NodeSelection, Reply, Request, Switch};
 use retune_protocol::status::{Decision, Status};
-use retune_protocol::view::{RunId, View};
-use retune_protocol::{Epoch, Failure, Operator, REQUEST_LEASE};
+use retune_protocol::view::{ClusterVersion, OtherVersion, RunId, Versions, View};
+use retune_protocol::{Epoch, Failure, Operator, REQUEST_LEASE, ViewRefusal};
 use retune_shell::build;
 use tokio::time::timeout;
 
@@ -191,6 +191,21 @@ impl Client {
         self.order(Request::Forget { node: node.into(), accept_loss }).await
     }
 
+    /// Commits this release's newest cluster version, and returns it. This is refused unless every process is known
+    /// to speak it. With `force`, only the leader and the live nodes need to.
+    pub async fn finish_upgrade(&self, force: bool) -> Result<ClusterVersion> {
+        let to = Versions::OURS.newest;
+        self.order(Request::FinishUpgrade { to, force }).await.map(|()| to)
+    }
+
+    /// Why the leader has shut this process out, if it has.
+    pub(crate) fn other_version(&self) -> Option<OtherVersion> {
+        match self.operator.look(Operator::refusal)? {
+            ViewRefusal::OtherVersion(why) => Some(why),
+            _ => None,
+        }
+    }
+
     /// Stops holding output for a subscription.
     pub async fn unsubscribe(&self, name: &str) -> Result<()> {
         self.order(Request::Unsubscribe { name: name.into() }).await
@@ -214,7 +229,7 @@ impl Client {
         let id = self.operator.act(|operator| operator.request_for(self.run, request));
         let in_flight = InFlight { operator: &self.operator, id };
         let answer = self.until(|operator| match (operator.reply(id), operator.refusal()) {
-            (None, Some(why)) => Err(Error::Rejected(why.into())),
+            (None, Some(why)) => Err(Error::Rejected(why.to_string())),
             (reply, _) => Ok(reply),
         });
         match answer.await.map_err(|error| error.giving_up(in_flight.withdraw()))? {

@@ -1,12 +1,11 @@
 //! Zeros for sources that are absent. Each controller runs this beside it, and the leader's does the work.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use retune_graph::Rectangle;
 use retune_protocol::request::Request;
 use retune_protocol::status::Status;
-use retune_protocol::view::RunId;
+use retune_protocol::view::{OtherVersion, RunId};
 use retune_protocol::{Failure, Source as StateMachine};
 use retune_shell::build;
 use tokio::task::JoinHandle;
@@ -33,11 +32,14 @@ impl Client {
     }
 
     /// Runs a filler for each absent source, if the controller at `address` leads. Two fillers of one source would
-    /// be harmless, but each would keep fencing the other.
-    pub async fn fill_absent_sources(&self, address: &str) -> Infallible {
+    /// be harmless, but each would keep fencing the other. Returns only if the leader shuts this process out.
+    pub async fn fill_absent_sources(&self, address: &str) -> OtherVersion {
         let mut fillers: Vec<(RunId, usize, JoinHandle<()>)> = Vec::new();
         loop {
             sleep(CHECK_INTERVAL).await;
+            if let Some(why) = self.other_version() {
+                return why;
+            }
             fillers.retain(|(.., task)| !task.is_finished());
             let view = self.view();
             let Some(run) = view.run_id().filter(|_| view.marks.fault.is_none()) else { continue };

@@ -4,4 +4,5 @@ mod handover;
 mod serve;
 pub mod store;
 
+pub use retune_shell::identify_as_controller;
 pub use serve::{Error, serve};

@@ -8,8 +8,8 @@ use retune_net::{Limits, Listener, Security};
 use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::deals::DealLog;
 use retune_protocol::view::{OtherFormat, View, check_format};
-use retune_protocol::{StateMachine, Time};
-use retune_shell::{Event, Links, build};
+use retune_protocol::{StateMachine, Time, ViewRefusal};
+use retune_shell::{Event, Links, build, identity};
 use tokio::task::JoinSet;
 
 use crate::handover::Handover;
@@ -24,14 +24,15 @@ pub enum Error {
     #[error(transparent)]
     OtherFormat(#[from] OtherFormat),
     #[error("cannot lead: {0}")]
-    OtherGraph(&'static str),
+    OtherBuild(ViewRefusal),
 }
 
-/// Runs until the store fails. `address` is how people should know this controller.
+/// Runs until the store fails. `address` is how people should know this controller, which is one of `controllers`.
 pub async fn serve(
     listener: Listener,
     security: Security,
     address: String,
+    controllers: usize,
     mut store: Store,
 ) -> Result<Infallible, Error> {
     let limits = Limits {
@@ -53,9 +54,10 @@ pub async fn serve(
         tracing::info!(version = view.version().0, "leading");
         let (pid, seed) = (std::process::id(), rand::random());
         let deals = DealLog::from_entries(&records, view.run_id());
-        let mut controller = Controller::new(view, deals, address.clone(), pid, build, seed, links.now());
+        let mut controller = Controller::new(view, deals, address.clone(), pid, build, seed, links.now())
+            .with_identity(identity(), controllers);
         if let Some(why) = controller.refusal() {
-            return Err(Error::OtherGraph(why));
+            return Err(Error::OtherBuild(why));
         }
         lead(controller, &mut links, &mut store, &mut handover).await?;
         tracing::warn!("no longer leading");

@@ -57,7 +57,7 @@ async fn receive(
 ) {
     let listener = Listener::bind("127.0.0.1:0", &security).await.unwrap();
     announce.send(listener.address().to_string()).unwrap();
-    let mut board = Switchboard::<u64, u64>::new(security, 1, Limits::default());
+    let mut board = Switchboard::<u64, u64>::new(security, 1..=1, Limits::default());
     board.listen(listener, |number| number, |_| Right::Member);
     let before = usage();
     for _ in 0..count {
@@ -84,7 +84,7 @@ async fn send(security: Security, count: u64, address: String, options: Options)
     });
     let bodies: Vec<_> = bodies.collect();
     let mut bodies = (0..).zip(&bodies).cycle().take(count as usize);
-    let mut board = Switchboard::<u64, u64>::new(security, 1, Limits::default());
+    let mut board = Switchboard::<u64, u64>::new(security, 1..=1, Limits::default());
     let (began, before) = (Instant::now(), usage());
     for link in 0..options.links {
         board.route(link, [address.clone()]);

@@ -1,5 +1,6 @@
 //! The task behind one link.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -25,7 +26,7 @@ pub const LINGER: Duration = Duration::from_secs(1);
 /// What all the connections of one switchboard share.
 pub struct Exchange<L, M> {
     pub security: Security,
-    pub version: u32,
+    pub versions: RangeInclusive<u16>,
     pub limits: Limits,
     /// In the order of [`Right::ALL`].
     pub pools: [Pools; Right::ALL.len()],
@@ -97,8 +98,13 @@ impl<L: Send + Sync, M: DeserializeOwned + Send> Exchange<L, M> {
     pub async fn dial(self: Arc<Self>, connection: Arc<Connection<L>>, address: String, is_local: bool) {
         self.supervise(&connection, async {
             // Boxed, so that an open connection does not keep the memory of its handshake.
-            let dial =
-                Box::pin(handshake::dial(&address, connection.right, is_local, &self.security, self.version));
+            let dial = Box::pin(handshake::dial(
+                &address,
+                connection.right,
+                is_local,
+                &self.security,
+                &self.versions,
+            ));
             let transport =
                 timeout(self.limits.handshake, dial).await.map_err(|_| LinkError::Slow("answer"))??;
             if let Some(arena) = &transport.arena {

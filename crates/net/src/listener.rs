@@ -87,8 +87,8 @@ impl Listener {
                             let lane = neighbour.map(|it| it.lane.clone()).unwrap_or_default();
                             let (exchange, turns, its_lane) = (exchange.clone(), turns.clone(), lane.clone());
                             let handshake = handshakes.spawn(async move {
-                                let Exchange { arenas, security, version, .. } = &*exchange;
-                                let answer = pin!(handshake::answer(tcp, arenas, security, *version));
+                                let Exchange { arenas, security, versions, .. } = &*exchange;
+                                let answer = pin!(handshake::answer(tcp, arenas, security, versions));
                                 let answer = timeout(exchange.limits.handshake, turns.run(Some(&its_lane), answer));
                                 (peer, answer.await.unwrap_or(Err(LinkError::Slow("shake hands"))))
                             });

@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -85,8 +86,8 @@ where
     L: Copy + Eq + Hash + Send + Sync + 'static,
     M: Serialize + DeserializeOwned + Send + 'static,
 {
-    /// `version` is that of `M`. Peers with another are refused.
-    pub fn new(security: Security, version: u32, limits: Limits) -> Self {
+    /// `versions` are those of `M` that this process speaks. A peer that speaks none of them is refused.
+    pub fn new(security: Security, versions: RangeInclusive<u16>, limits: Limits) -> Self {
         // The customary allowance of 1,024 open files is less than a large cluster has nodes.
         if let Ok((_, most)) = getrlimit(Resource::RLIMIT_NOFILE) {
             let _ = setrlimit(Resource::RLIMIT_NOFILE, most, most);
@@ -96,7 +97,7 @@ where
         let (total, strangers) = Default::default();
         let arenas = arena::Budget::new(limits.intake_bytes);
         let exchange =
-            Exchange { security, version, limits, pools, arenas, total, strangers, reports: sender };
+            Exchange { security, versions, limits, pools, arenas, total, strangers, reports: sender };
         Switchboard {
             exchange: Arc::new(exchange),
             reports,

@@ -51,6 +51,8 @@ pub enum Error {
     OtherVersion { dir: PathBuf },
     #[error("the memo in {} is intact, but another version of retune wrote it; start the node with that version", dir.display())]
     OtherMemo { dir: PathBuf },
+    #[error(transparent)]
+    ShutOut(#[from] retune_protocol::view::OtherVersion),
     #[error("{0}")]
     Allowance(&'static str),
     #[error(transparent)]

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use retune_net::{Listener, Security};
 use retune_protocol::ReceiptKey;
 use retune_protocol::StateMachine;
+use retune_protocol::ViewRefusal;
 use retune_protocol::block::Label;
 use retune_protocol::node::{Effect, Event, Memo, Node};
 use retune_protocol::report::Meters;
-use retune_protocol::view::RunId;
+use retune_protocol::view::{OtherVersion, RunId};
 use retune_shell::Links;
 use retune_store::{Found, Store, Witness};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -76,7 +77,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         disk_trouble: None,
         peak_client_bytes: 0,
     };
-    Ok(shell.run().await)
+    Err(shell.run().await.into())
 }
 
 fn open_store(settings: &Settings) -> retune_store::Result<(Store, Found)> {
@@ -170,14 +171,15 @@ struct Shell {
     reads: Sender<Label>,
     writer: Writer,
     /// What the log last said of each, so that it is said once.
-    refusal: Option<String>,
+    refusal: Option<ViewRefusal>,
     disk_trouble: Option<String>,
     /// Since the heap was last trimmed.
     peak_client_bytes: usize,
 }
 
 impl Shell {
-    async fn run(mut self) -> Infallible {
+    /// Returns only if the controller refuses this release.
+    async fn run(mut self) -> OtherVersion {
         loop {
             self.links.discard_blocks_over(self.node.largest_block_bytes());
             let from_network = tokio::select! {
@@ -206,8 +208,11 @@ impl Shell {
             self.meter_senders();
             self.keep_headroom();
             self.writer.flush();
-            if let Some(why) = changed(&mut self.refusal, self.node.refusal()) {
-                tracing::warn!("not following the controller: {why}");
+            let said = std::mem::replace(&mut self.refusal, self.node.refusal());
+            match self.refusal {
+                Some(ViewRefusal::OtherVersion(why)) => return why,
+                Some(why) if said != Some(why) => tracing::warn!("not following the controller: {why}"),
+                _ => {}
             }
         }
     }

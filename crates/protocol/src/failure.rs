@@ -3,8 +3,8 @@
 use retune_graph::Fault;
 
 use crate::ViewVersion;
-use crate::agent::Agent;
-use crate::model::view::{GuestEnd, RunId};
+use crate::agent::{Agent, ViewRefusal};
+use crate::model::view::{GuestEnd, OtherVersion, RunId};
 use crate::wire::request::{Reply, RequestError};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -45,6 +45,8 @@ pub enum Failure {
         "the outcome is unknown: the request was so long on its way that the controller has no record of it"
     )]
     OutcomeUnknown,
+    #[error(transparent)]
+    OtherVersion(OtherVersion),
     /// The controller has refused a request, for a cause that has no variant here.
     #[error(transparent)]
     Rejected(RequestError),
@@ -67,8 +69,10 @@ impl From<RequestError> for Failure {
 
 /// Fails once a client's run is no longer the one that is running. `None` until there is a view.
 pub(crate) fn check_run(agent: &Agent, mine: RunId) -> Result<Option<RunId>, Failure> {
-    if let Some(refusal) = agent.refusal {
-        return Err(Failure::Refused(refusal.text().into()));
+    match agent.refusal {
+        Some(ViewRefusal::OtherVersion(why)) => return Err(Failure::OtherVersion(why)),
+        Some(refusal) => return Err(Failure::Refused(refusal.to_string())),
+        None => {}
     }
     match &agent.resolved.run {
         _ if agent.view().version() == ViewVersion(0) => Ok(None),

@@ -119,6 +119,7 @@ fn view() -> View {
     let guest = json!({"id": 303, "name": "g", "program": program(), "taps": ["t"], "from": 304});
     View {
         lineage: section(json!({"cluster": 301, "terms": [[302, 303]]})),
+        cluster_version: section(json!(301)),
         roster: section(roster()),
         spread: section(json!({"nodes": ["Waived", "Required", "Verified"], "last_required": 301})),
         source_hosts: section(

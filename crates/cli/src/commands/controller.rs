@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use miette::{IntoDiagnostic, Result, bail};
+use miette::{IntoDiagnostic, Report, Result, bail};
 use retune_client::{Client, ClusterFile};
 use retune_controller::store::Store;
 use retune_net::{Listener, Security};
 use retune_node::host_name;
 use retune_web::Certificate;
+use tokio::sync::oneshot;
 
 use crate::cluster::{ClusterArgs, runtime, start_logging};
 use crate::etcd::{EtcdArgs, read};
@@ -57,6 +58,8 @@ impl Controller {
         };
         runtime(async {
             let listener = Listener::bind(&address, &security).await.into_diagnostic()?;
+            let known_address = known_as(listener.address());
+            retune_controller::identify_as_controller(known_address.clone());
             if let Some(http) = &self.http {
                 let http = retune_web::serve(http, file.clone(), certificate).into_diagnostic()?;
                 tracing::info!(url = retune_web::url(&file, known_as(http)), "serving the dashboard");
@@ -69,21 +72,31 @@ impl Controller {
                     Store::etcd(etcd, cluster, &name)
                 }
             };
-            let address = known_as(listener.address());
-            start_fillers(file, address.clone());
-            let Err(error) = retune_controller::serve(listener, security, address, store).await;
-            Err(error).into_diagnostic()
+            let controllers = file.controllers.len();
+            let shut_out = start_fillers(file, known_address.clone());
+            tokio::select! {
+                Err(error) = retune_controller::serve(listener, security, known_address, controllers, store) => {
+                    Err(error).into_diagnostic()
+                }
+                Ok(why) = shut_out => Err(why),
+            }
         })
     }
 }
 
 /// Fills absent sources from a thread of its own, so that zeros never delay the controller.
-fn start_fillers(file: ClusterFile, address: String) {
+///
+/// That client is also a standby's link to the leader. The receiver gets the cause if the leader refuses our release.
+fn start_fillers(file: ClusterFile, address: String) -> oneshot::Receiver<Report> {
+    let (sender, shut_out) = oneshot::channel();
     std::thread::spawn(move || {
-        let Err(error) =
-            runtime(async { Ok(Client::new(&file).into_diagnostic()?.fill_absent_sources(&address).await) });
-        tracing::error!(%error, "this controller cannot fill absent sources");
+        match runtime(async { Ok(Client::new(&file).into_diagnostic()?.fill_absent_sources(&address).await) })
+        {
+            Ok(why) => _ = sender.send(Report::from_err(why)),
+            Err(error) => tracing::error!(%error, "this controller cannot fill absent sources"),
+        }
     });
+    shut_out
 }
 
 /// An address at which we listen, as others would know it.

@@ -33,14 +33,21 @@ mod trigger;
 mod tune;
 mod unsubscribe;
 mod up;
+mod upgrade;
 mod why;
 
+use std::sync::LazyLock;
+
 use clap::{Parser, Subcommand};
+use retune_client::view::Versions;
 
 use crate::cluster::ClusterArgs;
 
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} (cluster {})", env!("CARGO_PKG_VERSION"), Versions::OURS));
+
 #[derive(Parser)]
-#[command(name = "retune", version, about)]
+#[command(name = "retune", version = VERSION.as_str(), about)]
 pub struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -106,6 +113,8 @@ enum Command {
     Drain(drain::Drain),
     /// Drop a node that is gone for good from the status
     Forget(forget::Forget),
+    /// Show which release each process runs, or finish an upgrade
+    Upgrade(upgrade::Upgrade),
     /// Bring back a member of etcd whose disk is old or empty, as a learner first
     Rejoin(rejoin::Rejoin),
     /// Stop holding output for a subscription
@@ -151,6 +160,7 @@ impl Cli {
             Command::Tables(command) => command.run(&self.cluster),
             Command::Drain(command) => command.run(&self.cluster),
             Command::Forget(command) => command.run(&self.cluster),
+            Command::Upgrade(command) => command.run(&self.cluster),
             Command::Rejoin(command) => command.run(),
             Command::Unsubscribe(command) => command.run(&self.cluster),
             Command::Stop(command) => command.run(&self.cluster),

@@ -57,6 +57,7 @@ fn describe(status: &status::Status) -> String {
             status.stale_nodes
         ));
     }
+    lines.extend(super::upgrade::summary(status));
     lines.extend(status.store_members.iter().filter_map(store_trouble));
     lines.extend(status.waiting_for.iter().map(|what| format!("waiting for {what}")));
     let mut parts = vec![lines.join("\n") + "\n"];

@@ -15,6 +15,7 @@ use retune_net::{Event, Limits, Listener, Right, Switchboard};
 use retune_protocol::Message;
 use retune_protocol::block::checksum;
 use retune_protocol::gateway::{Contact, Peer};
+use retune_protocol::view::Versions;
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
 use tokio::task::spawn_blocking;
@@ -143,7 +144,7 @@ impl Links {
             callers: MAX_CALLERS,
             ..Limits::default()
         };
-        let mut board = Switchboard::new(security, Message::VERSION, limits);
+        let mut board = Switchboard::new(security, Versions::OURS.range(), limits);
         board.listen(listener, Link::Caller, |_| Right::Feed);
         let layout = checksum(format!("{layout:?}").as_bytes());
         Ok(Links { board, contact, layout, lanes, calls: BTreeMap::new(), callers: BTreeMap::new() })

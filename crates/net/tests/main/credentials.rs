@@ -68,7 +68,7 @@ async fn a_client_that_listens_passes_for_nothing_else() {
         let security = holding(authority.issue(right).unwrap(), true);
         let listener = Listener::bind_client("127.0.0.1:0", &security).await.unwrap();
         let (address, mut board) =
-            (listener.address().to_string(), Board::new(security, VERSION, Limits::default()));
+            (listener.address().to_string(), Board::new(security, VERSIONS, Limits::default()));
         board.listen(listener, Link::Caller, |_| Right::Feed);
         (board, address)
     };

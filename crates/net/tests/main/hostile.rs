@@ -141,7 +141,7 @@ async fn trickled_messages_make_way_for_others() {
 async fn a_peer_that_does_not_read_shows_as_blocked_and_is_then_lost() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let limits = Limits { outbox_bytes: 100 << 20, patience: Duration::from_secs(2), ..Limits::default() };
-    let mut board = Board::new(Security::default(), VERSION, limits);
+    let mut board = Board::new(Security::default(), VERSIONS, limits);
     board.route(Link::Server, [listener.local_addr().unwrap().to_string()]);
     let large = Bytes::from(vec![0; 64 << 20]);
 

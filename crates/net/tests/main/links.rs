@@ -60,8 +60,15 @@ async fn a_message_larger_than_the_intake_arrives_alone() {
 }
 
 #[tokio::test]
-async fn another_version_is_refused() {
-    let mut board = Board::new(Security::default(), VERSION + 1, Limits::default());
-    board.route(Link::Server, [echo(Security::default(), Limits::default()).await]);
-    assert!(round_trip(&mut board, 10, 0).await.unwrap_err().to_string().contains("version 1.7"));
+async fn a_peer_is_refused_unless_it_has_a_version_in_common() {
+    let address = echo(Security::default(), Limits::default()).await;
+    for (versions, is_refused) in
+        [(4..=5, true), (5..=6, false), (7..=7, false), (7..=8, false), (8..=8, true), (8..=9, true)]
+    {
+        let mut board = Board::new(Security::default(), versions, Limits::default());
+        board.route(Link::Server, [address.clone()]);
+        let outcome = round_trip(&mut board, 10, 0).await;
+        assert_eq!(outcome.is_err(), is_refused);
+        assert!(outcome.err().is_none_or(|why| why.to_string().contains("version 1.7")));
+    }
 }

@@ -20,12 +20,12 @@ enum Link {
 /// Messages 0 to 4 need the right of that number, and all others need none.
 type Board = Switchboard<Link, u64>;
 
-const VERSION: u32 = 7;
+const VERSIONS: std::ops::RangeInclusive<u16> = 6..=7;
 
 async fn server(security: Security, limits: Limits) -> (Board, String) {
     let listener = Listener::bind("127.0.0.1:0", &security).await.unwrap();
     let address = listener.address().to_string();
-    let mut board = Board::new(security, VERSION, limits);
+    let mut board = Board::new(security, VERSIONS, limits);
     board.listen(listener, Link::Caller, |&message| {
         *Right::ALL.get(message as usize).unwrap_or(&Right::Watch)
     });
@@ -33,7 +33,7 @@ async fn server(security: Security, limits: Limits) -> (Board, String) {
 }
 
 fn client(security: Security, address: &str) -> Board {
-    let mut board = Board::new(security, VERSION, Limits::default());
+    let mut board = Board::new(security, VERSIONS, Limits::default());
     board.route(Link::Server, [address.to_string()]);
     board
 }

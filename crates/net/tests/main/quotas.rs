@@ -100,7 +100,7 @@ async fn many_clients_that_each_leave_a_little_unread_are_held_to_the_same_limit
     for _ in 0..2 {
         // Its intake is full after one message, so the next fills its socket.
         let limits = Limits { intake_bytes: 10_000, ..Limits::default() };
-        let caller = callers.push_mut(Board::new(with_right(&authority, Right::Watch), VERSION, limits));
+        let caller = callers.push_mut(Board::new(with_right(&authority, Right::Watch), VERSIONS, limits));
         caller.route(Link::Server, [address.clone()]);
         caller.send(Link::Server, &10, Bytes::new());
         let (link, ..) = next(&mut server).await.unwrap();

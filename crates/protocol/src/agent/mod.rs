@@ -260,6 +260,9 @@ impl Agent {
                 }
             }
             Message::Update(update) => self.update(link, *update),
+            Message::OtherVersion(why) if link == Link::Controller => {
+                self.refusal = Some(ViewRefusal::OtherVersion(why))
+            }
             // A controller that has forgotten would answer by what it last knew, such as that our run does not exist.
             Message::Reply { .. } if self.refusal.is_some() => {}
             Message::Reply { id, reply } if link == Link::Controller && self.is_connected() => {

@@ -6,7 +6,7 @@ use super::keep_alive::any_neighbour;
 use super::{Agent, MYSELF, News};
 use crate::estimate::SLACK;
 use crate::machine::ms;
-use crate::model::view::{Roster, Update, View};
+use crate::model::view::{OtherVersion, Roster, Update, Versions, View};
 use crate::{Link, Message, Time, ViewVersion};
 
 /// How long the controller gets to tell us of a version before we ask a peer: if we need it, and if not.
@@ -14,28 +14,20 @@ const NEEDED_VIEW: Duration = SLACK;
 pub(super) const OTHER_VIEW: Duration = ms(1000);
 
 /// Why a process does not follow the controller. It keeps the view that it had, and all that it has stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ViewRefusal {
+    #[error("the controller's history does not continue ours: its store was rolled back")]
     RolledBack,
+    #[error("the controller belongs to another cluster than this process and its data")]
     OtherCluster,
+    #[error(
+        "this build of retune does not make the same graph of the running program as the build that started it; use \
+         that one until the run is stopped"
+    )]
     OtherGraph,
-}
-
-impl ViewRefusal {
-    pub fn text(self) -> &'static str {
-        match self {
-            ViewRefusal::RolledBack => {
-                "the controller's history does not continue ours: its store was rolled back"
-            }
-            ViewRefusal::OtherCluster => {
-                "the controller belongs to another cluster than this process and its data"
-            }
-            ViewRefusal::OtherGraph => {
-                "this build of retune does not make the same graph of the running program as the build that started \
-                 it; use that one until the run is stopped"
-            }
-        }
-    }
+    /// This one never ends.
+    #[error(transparent)]
+    OtherVersion(OtherVersion),
 }
 
 /// Someone has a newer view than ours.
@@ -50,7 +42,7 @@ impl Agent {
         let version = self.view().version();
         // The first view comes from the controller, because only that one is sure to be fresh.
         let trusted = link == Link::Controller || (matches!(link, Link::Node(_)) && version > ViewVersion(0));
-        if !trusted || update.since > version {
+        if !trusted || update.since > version || matches!(self.refusal, Some(ViewRefusal::OtherVersion(_))) {
             return;
         }
         let lineage = update.lineage.as_ref().unwrap_or(&self.view().lineage);
@@ -74,6 +66,12 @@ impl Agent {
         if update.head.version > version {
             let mut new = self.view().clone();
             new.apply(update.clone());
+            // The controller would have refused us, but a peer does not know our release.
+            if *new.cluster_version > Versions::OURS.newest {
+                self.refusal =
+                    Versions::OURS.check(*new.cluster_version).err().map(ViewRefusal::OtherVersion);
+                return;
+            }
             if !self.resolved.can_follow(&new) && !self.start_check(&new) {
                 // A peer's is not kept, since we hear of its version again.
                 if link == Link::Controller {

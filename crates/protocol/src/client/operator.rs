@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
-use crate::agent::{Agent, News};
+use crate::agent::{Agent, News, ViewRefusal};
 use crate::backoff::Backoff;
 use crate::client::Client;
 use crate::machine::ms;
@@ -51,8 +51,8 @@ impl Operator {
     }
 
     /// Why the controller is not believed, if it is not. No reply comes meanwhile.
-    pub fn refusal(&self) -> Option<&str> {
-        self.agent.refusal.map(|it| it.text())
+    pub fn refusal(&self) -> Option<ViewRefusal> {
+        self.agent.refusal
     }
 
     /// The request is meant for the run that we know of now, and acts on no other. Returns its number.

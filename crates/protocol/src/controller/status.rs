@@ -34,7 +34,8 @@ impl Controller {
         status
     }
 
-    fn describe(&self) -> Status {
+    /// The same, but of the draft.
+    pub(super) fn describe(&self) -> Status {
         let (view, run) = (self.view(), self.log.draft.run.as_ref());
         let shares = self.ingest.dealt_shares();
         let members = view.roster.iter().filter(|(_, member)| member.standing == Standing::Member);
@@ -76,6 +77,8 @@ impl Controller {
             controller: self.address.clone(),
             controller_pid: self.pid,
             store_members: self.store_members.clone(),
+            cluster_version: *view.cluster_version,
+            processes: self.releases.processes(self.observed(), &self.callers),
             nodes,
         }
     }

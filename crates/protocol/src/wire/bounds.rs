@@ -97,6 +97,12 @@ impl Message {
                 .iter()
                 .chain(&answer.replicated)
                 .try_for_each(|(_, tokens)| check_token(tokens.end)),
+            Hello(identity) => {
+                [&identity.host, &identity.release].into_iter().chain(&identity.controller).try_for_each(
+                    |name| at_most("the length of a name in a greeting", name.len(), MAX_NAME_BYTES),
+                )
+            }
+            OtherVersion(_) => Ok(()),
             Join { profile, .. } => check_profile(profile),
             Heartbeat { report, .. } => check_node_report(report),
             Watch { report, .. } => match report {
@@ -117,7 +123,7 @@ impl Request {
             Open { range, .. } | DeclareAbsent { range, .. } | Stored { range, .. } => {
                 check_axes(range.ranges().count())
             }
-            Submitting { .. } => Ok(()),
+            Submitting { .. } | FinishUpgrade { .. } => Ok(()),
             Gateway(report) => report.check_bounds(),
             Fill { gaps, .. } => {
                 at_most("the number of gaps to fill", gaps.len(), MAX_FILLS)?;

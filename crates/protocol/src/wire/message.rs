@@ -10,12 +10,12 @@ use smallvec::SmallVec;
 
 use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::model::deals::{DealBatch, DealCursor};
-use crate::model::view::{Head, Profile, RunId, Update};
+use crate::model::view::{Head, OtherVersion, Profile, RunId, Update};
 use crate::wire::inventory::Page;
 use crate::wire::inventory_poll;
 use crate::wire::report::{ClientReport, Load, NodeReport};
 use crate::wire::request::{Origin, Reply, Request, RequestError};
-use crate::{Epoch, Incarnation, Right, Secret, SignedReceipt, Time, ViewVersion, Vote};
+use crate::{Epoch, Identity, Incarnation, Right, Secret, SignedReceipt, Time, ViewVersion, Vote};
 
 pub type Nodes = SmallVec<[NodeId; 4]>;
 
@@ -338,6 +338,11 @@ pub enum Message {
         receipt: SignedReceipt,
     },
 
+    /// The shell sends this first on each link to a controller.
+    Hello(Box<Identity>),
+    /// The controller's last word to a process that does not speak the cluster's version.
+    OtherVersion(OtherVersion),
+
     /// The controller has a node measure its link, with `Echo`.
     TestLink,
     /// The body is padding, which comes back with `Echoed`.
@@ -350,10 +355,6 @@ pub enum Message {
 }
 
 impl Message {
-    /// Raise it with any change to how a message, or the body of a gateway's notice, is encoded.
-    /// Peers that differ refuse each other.
-    pub const VERSION: u32 = 28;
-
     /// The right that a caller needs in order to send this.
     pub fn right(&self) -> Right {
         use Message::*;
@@ -365,6 +366,7 @@ impl Message {
             | Cancel { .. }
             | AnswerGrant { .. }
             | Fetch { .. }
+            | Hello(_)
             | Receiving => Right::Watch,
             Watch { report: ClientReport::Nothing, .. } => Right::Watch,
             Watch { report: ClientReport::Source(_), .. } => Right::Feed,

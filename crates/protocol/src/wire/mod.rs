@@ -2,6 +2,7 @@
 
 pub(crate) mod bounds;
 pub mod gateway;
+pub(crate) mod identity;
 pub mod inventory;
 pub mod inventory_poll;
 pub(crate) mod message;

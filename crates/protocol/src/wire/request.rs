@@ -10,7 +10,7 @@ use retune_graph::{Position, Program, Rectangle, Slice};
 use serde::{Deserialize, Serialize};
 
 use crate::model::block::SourceId;
-use crate::model::view::{Adopted, HostId, Run, RunId, TableEntry};
+use crate::model::view::{Adopted, ClusterVersion, HostId, Run, RunId, TableEntry};
 use crate::wire::gateway::{GatewayReply, GatewayReport};
 use crate::wire::status::{Decision, Status};
 use crate::{Epoch, Incarnation, Right, Secret, ViewVersion};
@@ -193,6 +193,12 @@ pub enum Request {
         name: String,
         updates: Vec<u64>,
         horizon: Position,
+    },
+    /// Commits a cluster version, if every process is known to speak it. With `force`, only the leader and the live
+    /// nodes need to.
+    FinishUpgrade {
+        to: ClusterVersion,
+        force: bool,
     },
     /// Ends a subscription to the history, whose client has saved all that bears on the stream.
     LeaveHistory {

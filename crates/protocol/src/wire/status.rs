@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use retune_graph::{Graph, Rectangle};
 use serde::{Deserialize, Serialize};
 
+use crate::model::view::{ClusterVersion, Versions};
 pub use crate::wire::gateway::UnusableSender;
 use crate::wire::report::Usage;
 use crate::{Epoch, Incarnation};
@@ -34,6 +35,47 @@ pub struct Status {
     pub controller_pid: u32,
     /// The members of etcd, if the control store is one.
     pub store_members: Vec<StoreMember>,
+    pub cluster_version: ClusterVersion,
+    /// The leader, and every process that has a link to it.
+    pub processes: Vec<ProcessStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessStatus {
+    pub role: ProcessRole,
+    /// A controller's address, a node's name, or what a client feeds and reads. Other clients have none.
+    pub name: String,
+    /// The name of its machine.
+    pub host: String,
+    pub pid: u32,
+    pub release: String,
+    pub versions: Versions,
+}
+
+impl std::fmt::Display for ProcessStatus {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let ProcessStatus { role, name, host, pid, .. } = self;
+        match role {
+            ProcessRole::Client if name.is_empty() => write!(f, "a client"),
+            ProcessRole::Client => write!(f, "{name}"),
+            _ => write!(f, "{role} {name}"),
+        }?;
+        write!(f, " (pid {pid} on {host})")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProcessRole {
+    Controller,
+    Node,
+    Client,
+}
+
+impl std::fmt::Display for ProcessRole {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(["controller", "node", "client"][*self as usize])
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod garble;
 mod lie;
 mod machine;
 mod replay;
+pub(crate) mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,6 +27,7 @@ pub use self::machine::Outage;
 pub(crate) use self::machine::{check_spread, machine_of, machine_of_client, machine_of_node};
 pub use self::replay::replayed_sender;
 pub(crate) use self::replay::{replay, replay_later};
+pub use self::upgrade::Release;
 use crate::chance::ms;
 use crate::observer::Promise;
 use crate::process::{Abuse, Errand, Habit, Input, Pid, Seat};
@@ -37,6 +39,7 @@ use crate::world::{Cut, Disk, Event, Host, Side, World};
 pub enum Target {
     Node(usize),
     Leader,
+    Controller(usize),
     Source(usize),
     /// Whichever started last.
     Filler,
@@ -178,6 +181,12 @@ pub enum Fault {
     DrainMachine(usize, Duration),
     /// Each node in turn is down for this long.
     RollingRestart(Duration),
+    /// The target is down for so long, and comes back as this release. See [`Scenario::starts_old`](crate::Scenario).
+    Install(Target, Release, Duration),
+    /// Not a fault itself: the operator asks for the new cluster version, again and again until it is committed.
+    FinishUpgrade {
+        force: bool,
+    },
     AddNode,
     /// A client that means harm comes, and leaves after a few seconds.
     Rogue(Abuse),
@@ -188,6 +197,7 @@ pub struct Mischief {
     /// When the last fault so far will have mended.
     pub healed_at: Time,
     pub rolled_back: Option<Time>,
+    pub rollout: upgrade::Rollout,
     /// The node processes that knew more than the store does after it was rolled back.
     witnesses: Vec<Pid>,
     steps: BTreeMap<Step, usize>,
@@ -263,6 +273,9 @@ impl World {
                     }
                     (Target::Consumer(wanted), Seat::Consumer { run: of, reading }) => {
                         (run, wanted % workload.readings.len()) == (of, reading)
+                    }
+                    (Target::Controller(wanted), Seat::Controller(index)) => {
+                        wanted % self.scenario.controllers == index
                     }
                     (Target::Filler, Seat::Filler { .. }) => true,
                     (target, seat) => target == Target::Operator && seat == Seat::Operator,
@@ -498,6 +511,11 @@ impl World {
                     };
                     self.agenda.after((duration + ms(300)) * node as u32, Event::Fault(crash));
                 }
+            }
+            Fault::Install(target, release, duration) => upgrade::install(self, target, release, duration)?,
+            Fault::FinishUpgrade { force } => {
+                self.mischief.rollout.is_forced |= force;
+                self.send_operator(Duration::ZERO, Errand::FinishUpgrade { force })?
             }
             Fault::Rogue(abuse) => self.start(Seat::Rogue(abuse)),
             Fault::AddNode => {

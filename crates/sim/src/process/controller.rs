@@ -7,6 +7,7 @@ use retune_protocol::controller::{BackgroundJob, Controller, Effect};
 use retune_protocol::{Message, Net, StateMachine, Time};
 
 use super::{Input, Shell, Turn, build};
+use crate::faults::upgrade::{check_spoken, identity};
 use crate::world::Commit;
 
 #[derive(Default)]
@@ -45,7 +46,8 @@ impl Shell for ControllerShell {
                         build,
                         seed,
                         turn.now,
-                    ),
+                    )
+                    .with_identity(identity(turn.world, turn.pid), 1),
                 ));
             }
             (Input::Committed(term), Some((ours, controller))) if term == *ours => {
@@ -67,6 +69,10 @@ impl Shell for ControllerShell {
 
     fn act(&mut self, turn: &mut Turn) -> Option<Time> {
         let Some((term, controller)) = &mut self.leading else { return Some(Time::MAX) };
+        if turn.world.scenario.starts_old && controller.refusal().is_some() {
+            return turn.exit_as_shut_out();
+        }
+        check_spoken(turn.world, turn.pid, *controller.resolved().view.cluster_version);
         for (_, job) in self.jobs.extract_if(.., |(due, _)| *due <= turn.now) {
             controller.finish_job(turn.now, job.run());
         }

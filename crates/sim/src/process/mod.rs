@@ -28,6 +28,7 @@ pub use self::operator::Errand;
 pub use self::rogue::{Abuse, make_body};
 pub use self::source::Habit;
 use crate::chance::ms;
+use crate::faults::upgrade::{choose_release, shut_out};
 use crate::world::{Event, Host, World};
 
 /// That of every honest source.
@@ -161,6 +162,13 @@ impl Turn<'_> {
         }
     }
 
+    /// Ends a process that does not speak the cluster's version, and has the new release started in its place.
+    fn exit_as_shut_out(&mut self) -> Option<Time> {
+        shut_out(self.world, self.pid);
+        self.world.agenda.after(ms(500), Event::Start(self.world.processes[self.pid].seat));
+        None
+    }
+
     /// Sends the process an input after a while.
     fn later(&mut self, delay: Duration, input: Input) {
         self.world.agenda.after(delay, Event::Post(self.pid, input));
@@ -194,6 +202,7 @@ impl World {
                 self.mend_network();
             }
         }
+        choose_release(self, pid, seat);
         let shell: Box<dyn Shell> = match seat {
             Seat::Node(index) => Box::new(node::NodeShell::new(self, index, pid)),
             Seat::Controller(_) => Box::<controller::ControllerShell>::default(),

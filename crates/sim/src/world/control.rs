@@ -12,6 +12,7 @@ use super::trace::BriefView;
 use super::{Event, Host, World};
 use crate::chance::ms;
 use crate::faults::check_spread;
+use crate::faults::upgrade::check_finished;
 use crate::observer::{Promise, check_leads, check_proposal};
 use crate::process::{Input, Pid, start_fillers};
 use crate::scenario::Step;
@@ -143,10 +144,11 @@ impl World {
         let juries = view.sources.iter().zip(new.sources.iter()).filter(|(old, _)| old.jury.is_some());
         self.tally.juries_renewed +=
             juries.filter(|(old, new)| old.adoptions.latest() != new.adoptions.latest()).count() as u64;
+        let is_upgrade = new.cluster_version.changed > ViewVersion(0) && commit.expect > ViewVersion(0);
         macro_rules! take {
             ($($section:ident)*) => { $(if new.$section.changed > ViewVersion(0) { view.$section = new.$section; })* };
         }
-        take!(roster spread run amendments plans placements tables sources marks);
+        take!(cluster_version roster spread run amendments plans placements tables sources marks);
 
         if is_checked {
             self.observer.fills_committed(view);
@@ -167,6 +169,9 @@ impl World {
         let ((was_proposed, was_last), (proposed, last)) = (epochs(&old), epochs(&plans));
         self.check_tables();
         check_leads(self);
+        if is_upgrade {
+            check_finished(self);
+        }
         if is_checked && self.control.records.view.roster.changed == commit.version {
             check_spread(self);
         }

@@ -11,6 +11,7 @@ use super::digest::encodable;
 use super::trace::Brief;
 use super::{Event, World};
 use crate::chance::ms;
+use crate::faults::upgrade::introduce;
 use crate::faults::{falsify, garble, replay_later, replayed_sender};
 use crate::observer::Promise;
 use crate::process::{Abuse, Input, Pid, Seat};
@@ -64,6 +65,7 @@ pub struct Network {
 }
 
 struct End {
+    dialler: Pid,
     host: Host,
     right: Right,
     /// `None` before it is accepted and after it is closed.
@@ -286,6 +288,7 @@ impl World {
         }
         self.network.ends.extend([
             End {
+                dialler: pid,
                 host: process.host,
                 right: process.right,
                 owner: Some((pid, link)),
@@ -294,6 +297,7 @@ impl World {
                 unread: Vec::new(),
             },
             End {
+                dialler: pid,
                 host,
                 right: Right::Member,
                 owner: None,
@@ -375,6 +379,8 @@ impl World {
                 self.processes[pid].links.insert(link, to);
                 if let Host::Node(_) = host {
                     self.post(pid, Input::Accepted(link, right));
+                } else {
+                    introduce(self, self.network.ends[to].dialler, pid, link);
                 }
             }
             match (packet, self.network.ends[to].owner) {

@@ -4,9 +4,9 @@ use crate::controller::Controller;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
 use crate::controller::requests::{Outcome, Pending};
-use crate::model::view::Progress;
+use crate::model::view::{ClusterVersion, OtherVersion, Progress};
 use crate::wire::request::{Reply, Request};
-use crate::{Link, Message, Right, StateMachine, Time, ViewVersion};
+use crate::{Identity, Link, Message, Right, StateMachine, Time, ViewVersion};
 
 impl Controller {
     pub(in crate::controller) fn attempt(&mut self, mut pending: Pending) {
@@ -106,6 +106,21 @@ impl Controller {
         if self.switcher.has_asker_gone(self.observed()) {
             self.drop_switch("whoever asked for it has gone");
         }
+    }
+
+    pub(in crate::controller) fn hello(&mut self, link: Link, identity: Identity) {
+        // A version that is only in the draft may never be committed. If it is, the caller is shut out then.
+        let version = *self.log.committed.cluster_version;
+        match identity.versions.check(version) {
+            Err(why) if version != ClusterVersion::UNSET => self.shut_out(link, why),
+            _ => self.releases.hear(link, self.callers.right_of(link), identity),
+        }
+    }
+
+    pub(in crate::controller) fn shut_out(&mut self, link: Link, why: OtherVersion) {
+        tracing::info!(speaks = %why.spoken, cluster = %why.cluster, "refused a caller of another release");
+        self.callers.send(link, Message::OtherVersion(why));
+        self.hang_up(link);
     }
 
     pub(in crate::controller) fn hang_up(&mut self, link: Link) {

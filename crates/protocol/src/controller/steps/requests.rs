@@ -15,7 +15,7 @@ use crate::controller::plans::orders::nodes_for;
 use crate::controller::progress::history::is_history_saved;
 use crate::controller::requests::{Outcome, Pending, check_run};
 use crate::controller::submission::Accepted;
-use crate::model::view::State;
+use crate::model::view::{ClusterVersion, State};
 use crate::wire::request::{Reply, Request, Submission};
 
 pub const DONE: Outcome = Ok(Some(Reply::Done));
@@ -87,6 +87,7 @@ impl Controller {
                     outcome => outcome.and(DONE),
                 }
             }
+            Request::FinishUpgrade { to, force } => self.finish_upgrade(to, force),
             Request::Status | Request::LatestStatus => {
                 return Ok(Some(Reply::Status(Box::new(self.status()))));
             }
@@ -141,6 +142,24 @@ impl Controller {
             self.log.draft.refresh();
         }
         outcome
+    }
+
+    fn finish_upgrade(&mut self, to: ClusterVersion, force: bool) -> Outcome {
+        let spoken = self.releases.own_versions();
+        if to < spoken.newest {
+            return Err(format!("this command speaks only up to version {to}, and the controller {spoken}; use the newer release").into());
+        }
+        if to == *self.view().cluster_version {
+            return DONE;
+        }
+        if !self.releases.has_called_the_roll(self.now) {
+            return Ok(None);
+        }
+        self.releases.check_upgrade(&self.describe(), to, force)?;
+        tracing::info!(version = %to, force, "finished the upgrade");
+        *edit!(self, cluster_version) = to;
+        self.decide(None, format!("the operator committed cluster version {to}"));
+        DONE
     }
 
     fn submit(&mut self, submission: Submission, pending: &mut Pending) -> Outcome {

@@ -71,6 +71,7 @@ impl View {
     pub fn check_budgets(&self) -> Checked {
         let View {
             lineage,
+            cluster_version,
             roster,
             spread,
             run,
@@ -108,7 +109,15 @@ impl View {
         }
         at_most(
             "the size of the rest of the view",
-            encoded_bytes(&(lineage, fingerprint, spread, marks, is_stopping, history_subscriptions)),
+            encoded_bytes(&(
+                lineage,
+                cluster_version,
+                fingerprint,
+                spread,
+                marks,
+                is_stopping,
+                history_subscriptions,
+            )),
             MAX_OTHER_BYTES,
         )
     }

@@ -1,7 +1,8 @@
 //! The mark that says how the view is encoded in the control store. The encoding does not describe itself, so
 //! another release's entries could be misread without any error.
 
-/// Raise it with any change to how a section is encoded. The first format had no mark.
+/// From this format on, the [`ClusterVersion`](super::ClusterVersion) says which releases may use the store. Raising
+/// the mark would keep the previous release from taking over again during an upgrade. The first format had no mark.
 const FORMAT: u8 = 10;
 /// Format 9 only lacks some sections, whose defaults assume nothing. Its release must refuse our stores: it would
 /// acknowledge blocks on one host, and leave the [`Spread`](super::Spread) saying that none were.

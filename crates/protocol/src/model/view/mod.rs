@@ -5,6 +5,7 @@
 mod adoptions;
 mod amendments;
 mod budget;
+mod cluster_version;
 mod deflated;
 mod delta;
 mod fills;
@@ -36,6 +37,7 @@ use crate::{Epoch, Time, ViewVersion};
 
 pub use adoptions::*;
 pub use amendments::*;
+pub use cluster_version::*;
 pub use fills::*;
 pub use fingerprint::*;
 pub use format::*;
@@ -141,6 +143,7 @@ macro_rules! sections {
 
 sections! {
     lineage: TermHistory,
+    cluster_version: ClusterVersion,
     roster: Roster,
     spread: Spread,
     run: Option<Run>,

@@ -1,0 +1,171 @@
+//! Which release each process runs, and whether the cluster version may be raised.
+//!
+//! Every link to the leader begins with the caller's [`Identity`]. A standby controller has such a link too, for the
+//! client that would fill absent sources. So nothing is stored, and a new leader learns it all again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::callers::Callers;
+use super::observed::Observed;
+use crate::model::view::{ClusterVersion, OtherVersion, Versions};
+use crate::wire::report::ClientReport;
+use crate::wire::request::RequestError;
+use crate::wire::status::{ProcessRole, ProcessStatus, Status, describe_part};
+use crate::{Identity, Link, Right, Time};
+
+/// How long a new leader gives all processes to find it, before it judges an upgrade.
+const ROLL_CALL: Duration = Duration::from_secs(5);
+/// A refusal names at most so many obstacles, and counts the rest.
+const MAX_NAMED: usize = 6;
+
+/// The identities of the leader and of its callers.
+pub struct Releases {
+    own: Identity,
+    /// How many controllers the cluster file lists.
+    controllers: usize,
+    term_began: Time,
+    callers: BTreeMap<Link, Identity>,
+}
+
+/// A process that does not speak the new version, or is not known to.
+struct Obstacle {
+    text: String,
+    /// Whether `--force` may shut it out. The leader and the live nodes carry the stream, so they are never shut out.
+    can_be_forced: bool,
+}
+
+impl Releases {
+    pub fn new(now: Time, own: Identity, controllers: usize) -> Releases {
+        Releases { own, controllers, term_began: now, callers: BTreeMap::new() }
+    }
+
+    pub fn own_versions(&self) -> Versions {
+        self.own.versions
+    }
+
+    pub fn hear(&mut self, link: Link, right: Right, mut identity: Identity) {
+        identity.controller.take_if(|_| right != Right::Member);
+        self.callers.insert(link, identity);
+    }
+
+    pub fn lost(&mut self, link: Link) {
+        self.callers.remove(&link);
+    }
+
+    /// The callers that do not speak `version`.
+    pub fn shut_out_by(&self, version: ClusterVersion) -> Vec<(Link, OtherVersion)> {
+        self.callers
+            .iter()
+            .filter_map(|(&link, it)| Some((link, it.versions.check(version).err()?)))
+            .collect()
+    }
+
+    /// One entry for each process, however many links it has.
+    pub fn processes(&self, seen: Observed, callers: &Callers) -> Vec<ProcessStatus> {
+        let (mut controllers, mut nodes) = (BTreeMap::new(), Vec::new());
+        let mut clients = BTreeMap::<u64, (&Identity, BTreeSet<String>)>::new();
+        // The link of a machine that has vanished stays open for a while, so only a server's newest link counts.
+        for (&link, identity) in &self.callers {
+            match (&identity.controller, callers.node_of(link)) {
+                (_, Some(node)) if seen.membership.detector().link(node) != Some(link) => {}
+                (_, Some(node)) => {
+                    nodes.push(describe(ProcessRole::Node, seen.view().roster.name(node).into(), identity))
+                }
+                (Some(address), None) => _ = controllers.insert(address, identity),
+                (None, None) => {
+                    let (_, tasks) = clients.entry(identity.id).or_insert((identity, BTreeSet::new()));
+                    tasks.extend(task_of(seen, link));
+                }
+            }
+        }
+        controllers.extend(self.own.controller.iter().map(|address| (address, &self.own)));
+        let controllers = controllers
+            .into_iter()
+            .map(|(address, it)| describe(ProcessRole::Controller, address.clone(), it));
+        let clients = clients
+            .into_values()
+            .map(|(it, tasks)| describe(ProcessRole::Client, Vec::from_iter(tasks).join(", "), it));
+        controllers.chain(nodes).chain(clients).collect()
+    }
+
+    pub fn has_called_the_roll(&self, now: Time) -> bool {
+        now >= self.term_began + ROLL_CALL
+    }
+
+    /// Fails unless the cluster that `status` describes can go to version `to`. The error names whoever is in the way.
+    pub fn check_upgrade(
+        &self,
+        status: &Status,
+        to: ClusterVersion,
+        force: bool,
+    ) -> Result<(), RequestError> {
+        let away = self.absentees(status).into_iter().map(|text| Obstacle { text, can_be_forced: true });
+        let obstacles = old_processes(status, to).chain(away).filter(|it| !(force && it.can_be_forced));
+        let mut obstacles = Vec::from_iter(obstacles);
+        obstacles.sort_by_key(|it| it.can_be_forced);
+        let remedy = match obstacles.first() {
+            None => return Ok(()),
+            Some(first) if first.can_be_forced => "run the new release there, or shut them out with --force",
+            Some(_) => "run the new release there",
+        };
+        let mut texts = Vec::from_iter(obstacles.iter().take(MAX_NAMED).map(|it| it.text.clone()));
+        texts.extend(
+            (obstacles.len() > MAX_NAMED).then(|| format!("and {} more", obstacles.len() - MAX_NAMED)),
+        );
+        Err(format!("not all are known to speak version {to}; {remedy}:\n{}", texts.join("\n")).into())
+    }
+
+    /// Those who belong to the cluster and have no link to the leader. They may be at work with any release.
+    fn absentees(&self, status: &Status) -> Vec<String> {
+        let named = |role| status.processes.iter().filter(move |it| it.role == role).map(|it| &it.name);
+        let lacking = self.controllers.saturating_sub(named(ProcessRole::Controller).count());
+        let controllers =
+            (lacking > 0).then(|| format!("controllers that are away: {lacking} of {}", self.controllers));
+        let heard = BTreeSet::from_iter(named(ProcessRole::Node));
+        let nodes = status.nodes.iter().filter(|node| !heard.contains(&node.name));
+        let mut all = Vec::from_iter(controllers);
+        all.extend(nodes.map(|node| format!("node {} is away", node.name)));
+        if let Some(run) = status.run.as_ref().filter(|_| status.state == "running") {
+            let sources = run.sources.iter().filter(|it| !it.connected && !it.absent && it.end.is_none());
+            all.extend(sources.map(|it| {
+                format!("source {} {}..{}{} is away", it.input, it.range.0, it.range.1, it.other_axes)
+            }));
+            let readers = run.subscriptions.iter().filter(|it| !it.connected && !it.best_effort);
+            all.extend(readers.map(|it| format!("reader {} is away", it.name)));
+        }
+        all
+    }
+}
+
+fn old_processes(status: &Status, to: ClusterVersion) -> impl Iterator<Item = Obstacle> {
+    status.processes.iter().filter(move |it| !it.versions.contains(to)).map(|it| Obstacle {
+        text: format!("{it} speaks {}", it.versions),
+        can_be_forced: match it.role {
+            ProcessRole::Controller => it.name != status.controller,
+            ProcessRole::Node => {
+                !status.nodes.iter().any(|node| node.name == it.name && node.state != "down")
+            }
+            ProcessRole::Client => true,
+        },
+    })
+}
+
+fn describe(role: ProcessRole, name: String, identity: &Identity) -> ProcessStatus {
+    let Identity { host, pid, release, versions, .. } = identity.clone();
+    ProcessStatus { role, name, host, pid, release, versions }
+}
+
+/// What the client on this link feeds or reads.
+fn task_of(seen: Observed, link: Link) -> Option<String> {
+    match &seen.progress.clients().get(&link)?.report {
+        ClientReport::Nothing => None,
+        ClientReport::Source(report) => {
+            let (graph, source) =
+                (&seen.current(Some(report.run)).ok()?.graph, seen.view().sources.get(report.source)?);
+            let part = describe_part(graph, source.input, &source.range);
+            Some(format!("source {} {part}", graph.inputs[source.input].name))
+        }
+        ClientReport::Consumer(report) => Some(format!("reader {}", report.subscription)),
+    }
+}
