@@ -60,7 +60,9 @@ impl Disturbance<'_> {
     }
 
     async fn pause(&self, pauses: &Pauses, who: Who, log: &Log) {
-        for times in pauses.of(who, self.trial.seed) {
+        // A disturber may be started late, for a node that has been restarted.
+        let began = log.clock.now();
+        for times in pauses.of(who, self.trial.seed).skip_while(|times| times.end < began) {
             log.clock.until(times.start).await;
             let seconds = times.end - times.start;
             log.note(Event::Paused { who, seconds });

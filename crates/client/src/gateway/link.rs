@@ -12,7 +12,6 @@ use retune_formats::layout::Fitted;
 use retune_formats::spead::Verdict;
 use retune_gateway::{Gateway as Machine, Summary, Supply};
 use retune_net::{Event, Limits, Listener, Right, Switchboard};
-use retune_protocol::Message;
 use retune_protocol::block::checksum;
 use retune_protocol::gateway::{Contact, Peer};
 use retune_protocol::view::Versions;
