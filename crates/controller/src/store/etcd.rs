@@ -13,6 +13,7 @@ use tonic::Code;
 
 use super::etcd_client::{EtcdAccess, EtcdClient};
 use super::etcd_messages::{KeyValue, Keys, Operation, Transaction, Unchanged};
+use super::etcd_patches::Bases;
 use super::{Backend, Ousted, Records, StoreError};
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
@@ -30,6 +31,7 @@ pub struct Etcd {
     controller: String,
     /// The head's, as we last saw it.
     revision: i64,
+    bases: Bases,
     written_at: Instant,
     compacted_at: Instant,
 }
@@ -42,6 +44,7 @@ impl Etcd {
             records: format!("retune/{cluster}/records"),
             controller,
             revision: 0,
+            bases: Bases::default(),
             written_at: Instant::now(),
             compacted_at: Instant::now(),
         })
@@ -126,17 +129,23 @@ impl Backend for Etcd {
         loop {
             self.await_vacancy().await;
             if self.swap(Vec::new()).await.is_ok()
-                && let Some(records) = self.load().await
+                && let Some(stored) = self.load().await
             {
+                let (bases, records) = Bases::load(stored)?;
+                self.bases = bases;
                 return Ok(records);
             }
         }
     }
 
     async fn commit(&mut self, changes: Records) -> Result<(), Ousted> {
-        let operations = changes
-            .into_iter()
-            .map(|(key, value)| Operation::put(format!("{}/{key}", self.records), value.into()));
+        let operations = self.bases.encode(changes).into_iter().map(|(key, value)| {
+            let key = format!("{}/{key}", self.records);
+            match value {
+                Some(value) => Operation::put(key, value.into()),
+                None => Operation::delete(&key),
+            }
+        });
         self.swap(operations.collect()).await
     }
 

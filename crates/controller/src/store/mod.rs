@@ -10,6 +10,7 @@ mod etcd;
 mod etcd_client;
 mod etcd_members;
 mod etcd_messages;
+mod etcd_patches;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -26,11 +26,15 @@ async fn write_some(store: &mut Store) -> Records {
     let large = vec![7; 700_000];
     store.commit([put("a", "1"), put("b/c", "2")].concat());
     store.commit(put("a", "3"));
-    store.commit(put("large", large.clone()));
-    for _ in 0..3 {
+    // In etcd, the second value of each is a patch, and the third of `shrunk` replaces its patch.
+    let changed = [&large[..], b"more"].concat();
+    store.commit([put("large", large.clone()), put("shrunk", large)].concat());
+    store.commit([put("large", changed.clone()), put("shrunk", changed.clone())].concat());
+    store.commit(put("shrunk", "4"));
+    for _ in 0..5 {
         assert!(matches!(next(store).await, StoreEvent::Committed));
     }
-    [put("a", "3"), put("b/c", "2"), put("large", large)].concat()
+    [put("a", "3"), put("b/c", "2"), put("large", changed), put("shrunk", "4")].concat()
 }
 
 #[tokio::test]
