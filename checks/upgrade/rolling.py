@@ -21,7 +21,7 @@ from typing import Any
 
 from next_release import NOTICE, ROOT
 
-SCENARIO = ROOT / "scenarios/upgrade.toml"
+MAIN_JOB, SCENARIO = ROOT / "scenarios/main.toml", ROOT / "scenarios/upgrade.toml"
 PATIENCE = 60
 SECONDS_TO_SUBMIT = 20
 
@@ -65,7 +65,7 @@ class Site:
     def expect_refusal(self, cause: str, release: str, *words: str) -> None:
         done = self.call(release, *words)
         assert done.returncode == 1 and cause in done.stderr, done.stderr
-        self.say(f"{release} `{' '.join(words)}` is refused: {done.stderr.split('×')[-1].strip()}")
+        self.say(f"{release} `{' '.join(words)}` is refused: {done.stderr.strip()}")
 
     def say(self, text: str) -> None:
         print(f"{time.time() - self.start:6.1f} s  {text}", flush=True)
@@ -240,7 +240,7 @@ def main() -> int:
     site, cores = Site(parser.parse_args()), os.sched_getaffinity(0)
     try:
         clients = site.launch()
-        warm_up = tomllib.loads(SCENARIO.with_name("main.toml").read_text())["load"]["warm_up"]
+        warm_up = tomllib.loads(MAIN_JOB.read_text())["load"]["warm_up"]
         time.sleep(max(0, site.start + warm_up + 1 - time.time()))
         upgrade(site, clients)
         assert site.parts["conductor"].wait() == 0, "the run did not reach its end"
