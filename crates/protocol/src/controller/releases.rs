@@ -44,6 +44,15 @@ impl Releases {
         self.own.versions
     }
 
+    /// The newest version that any node or controller speaks.
+    pub fn newest_of_servers(&self, callers: &Callers) -> ClusterVersion {
+        let servers = self
+            .callers
+            .iter()
+            .filter(|&(&link, it)| it.controller.is_some() || callers.node_of(link).is_some());
+        servers.fold(self.own.versions.newest, |newest, (_, it)| newest.max(it.versions.newest))
+    }
+
     pub fn hear(&mut self, link: Link, right: Right, mut identity: Identity) {
         identity.controller.take_if(|_| right != Right::Member);
         self.callers.insert(link, identity);
@@ -167,5 +176,110 @@ fn task_of(seen: Observed, link: Link) -> Option<String> {
             Some(format!("source {} {part}", graph.inputs[source.input].name))
         }
         ClientReport::Consumer(report) => Some(format!("reader {}", report.subscription)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::controller::{Controller, Effect};
+    use crate::model::view::{Head, Profile, View};
+    use crate::wire::request::{Origin, Request};
+    use crate::{Message, Net, StateMachine};
+
+    const OLD: Versions = Versions::new(6, 7);
+    const NEW: Versions = Versions::new(7, 8);
+    const OPERATOR: u64 = 0;
+
+    /// A cluster at version 7, whose leader is the first of two controllers.
+    struct Cluster(Controller);
+
+    fn identity(pid: u64, versions: Versions) -> Identity {
+        Identity { versions, ..Identity::new(pid, "h".into(), pid as u32) }
+    }
+
+    impl Cluster {
+        fn led_by(versions: Versions) -> Cluster {
+            let mut view = View::default();
+            *view.cluster_version.edit(crate::ViewVersion(1)) = OLD.newest;
+            let leader = Controller::new(
+                view,
+                Default::default(),
+                "c0".into(),
+                9,
+                crate::fixture::build,
+                1,
+                Time::ZERO,
+            );
+            Cluster(leader.with_identity(identity(9, versions), 2))
+        }
+
+        fn send(&mut self, link: u64, message: Message) {
+            self.0.receive(ROLL_CALL, Link::Caller(link), message, Bytes::new());
+        }
+
+        fn start_node(&mut self, link: u64, versions: Versions) {
+            let (profile, have) = (Profile { name: "n".into(), ..Profile::default() }, Head::default());
+            self.send(link, Message::Hello(Box::new(identity(link, versions))));
+            self.send(link, Message::Join { profile, boot: link, predecessor: None, have, remembered: have });
+        }
+
+        fn start_standby(&mut self, link: u64, versions: Versions) {
+            let identity = Identity { controller: Some("c1".into()), ..identity(link, versions) };
+            self.send(link, Message::Hello(Box::new(identity)));
+        }
+
+        /// The refusal, or nothing.
+        fn finish(&mut self, with: Versions, force: bool) -> String {
+            let version = self.0.view().version();
+            let origin = Origin { client: 1, version, run: None };
+            let request = Box::new(Request::FinishUpgrade { to: with.newest, force });
+            self.send(OPERATOR, Message::Request { id: version.0, origin, request });
+            loop {
+                match self.0.poll(ROLL_CALL).expect("there is a reply") {
+                    Effect::Commit { .. } => self.0.committed(ROLL_CALL),
+                    Effect::Net(Net::Send { message: Message::Reply { reply, .. }, .. }) => {
+                        return reply.map_or_else(|why| why.to_string(), |_| String::new());
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_standby_that_is_away_or_old_is_named_and_only_a_member_can_pass_for_one() {
+        let mut cluster = Cluster::led_by(NEW);
+        cluster.0.accepted(Link::Caller(1), Right::Watch);
+        cluster.start_standby(1, NEW);
+        assert!(cluster.finish(NEW, false).ends_with("controllers that are away: 1 of 2"));
+        cluster.start_standby(2, OLD);
+        assert!(cluster.finish(NEW, false).ends_with("controller c1 (pid 2 on h) speaks versions 6 to 7"));
+        // The link of its earlier process has not closed.
+        cluster.start_standby(3, NEW);
+        assert_eq!(
+            (cluster.finish(NEW, false), *cluster.0.view().cluster_version),
+            (String::new(), NEW.newest)
+        );
+    }
+
+    #[test]
+    fn force_shuts_out_neither_the_leader_nor_a_live_node() {
+        assert!(Cluster::led_by(OLD).finish(NEW, true).contains("controller c0"));
+        let mut cluster = Cluster::led_by(NEW);
+        cluster.start_node(1, OLD);
+        assert!(cluster.finish(NEW, true).contains("node n (pid 1"));
+        cluster.start_node(2, NEW);
+        assert_eq!(cluster.finish(NEW, true), "");
+    }
+
+    #[test]
+    fn the_old_command_does_not_call_a_half_done_upgrade_finished() {
+        let mut cluster = Cluster::led_by(OLD);
+        assert_eq!(cluster.finish(OLD, false), "");
+        cluster.start_node(1, NEW);
+        assert!(cluster.finish(OLD, false).contains("with the newer release"));
     }
 }

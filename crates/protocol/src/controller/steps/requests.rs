@@ -145,9 +145,12 @@ impl Controller {
     }
 
     fn finish_upgrade(&mut self, to: ClusterVersion, force: bool) -> Outcome {
-        let spoken = self.releases.own_versions();
-        if to < spoken.newest {
-            return Err(format!("this command speaks only up to version {to}, and the controller {spoken}; use the newer release").into());
+        let newest = self.releases.newest_of_servers(&self.callers);
+        if to < newest {
+            let why = format!(
+                "this command speaks only up to version {to}, and a node or controller speaks {newest}"
+            );
+            return Err(format!("{why}; finish the upgrade with the newer release").into());
         }
         if to == *self.view().cluster_version {
             return DONE;
