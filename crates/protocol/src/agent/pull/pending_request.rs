@@ -35,6 +35,8 @@ pub(super) struct PendingRequest<T> {
     /// How many of them are no longer relied on. Their requests still stand: the first answer wins.
     given_up: usize,
     pub width: usize,
+    /// One that is to answer whatever those before it do.
+    hedged: Option<NodeId>,
     /// How many rounds of a search there have been.
     pub searches: u32,
     /// Who has the request, and how many nodes it named as being ahead.
@@ -61,6 +63,7 @@ impl<T> PendingRequest<T> {
             rival: None,
             given_up: 0,
             width,
+            hedged: None,
             searches: 0,
             sent: SmallVec::new(),
             outdated: Nodes::new(),
@@ -125,6 +128,12 @@ impl<T> PendingRequest<T> {
 
     pub fn widen(&mut self, agent: &mut Agent) {
         self.width = self.width.max(CANDIDATES);
+        self.send(agent);
+    }
+
+    /// Has one of the route's nodes answer too. The others are still relied on.
+    pub fn hedge(&mut self, agent: &mut Agent, node: NodeId) {
+        self.hedged = Some(node);
         self.send(agent);
     }
 
@@ -210,7 +219,11 @@ impl<T> PendingRequest<T> {
         let answering: Nodes =
             self.nodes.iter().skip(self.given_up).copied().filter(|&node| !is_out(node)).collect();
         let is_repeat = self.nodes[..self.given_up].iter().any(|&node| !agent.peers.is_lost(node));
-        for (rank, &node) in self.nodes.iter().enumerate().take(self.given_up + self.width) {
+        for (rank, &node) in self.nodes.iter().enumerate() {
+            let is_hedged = self.hedged == Some(node);
+            if rank >= self.given_up + self.width && !is_hedged {
+                continue;
+            }
             // A faulty deal can name a node twice. Told two things in turn, it would be sent requests without end.
             if self.nodes[..rank].contains(&node) {
                 continue;
@@ -219,7 +232,7 @@ impl<T> PendingRequest<T> {
             let ahead: Nodes = answering
                 .iter()
                 .copied()
-                .filter(|it| self.nodes[..rank].contains(it))
+                .filter(|it| !is_hedged && self.nodes[..rank].contains(it))
                 .take(MAX_NODES_AHEAD)
                 .collect();
             let told = (node, ahead.len());
