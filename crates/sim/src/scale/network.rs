@@ -49,6 +49,8 @@ pub struct Network {
     /// Bytes a second of every process's link, each way.
     link_rate: f64,
     pub paths: Paths,
+    /// Bytes a second that one connection can get of that.
+    connection_rate: f64,
 }
 
 impl Network {
@@ -64,11 +66,16 @@ impl Network {
             sockets: Vec::new(),
             link_rate,
             paths: Paths::new(seed),
+            connection_rate: f64::INFINITY,
         }
     }
 
     pub fn set_link_rate(&mut self, link_rate: f64) {
         self.link_rate = link_rate;
+    }
+
+    pub fn set_connection_rate(&mut self, rate: f64) {
+        self.connection_rate = rate;
     }
 
     /// Puts a process on the machine of another. They share one link, and need none to reach each other.
@@ -125,7 +132,11 @@ impl Network {
             let time = Duration::from_secs_f64(bytes as f64 / self.link_rate);
             let sent = self.interfaces[from].sending.serve(now, time);
             let received = self.interfaces[to].receiving.serve(now, time);
-            arrival = arrival.max(sent).max(received);
+            let begun = now.max(self.sockets[end.peer().0].last_arrival.saturating_sub(LATENCY));
+            arrival = arrival
+                .max(sent)
+                .max(received)
+                .max(begun + Duration::from_secs_f64(bytes as f64 / self.connection_rate));
         }
         self.sockets[end.peer().0].bytes += bytes as u64;
         let last = &mut self.sockets[end.peer().0].last_arrival;

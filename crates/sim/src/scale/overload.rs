@@ -24,6 +24,8 @@ pub enum Overload {
     Pauses(Duration),
     /// The last node stops for this long, even if overloads are lifted meanwhile.
     Outage(Duration),
+    /// No connection carries more bytes a second than this, however idle the links are.
+    Connections(f64),
     /// Every commit takes this long.
     Store(Duration),
     /// The input comes at so many times its rate.
@@ -52,6 +54,7 @@ impl FromStr for Overload {
             "weak-host" => Overload::WeakHost(number),
             "pauses" => Overload::Pauses(time),
             "outage" => Overload::Outage(time),
+            "connections" => Overload::Connections(number),
             "store" => Overload::Store(time),
             "input" => Overload::Input(number),
             "reconnections" => Overload::Reconnections(time),
@@ -60,7 +63,7 @@ impl FromStr for Overload {
             _ => {
                 return Err(
                     "the kinds are leader, nodes, stragglers, weak-host, pauses, outage, sources, store, \
-                     input, reconnections, elections and cold"
+                     input, connections, reconnections, elections and cold"
                         .into(),
                 );
             }
@@ -91,6 +94,7 @@ impl Cluster {
             Overload::Pauses(every) => self.pauses = Some((every, Chance::new(self.setup.seed, 0))),
             Overload::Outage(duration) => self.pause(FIRST_NODE + self.setup.nodes - 1, duration),
             Overload::ColdPaths(delay) => self.network.paths.set_max_delay(delay),
+            Overload::Connections(rate) => self.network.set_connection_rate(rate),
             Overload::Store(delay) => self.store.set_delay(delay),
             Overload::Input(times) => self.frames_per_second = self.setup.frames_per_second * times,
             Overload::Reconnections(_) | Overload::Elections(_) => {
@@ -108,6 +112,7 @@ impl Cluster {
             Overload::Store(Store::USUAL_DELAY),
             Overload::Input(1.0),
             Overload::ColdPaths(Duration::ZERO),
+            Overload::Connections(f64::INFINITY),
         ]
         .into_iter()
         .for_each(|usual| self.impose(usual));

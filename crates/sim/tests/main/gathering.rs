@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use retune_compiler::Layout;
 use retune_protocol::view::Dealing;
-use retune_sim::scale::{Cluster, Setup};
+use retune_sim::scale::{Cluster, Overload, Setup};
 use retune_sim::scenario::When;
 use retune_sim::{Fault, Scenario};
 
@@ -37,12 +37,12 @@ fn busy_nodes_gather_the_frames_of_one_that_has_slowed_down() {
     assert!(tally.worst_delay < 4 * SECOND, "output waited for {:?}", tally.worst_delay);
 }
 
-#[test]
-fn a_plan_that_the_links_cannot_carry_does_not_hold_up_input() {
+/// Frames of 16 MiB, on links that cannot carry their corner turn.
+fn setup() -> Setup {
     let defines = [("antennas", "128"), ("beams", "4")].map(|(name, value)| (name.into(), value.into()));
     let loaded =
         retune_stages::load(concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml"), defines);
-    let mut cluster = Cluster::start(Setup {
+    Setup {
         program: loaded.unwrap_or_else(|error| panic!("{}", error.render())).program,
         layout: "corner-turn".into(),
         frames_per_second: 6.0,
@@ -54,11 +54,37 @@ fn a_plan_that_the_links_cannot_carry_does_not_hold_up_input() {
         consumers: 1,
         link_rate: 50e6,
         seed: 1,
-    });
+    }
+}
+
+#[test]
+fn a_plan_that_the_links_cannot_carry_does_not_hold_up_input() {
+    let mut cluster = Cluster::start(setup());
     let figures = cluster.run(15 * SECOND);
     assert!(
         figures.last_delay > 3 * SECOND && figures.frames > 20,
         "it kept up, or stood still: {figures:?}"
     );
     assert!(figures.worst_acknowledgement < 2 * SECOND, "{figures:?}");
+}
+
+#[test]
+fn look_ahead_comes_from_the_homes_only_if_one_connection_is_too_slow_for_it() {
+    let mut cluster = Cluster::start(Setup {
+        layout: "dealt".into(),
+        nodes: 32,
+        sources: 32,
+        has_homes: true,
+        link_rate: 300e6,
+        ..setup()
+    });
+    cluster.run(2 * SECOND);
+    // Look-ahead is 7 parts in 64 of a frame.
+    let calm = cluster.run(4 * SECOND);
+    assert!(calm.fetched_per_byte < 0.13, "{calm:?}");
+
+    // A block now takes 0.5 s, and a frame's look-ahead would take 1.8 s more.
+    cluster.impose(Overload::Connections(1e6));
+    let slow = cluster.run(8 * SECOND);
+    assert!(slow.fetched_per_byte > 0.15 && slow.worst_delay < 2 * SECOND, "{slow:?}");
 }
