@@ -16,7 +16,7 @@ struct Options {
     #[arg(long, default_value_t = 1)]
     cores: usize,
     /// Put all nodes on one machine with so many cores.
-    // This and `--overload` each add a limit to the model, and have no gain to measure. Off so that it shows
+    // This, `--from-start` and `--overload` each add a limit to the model, and have no gain to measure. Off so that it shows
     // a sound cluster of separate machines. Turn them on to study a crowded machine, or a recovery. No
     // journal entry covers them: see docs/scale.md.
     #[arg(long)]
@@ -54,6 +54,9 @@ struct Options {
     /// During those switches, the first packet on an idle path is late by up to so many milliseconds.
     #[arg(long, default_value_t = 0)]
     cold: u64,
+    /// Impose these from the first frame on. For example: latency=0.02,losses=0.003,pauses=10
+    #[arg(long, value_delimiter = ',')]
+    from_start: Vec<Overload>,
     /// Then impose these, lift them, and wait for the cluster to recover. For example: leader=0.02,store=3
     #[arg(long, value_delimiter = ',')]
     overload: Vec<Overload>,
@@ -86,6 +89,7 @@ fn main() {
             link_rate: options.link * 1e9,
             seed: options.seed,
         });
+        options.from_start.iter().for_each(|&overload| cluster.impose(overload));
         if options.json {
             cluster.run(duration);
             println!("{}", control_traffic(nodes, &cluster.run(duration)));
@@ -131,7 +135,7 @@ fn control_traffic(nodes: usize, figures: &Figures) -> serde_json::Value {
 
 fn print(title: &str, figures: &Figures) {
     let Figures { frames, worst_delay, last_delay, leader_cores, dealer_cores, marked_down, .. } = figures;
-    let Figures { plans, dials, .. } = figures;
+    let Figures { plans, dials, median_delay, .. } = figures;
     println!(
         "{title}: {frames} frames; delay {worst_delay:.2?} at worst, {last_delay:.2?} at the end; {marked_down} marked \
          down, {plans} plans, {dials} dials; the leader took {leader_cores:.3} of a core, {dealer_cores:.3} to deal"
@@ -144,8 +148,9 @@ fn print(title: &str, figures: &Figures) {
     let Figures { p99_delay, longest_gap, oldest_epoch, worst_acknowledgement, fetched_per_byte, .. } =
         figures;
     println!(
-        "  p99 delay {p99_delay:.2?}; longest gap {longest_gap:.2?}; acknowledgement {worst_acknowledgement:.2?} at \
-         worst; nodes fetched {fetched_per_byte:.3} bytes for each of input; the oldest plan is {oldest_epoch}"
+        "  median delay {median_delay:.2?}; p99 delay {p99_delay:.2?}; longest gap {longest_gap:.2?}; \
+         acknowledgement {worst_acknowledgement:.2?} at worst; nodes fetched {fetched_per_byte:.3} bytes for each of \
+         input; the oldest plan is {oldest_epoch}"
     );
     let purposes = Purpose::ALL.map(|purpose| format!("{:>18}", format!("{purpose:?}")));
     println!("  messages, kB a second{}", purposes.concat());

@@ -6,11 +6,14 @@ use std::time::Duration;
 use retune_protocol::{Link, Time};
 
 use super::hardware::Server;
+use super::impairments::Impairments;
 use super::paths::Paths;
 
 const LATENCY: Duration = Duration::from_micros(300);
 /// A message no longer than this slips in between the packets of other connections.
 const PACKET_BYTES: usize = 9000;
+/// Before a new connection carries a message: one each for TCP and the greeting, and two for TLS and the rights.
+const HANDSHAKE_ROUND_TRIPS: u32 = 4;
 
 /// An index into the model's processes.
 pub type Pid = usize;
@@ -31,6 +34,8 @@ struct Socket {
     is_open: bool,
     /// Of the last message on its way here.
     last_arrival: Time,
+    /// When the connection can begin to carry another message here.
+    free_at: Time,
     /// Of all that has been sent here.
     bytes: u64,
 }
@@ -49,8 +54,7 @@ pub struct Network {
     /// Bytes a second of every process's link, each way.
     link_rate: f64,
     pub paths: Paths,
-    /// Bytes a second that one connection can get of that.
-    connection_rate: f64,
+    pub impairments: Impairments,
 }
 
 impl Network {
@@ -66,7 +70,7 @@ impl Network {
             sockets: Vec::new(),
             link_rate,
             paths: Paths::new(seed),
-            connection_rate: f64::INFINITY,
+            impairments: Impairments::none(seed),
         }
     }
 
@@ -74,8 +78,10 @@ impl Network {
         self.link_rate = link_rate;
     }
 
-    pub fn set_connection_rate(&mut self, rate: f64) {
-        self.connection_rate = rate;
+    /// Gives one machine's link this part of the usual rate.
+    pub fn set_link_speed(&mut self, machine: Pid, speed: f64) {
+        self.interfaces[machine].sending.set_speed(speed);
+        self.interfaces[machine].receiving.set_speed(speed);
     }
 
     /// Puts a process on the machine of another. They share one link, and need none to reach each other.
@@ -108,11 +114,19 @@ impl Network {
     }
 
     /// Returns the caller's end.
-    pub fn dial(&mut self, from: Pid, link: Link, to: Pid) -> End {
+    pub fn dial(&mut self, now: Time, from: Pid, link: Link, to: Pid) -> End {
         let first = self.sockets.len();
+        let free_at = now + 2 * HANDSHAKE_ROUND_TRIPS * self.impairments.latency;
         for (owner, link) in [(from, link), (to, Link::Caller(first as u64))] {
             self.interfaces[owner].ends.insert(link, End(self.sockets.len()));
-            self.sockets.push(Socket { owner, link, is_open: true, last_arrival: Time::ZERO, bytes: 0 });
+            self.sockets.push(Socket {
+                owner,
+                link,
+                is_open: true,
+                last_arrival: Time::ZERO,
+                free_at,
+                bytes: 0,
+            });
         }
         End(first)
     }
@@ -132,11 +146,12 @@ impl Network {
             let time = Duration::from_secs_f64(bytes as f64 / self.link_rate);
             let sent = self.interfaces[from].sending.serve(now, time);
             let received = self.interfaces[to].receiving.serve(now, time);
-            let begun = now.max(self.sockets[end.peer().0].last_arrival.saturating_sub(LATENCY));
-            arrival = arrival
-                .max(sent)
-                .max(received)
-                .max(begun + Duration::from_secs_f64(bytes as f64 / self.connection_rate));
+            arrival = arrival.max(sent).max(received);
+        }
+        if from != to {
+            let (impairments, free_at) = (&mut self.impairments, &mut self.sockets[end.peer().0].free_at);
+            *free_at = now.max(*free_at) + impairments.transfer_time(now, from, to, bytes);
+            arrival = arrival.max(*free_at) + impairments.latency + impairments.draw_retransmissions();
         }
         self.sockets[end.peer().0].bytes += bytes as u64;
         let last = &mut self.sockets[end.peer().0].last_arrival;

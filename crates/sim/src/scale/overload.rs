@@ -24,6 +24,16 @@ pub enum Overload {
     Pauses(Duration),
     /// The last node stops for this long, even if overloads are lifted meanwhile.
     Outage(Duration),
+    /// The last source does.
+    SourceOutage(Duration),
+    /// Every message between machines takes this much longer.
+    Latency(Duration),
+    /// This part of those messages wait for a lost packet to be sent again.
+    Losses(f64),
+    /// This part of the paths between machines carry very little, for a few seconds at a time.
+    SlowPaths(f64),
+    /// The nodes' links have speeds from this up to the full one.
+    UnevenLinks(f64),
     /// No connection carries more bytes a second than this, however idle the links are.
     Connections(f64),
     /// Every commit takes this long.
@@ -54,6 +64,11 @@ impl FromStr for Overload {
             "weak-host" => Overload::WeakHost(number),
             "pauses" => Overload::Pauses(time),
             "outage" => Overload::Outage(time),
+            "source-outage" => Overload::SourceOutage(time),
+            "latency" => Overload::Latency(time),
+            "losses" => Overload::Losses(number),
+            "slow-paths" => Overload::SlowPaths(number),
+            "uneven-links" => Overload::UnevenLinks(number),
             "connections" => Overload::Connections(number),
             "store" => Overload::Store(time),
             "input" => Overload::Input(number),
@@ -63,7 +78,8 @@ impl FromStr for Overload {
             _ => {
                 return Err(
                     "the kinds are leader, nodes, stragglers, weak-host, pauses, outage, sources, store, \
-                     input, connections, reconnections, elections and cold"
+                     source-outage, input, latency, losses, slow-paths, uneven-links, connections, \
+                     reconnections, elections and cold"
                         .into(),
                 );
             }
@@ -94,7 +110,18 @@ impl Cluster {
             Overload::Pauses(every) => self.pauses = Some((every, Chance::new(self.setup.seed, 0))),
             Overload::Outage(duration) => self.pause(FIRST_NODE + self.setup.nodes - 1, duration),
             Overload::ColdPaths(delay) => self.network.paths.set_max_delay(delay),
-            Overload::Connections(rate) => self.network.set_connection_rate(rate),
+            Overload::SourceOutage(duration) => self.pause(self.feeds[self.feeds.len() - 1].0, duration),
+            Overload::Latency(latency) => self.network.impairments.latency = latency,
+            Overload::Losses(part) => self.network.impairments.losses = part,
+            Overload::SlowPaths(part) => self.network.impairments.slow_paths = part,
+            Overload::Connections(rate) => self.network.impairments.connection_rate = rate,
+            Overload::UnevenLinks(slowest) => {
+                // The last nodes are the slowest, since they are the ones without sources.
+                for node in 0..self.setup.nodes {
+                    let speed = 1.0 - (1.0 - slowest) * node as f64 / self.setup.nodes as f64;
+                    self.network.set_link_speed(FIRST_NODE + node, speed);
+                }
+            }
             Overload::Store(delay) => self.store.set_delay(delay),
             Overload::Input(times) => self.frames_per_second = self.setup.frames_per_second * times,
             Overload::Reconnections(_) | Overload::Elections(_) => {
@@ -112,6 +139,10 @@ impl Cluster {
             Overload::Store(Store::USUAL_DELAY),
             Overload::Input(1.0),
             Overload::ColdPaths(Duration::ZERO),
+            Overload::Latency(Duration::ZERO),
+            Overload::Losses(0.0),
+            Overload::SlowPaths(0.0),
+            Overload::UnevenLinks(1.0),
             Overload::Connections(f64::INFINITY),
         ]
         .into_iter()

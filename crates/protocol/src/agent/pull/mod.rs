@@ -2,8 +2,8 @@
 //!
 //! Stragglers, crashes and switches all come down to asking someone else for the same name.
 
-mod mirrors;
 mod look_ahead;
+mod mirrors;
 mod pending_request;
 mod promotion;
 mod rerouting;
@@ -18,8 +18,8 @@ use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Name, StreamId};
 use retune_packing::is_sound;
 
-use self::mirrors::Mirrors;
 use self::look_ahead::LookAheadHedges;
+use self::mirrors::Mirrors;
 use self::pending_request::PendingRequest;
 use self::transfers::{Assembled, Rank, Transfers};
 use crate::agent::{Agent, News};
