@@ -21,6 +21,8 @@ pub struct Flow {
     /// The first frame that no source has begun to send.
     pub next_frame: u64,
     pub frontier: Frontier,
+    /// How far the quickest source's input has reached a node, and how far all sources' is acknowledged.
+    pub stored: Gauge,
     pub ingress: Gauge,
     pub delivery: Gauge,
     /// How far the quickest shard with state has got.

@@ -99,7 +99,8 @@ impl StreamProgress {
     }
 
     /// `stored` is the end of the newest input that is known to be on a node.
-    pub fn move_frontier(&mut self, graph: &Graph, stored: Position) {
+    pub fn move_frontier(&mut self, now: Time, graph: &Graph, stored: Position) {
+        self.flow.stored.record(now, stored);
         self.flow.frontier = Frontier::new(graph, stored, &self.flow.ingress);
     }
 
@@ -134,7 +135,7 @@ mod tests {
     fn no_reported_position_is_believed_beyond_the_input() {
         let Scene { now, log, mut progress, .. } = Scene::new(fixture::view());
         let marks = Watermarks { ingested: Position(80), ..Watermarks::default() };
-        progress.move_frontier(&log.draft.run.unwrap().graph, marks.ingested);
+        progress.move_frontier(now, &log.draft.run.unwrap().graph, marks.ingested);
         progress.note_next_frame(u64::MAX, fixture::FRAME);
         progress.measure(now, &marks, Some(Position(u64::MAX)), Position(u64::MAX));
         let Flow { frontier, next_frame, state, delivery, .. } = progress.flow();

@@ -113,6 +113,17 @@ fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Posit
     connected.map(position).fold(held, Position::min).max(Position(held.0.saturating_sub(grace)))
 }
 
+/// How far beyond the acknowledged input the quicker sources will be after one [`WINDOW`].
+///
+/// One late block stops `marks.ingested`, while later frames go on arriving. Their tasks must gather their input
+/// meanwhile, or all would begin at once when that block has come. If a source stays away, the others come to rest at
+/// the limit, and this falls to zero.
+fn arriving(seen: Observed, marks: &Watermarks) -> u64 {
+    let stored = &seen.flow().stored;
+    let ahead = stored.over(WINDOW);
+    stored.position().0.saturating_sub(marks.ingested.0).min(ahead) + ahead
+}
+
 fn next_window(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> u64 {
     let (graph, roster, old) = (&run.graph, &seen.view().roster, marks.window);
     let Some(plan) = run.plans.values().next_back() else { return old };
@@ -121,7 +132,7 @@ fn next_window(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> u64 {
     let wanted = seen.flow().ingress.over(WINDOW).max(seen.flow().delivery.over(WINDOW));
     // Enough to keep every core busy, but not far beyond the input: a switch must make every standing request again.
     let busy = 4 * span * profiles().map(|profile| profile.cores as u64).sum::<u64>();
-    let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted;
+    let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted.max(arriving(seen, marks));
     let idle_units = Circuit::of(profiles().count()).map_or(SMALL_CLUSTER_IDLE_UNITS, |_| IDLE_UNITS);
     let wanted = wanted.max(busy.min(near.max(idle_units * span)));
     // What is asked for is computed, and must wait in memory for its slowest reader.

@@ -64,7 +64,7 @@ impl Controller {
         marks.live_frame = self.ingest.live_frame(self.observed(), run);
 
         let stored = Position((self.observed().newest_frame(run) + 1) * graph.frame).max(marks.ingested);
-        self.progress.move_frontier(&graph, stored);
+        self.progress.move_frontier(self.now, &graph, stored);
         let delivered = furthest_delivered(self.observed(), &graph, marks.floor);
         let state = furthest_state(self.observed(), run);
         self.progress.measure(self.now, &marks, delivered, state);
