@@ -28,6 +28,8 @@ const MIN_GAIN: Duration = ms(75);
 /// A frame is gathered only if that saves so much, and if it would otherwise be so much later than its neighbours.
 const MIN_GATHER_GAIN: Duration = SLACK;
 const MIN_GATHER_LATENESS: Duration = ms(300);
+/// A runner has a head start once it has gathered one of so many parts of a frame's blocks.
+const HEAD_START_PARTS: usize = 4;
 /// A holder that has the result gets this long to answer, and whoever relies on us first to cancel their requests here.
 const ANSWER_TIMEOUT: Duration = ms(800);
 /// However deep the backlog, only so many of the most urgent tasks are bid for or taken over.
@@ -170,13 +172,16 @@ impl Work {
         let is_asked = rank(Some(by)).is_some_and(|theirs| !is_first || Some(theirs) > rank(agent.me));
         // Bids can be wrong, so a core that has nothing else to do goes on until somebody has the result.
         // Giving way drops what has been gathered. Were that done again and again, then with input that is slow to come
-        // the candidates would take the task from each other for ever. A first runner lacks less than a bidder that
-        // gathers from the homes, and so will have the frame sooner.
+        // the candidates would take the task from each other for ever. A bidder that gathers from the homes has only
+        // just begun, so the first runner will have the frame sooner, and so will one that has a good part of it.
+        let is_ahead =
+            rank(agent.me) == Some(0) || entry.needs.len() * HEAD_START_PARTS > agent.view().sources.len();
+        let has_head_start = || is_ahead && has_homes(agent, speculation.frame);
         let goes_on = match entry.phase {
             Phase::Running { .. } => self.ready.is_empty(),
-            Phase::Gathering => {
-                speculation.has_yielded || (rank(agent.me) == Some(0) && has_homes(agent, speculation.frame))
-            }
+            Phase::Gathering => speculation.has_yielded || has_head_start(),
+            // It has had no tick yet in which to bid.
+            Phase::Ready => speculation.finish.is_none() && has_head_start(),
             _ => false,
         };
         if is_asked && speculation.hear(agent.now, by, left) && !(goes_on && left.is_some()) {
