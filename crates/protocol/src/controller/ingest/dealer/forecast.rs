@@ -81,6 +81,15 @@ impl Forecast {
         self.recent_frames.0
     }
 
+    /// The seconds that a frame can expect to lose on a link as busy as this one has lately been.
+    ///
+    /// [`Forecast::finish`] has frames pass one after another. In fact the last blocks and the look-ahead of one share
+    /// the link with the next, and the fuller it is, the more packets are lost.
+    pub fn contention(&self) -> f64 {
+        let [link, ..] = self.service;
+        link * (link * self.recent_frames() / SHARE_MEMORY.as_secs_f64()).min(1.0)
+    }
+
     pub fn idle(&self, now: Time) -> Duration {
         now - self.last_dealt
     }

@@ -409,6 +409,8 @@ impl Dealer {
             let penalty = if is_trailing { TRAIL_PENALTY.as_secs_f64() } else { 0.0 };
             let credit =
                 if is_slow || is_trailing { 0.0 } else { AGING * forecast.idle(now).as_secs_f64() * jitter };
+            // With many nodes to choose from, the quickest would otherwise have full links while the rest stood idle.
+            let contention = table.circuit.map_or(0.0, |_| forecast.contention());
             Bidder {
                 node,
                 is_excluded: share.is_err(),
@@ -416,7 +418,7 @@ impl Dealer {
                 is_spared: trail / FAR_TRAILS > self.max_trail,
                 // A time before the frame is due would make all the others look late.
                 stored: (stored + absent - credit).max(due.as_secs_f64()),
-                finished: finished + absent + penalty - credit,
+                finished: finished + contention + absent + penalty - credit,
             }
         };
         let mut bidders: Vec<Bidder> = pool.into_iter().map(bidder).collect();
