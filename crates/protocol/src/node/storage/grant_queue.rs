@@ -28,8 +28,9 @@ const STALL_TIMEOUT: Duration = ms(150);
 const MIN_PROGRESS_BYTES: u64 = 2 << 10;
 /// A grant that has not been used by then leaves the window and gives up its memory, even if its block trickles in.
 const GRANT_TIMEOUT: Duration = ms(1000);
-/// A sender's pings queue behind its block, so while that arrives it is told this often that we are there.
-const KEEP_ALIVE_INTERVAL: Duration = ms(40);
+/// A sender's pings queue behind its block, so while that arrives it is told this often that we are there. Most
+/// blocks have come by then, and a sender waits for over twice as long before it gives us up.
+const KEEP_ALIVE_INTERVAL: Duration = ms(300);
 
 pub(super) struct GrantQueue {
     senders: BTreeMap<Link, Sender>,
