@@ -82,6 +82,12 @@ pub(crate) fn readers_nodes(agent: &Agent) -> Vec<NodeId> {
     Circuit::of(nodes.len()).map_or(Vec::new(), |_| nodes)
 }
 
+/// The homes that are not among this node's neighbours. It needs all of them at once when it gathers a late frame.
+pub(crate) fn distant_homes(agent: &Agent) -> Vec<NodeId> {
+    let near = first_neighbours(agent);
+    agent.resolved.homes.nodes().filter(|home| !near.is_empty() && !near.contains(home)).collect()
+}
+
 /// Those that any plan may have this node ask.
 pub(crate) fn neighbours(agent: &Agent) -> Vec<NodeId> {
     let Some(me) = agent.me else { return Vec::new() };

@@ -121,6 +121,11 @@ impl Homes {
         (1.0 - self.quotas(view, frame).map(|(_, quota)| quota.taken(fullness)).sum::<f64>()).max(0.0)
     }
 
+    /// The nodes that are some source's home.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.parts.keys().copied()
+    }
+
     /// Whether all nodes are on one host, so that there is no use in looking for another.
     pub fn is_one_host(&self) -> bool {
         self.is_one_host

@@ -72,7 +72,7 @@ fn a_plan_that_the_links_cannot_carry_does_not_hold_up_input() {
 fn look_ahead_comes_from_the_homes_only_if_one_connection_is_too_slow_for_it() {
     let mut cluster = Cluster::start(Setup {
         layout: "dealt".into(),
-        nodes: 32,
+        nodes: 130,
         sources: 32,
         has_homes: true,
         link_rate: 300e6,
@@ -87,4 +87,17 @@ fn look_ahead_comes_from_the_homes_only_if_one_connection_is_too_slow_for_it() {
     cluster.impose(Overload::Connections(1e6));
     let slow = cluster.run(8 * SECOND);
     assert!(slow.fetched_per_byte > 0.15 && slow.worst_delay < 2 * SECOND, "{slow:?}");
+    assert!(slow.totals.opened < 32, "the links to the homes were not open: {slow:?}");
+}
+
+#[test]
+fn tasks_gather_the_other_sources_input_while_one_is_late_to_start() {
+    let setup = Setup { layout: "dealt".into(), frames_per_second: 60.0, nodes: 66, sources: 8, ..setup() };
+    let mut cluster = Cluster::start(Setup { has_homes: true, link_rate: 1e9, ..setup });
+    cluster.impose(Overload::SourceOutage(2 * SECOND));
+    let waiting = cluster.run(2 * SECOND);
+    // The others' look-ahead is 0.096 of the input.
+    assert!(waiting.frames == 0 && waiting.fetched_per_byte > 0.07, "{waiting:?}");
+    let after = cluster.run(2 * SECOND);
+    assert!(after.last_delay < SECOND / 2, "{after:?}");
 }

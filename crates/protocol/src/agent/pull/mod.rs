@@ -2,7 +2,7 @@
 //!
 //! Stragglers, crashes and switches all come down to asking someone else for the same name.
 
-mod look_ahead;
+mod input_hedges;
 mod mirrors;
 mod pending_request;
 mod promotion;
@@ -18,7 +18,7 @@ use retune_compiler::{Circuit, NodeId};
 use retune_graph::{Name, StreamId};
 use retune_packing::is_sound;
 
-use self::look_ahead::LookAheadHedges;
+use self::input_hedges::{Input, InputHedges, hedge};
 use self::mirrors::Mirrors;
 use self::pending_request::PendingRequest;
 use self::transfers::{Assembled, Rank, Transfers};
@@ -67,7 +67,7 @@ pub(crate) struct Puller<T> {
     overflows: BTreeMap<NodeId, Time>,
     transfers: Transfers,
     mirrors: Mirrors,
-    look_ahead: LookAheadHedges,
+    input_hedges: InputHedges,
     /// Whether the last tick found no answer due, and nothing has happened since.
     is_calm: bool,
     next_id: u64,
@@ -110,7 +110,7 @@ impl<T: Copy + Ord> Puller<T> {
             overflows: BTreeMap::new(),
             transfers: Transfers::default(),
             mirrors: Mirrors::default(),
-            look_ahead: LookAheadHedges::default(),
+            input_hedges: InputHedges::default(),
             is_calm: true,
             next_id: 0,
             hedge_budget: TokenBucket::new(HEDGE_RATE, HEDGE_BURST),
@@ -184,7 +184,8 @@ impl<T: Copy + Ord> Puller<T> {
             request.include(self.overflows.keys().copied());
         }
         request.send(agent);
-        self.look_ahead.add(agent, &request);
+        request.input = Input::of(agent, &request);
+        request.input.into_iter().for_each(|input| self.input_hedges.add(agent.now, input));
         self.queues
             .entry(queue_of(&request))
             .or_default()
@@ -211,7 +212,7 @@ impl<T: Copy + Ord> Puller<T> {
         self.is_calm = false;
         self.by_tag.remove(&(request.tag, id));
         self.transfers.close(id);
-        self.look_ahead.remove(&request);
+        request.input.into_iter().for_each(|input| self.input_hedges.remove(input));
         request.route.undealt.map(|frame| self.undealt.remove(&(frame, id)));
         self.queues
             .entry(queue_of(&request))
@@ -311,7 +312,9 @@ impl<T: Copy + Ord> Puller<T> {
         {
             self.reroute_all(agent);
         }
-        self.look_ahead.note_answer(agent.now, &request);
+        if let Some(input) = request.input {
+            self.input_hedges.note_answer(agent.now, input, agent.view().sources.len());
+        }
         // In a large cluster, each block that overflows goes to other nodes, and the next pointer is soon enough.
         let is_worth_remembering = request.searches > 0
             || self.overflows.contains_key(&from)
@@ -384,10 +387,10 @@ impl<T: Copy + Ord> Puller<T> {
         self.overflows.retain(|_, found| now < *found + OVERFLOW_MEMORY);
         self.is_calm = self.stale.is_empty();
         let mut has_new_heirs = false;
-        for (id, home) in self.look_ahead.take_late(now) {
-            self.requests.get_mut(&id).expect("only requests that stand are watched").hedge(agent, home);
+        for (id, need) in self.input_hedges.take_late(now, agent.view().sources.len()) {
+            hedge(agent, self.requests.get_mut(&id).expect("only requests that stand are watched"), need);
         }
-        self.is_calm = self.stale.is_empty() && self.look_ahead.is_idle();
+        self.is_calm = self.stale.is_empty() && self.input_hedges.is_idle();
         for queue in self.queues.values_mut() {
             let just_answered = queue.just_answered.take();
             let Some(&(first, oldest)) = queue.order.first() else { continue };

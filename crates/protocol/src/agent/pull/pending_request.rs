@@ -6,6 +6,7 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 use smallvec::SmallVec;
 
+use super::input_hedges::Input;
 use crate::agent::Agent;
 use crate::estimate::SLACK;
 use crate::limits::MAX_NODES_AHEAD;
@@ -30,6 +31,8 @@ pub(super) struct PendingRequest<T> {
     pub route: Route,
     /// The other request for the same name, if one is to its owner and one to a mirror. They end together.
     pub rival: Option<u64>,
+    /// Only if it is for input, and may be hedged.
+    pub input: Option<Input>,
     /// The route's nodes, and any stand-ins after them.
     nodes: Nodes,
     /// How many of them are no longer relied on. Their requests still stand: the first answer wins.
@@ -61,6 +64,7 @@ impl<T> PendingRequest<T> {
             route,
             nodes,
             rival: None,
+            input: None,
             given_up: 0,
             width,
             hedged: None,
@@ -132,8 +136,8 @@ impl<T> PendingRequest<T> {
     }
 
     /// Has one of the route's nodes answer too. The others are still relied on.
-    pub fn hedge(&mut self, agent: &mut Agent, node: NodeId) {
-        self.hedged = Some(node);
+    pub fn hedge(&mut self, agent: &mut Agent, node: Option<NodeId>) {
+        self.hedged = node;
         self.send(agent);
     }
 

@@ -4,17 +4,21 @@
 //! as any with state has, takes part in every frame. Its nodes are *hubs*: they ask another node for each unit. If each
 //! of those paths had first to be found, a hub would fall further behind with every frame. So it opens a link to every
 //! node before its plan takes over, and keeps them all alive.
+//!
+//! Every node also keeps links to the sources' homes. It turns to them only when input is late already.
 
 use retune_compiler::{Compiled, NodeId};
 
 use crate::agent::Agent;
-use crate::agent::keep_alive::{KeepAlive, readers_nodes};
+use crate::agent::keep_alive::{KeepAlive, distant_homes, readers_nodes};
 
 #[derive(Default)]
 pub(super) struct WarmLinks {
     /// Only while this node is a hub of some plan in the view.
     hub: Option<KeepAlive>,
     is_opening: bool,
+    homes: KeepAlive,
+    home_count: usize,
 }
 
 impl WarmLinks {
@@ -29,13 +33,21 @@ impl WarmLinks {
         greet_teammates(agent, me);
         let mut plans = agent.resolved.run.iter().flat_map(|run| run.plans.values());
         if !plans.any(|plan| is_hub(plan, me)) {
-            *self = WarmLinks::default();
+            (self.hub, self.is_opening) = (None, false);
         } else if self.hub.is_none() && !readers_nodes(agent).is_empty() {
-            *self = WarmLinks { hub: Some(KeepAlive::default()), is_opening: true };
+            (self.hub, self.is_opening) = (Some(KeepAlive::default()), true);
         }
     }
 
     pub fn tick(&mut self, agent: &mut Agent) {
+        if agent.resolved.gathers_from_homes() {
+            let count = agent.resolved.homes.nodes().len();
+            // Sources open one after another, and the last must not have to wait for the next round.
+            if self.homes.is_between_rounds() && count > std::mem::replace(&mut self.home_count, count) {
+                self.homes = KeepAlive::default();
+            }
+            self.homes.tick(agent, distant_homes);
+        }
         agent.peers.ignores_first_pings = self.is_opening;
         let Some(keep_alive) = &mut self.hub else { return };
         keep_alive.tick(agent, readers_nodes);
