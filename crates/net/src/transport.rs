@@ -14,12 +14,32 @@ use tokio::net::TcpStream;
 
 use crate::LinkError;
 use crate::arena::Arena;
+use crate::handshake::is_loopback;
 use crate::tls::{Session, TlsStream};
 
 /// The most that gathers in a socket before its reader is woken.
 const BATCH_BYTES: usize = 4 << 20;
+/// The receive window that a new connection may have at once.
+const FIRST_WINDOW_BYTES: usize = 2 << 20;
+/// TCP's least retransmission timeout. Linux's own is 200 ms. This one is still longer than a delayed acknowledgement.
+const MIN_RTO_MICROSECONDS: usize = 50_000;
+/// Since Linux 6.15. The crate `libc` lacks it.
+const TCP_RTO_MIN_US: libc::c_int = 45;
 
 sockopt_impl!(LowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+sockopt_impl!(MinRto, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+
+/// Prepares a connection to another machine for short bursts. See journal/tail-delay.md.
+///
+/// It works without these options, so a kernel may refuse them.
+fn tune_for_bursts(socket: &TcpStream) {
+    // The kernel would take several bursts to widen the window. A low-water mark widens it at once, and unlike a fixed
+    // buffer size it lets the window grow further.
+    let _ = setsockopt(socket, LowWater, &FIRST_WINDOW_BYTES);
+    let _ = setsockopt(socket, LowWater, &1);
+    // Only a timeout shows that the last packet of a burst is lost, and a frame waits for hundreds of bursts.
+    let _ = setsockopt(socket, MinRto, &MIN_RTO_MICROSECONDS);
+}
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {
     /// The socket, and how much of what is being waited for may already have left it.
@@ -51,6 +71,10 @@ pub struct Transport {
 
 impl Transport {
     pub fn new(stream: impl Stream + 'static, arena: Option<Arena>) -> Transport {
+        let (socket, _) = stream.socket();
+        if cfg!(target_os = "linux") && socket.peer_addr().is_ok_and(|peer| !is_loopback(peer)) {
+            tune_for_bursts(socket);
+        }
         let inner = Mutex::new(Inner { stream: Box::new(stream), low_water: 1 });
         Transport { inner, arena: arena.map(Arc::new) }
     }
@@ -91,5 +115,23 @@ impl Transport {
 
     pub async fn finish(&self) -> Result<(), LinkError> {
         self.poll(|inner, context| Pin::new(&mut inner.stream).poll_shutdown(context)).await
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use nix::sys::socket::getsockopt;
+    use nix::sys::socket::sockopt::RcvBuf;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_tuned_socket_has_room_for_a_burst_and_still_wakes_for_one_byte() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tune_for_bursts(&socket);
+        assert!(getsockopt(&socket, RcvBuf).unwrap() >= FIRST_WINDOW_BYTES);
+        assert_eq!(getsockopt(&socket, LowWater).unwrap(), 1);
     }
 }
