@@ -6,9 +6,9 @@
 //! - **Look-ahead.** The next frame's worker sends all of it over one connection, which gets no more than each of the
 //!   dozens that carry input. It cannot be called back, so a hedge sends it twice, and has a budget.
 //! - **The last few blocks of the worker's own frame.** The source may have turned to a spare, and its word of that is
-//!   held up on the same connection as the block. Whole blocks are offered before they are sent, so they cross only once.
+//!   held up on the same connection as the block. The home is not asked, since its link may be why the block is late.
 //!
-//! Both are late only against the blocks that have come. So a slow source or a backlog causes no hedge of look-ahead.
+//! Both are late only against the blocks that have come, and a source that was late gets more time for its look-ahead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -54,6 +54,7 @@ struct Awaited {
     /// Those that have not been hedged, each with when its source's block came.
     look_ahead: BTreeMap<RequestKey, Time>,
     answered_blocks: usize,
+    hedged_look_ahead: usize,
     /// Since when half of the blocks have been here, and all but the last few.
     half_since: Option<Time>,
     most_since: Option<Time>,
@@ -68,6 +69,15 @@ impl Awaited {
     fn has_stragglers(&self) -> bool {
         !self.has_hedged_blocks
             && (1..=self.answered_blocks / BLOCKS_PER_STRAGGLER).contains(&self.blocks.len())
+    }
+
+    /// When the timeout begins for the look-ahead of a source whose block `came` then.
+    ///
+    /// A source that trails has a full link, to which its home must add nothing. So it gets as long again as it has
+    /// trailed, unless other sources' look-ahead has shown that the fault is the worker's connection.
+    fn look_ahead_due(&self, came: Time, half_since: Time) -> Time {
+        let is_connection_slow = self.hedged_look_ahead > self.answered_blocks.div_ceil(BLOCKS_PER_STRAGGLER);
+        half_since + came.saturating_sub(half_since) * if is_connection_slow { 1 } else { 2 }
     }
 
     /// The requests for look-ahead whose timeouts have begun.
@@ -156,10 +166,12 @@ impl InputHedges {
                 continue;
             }
             let timeout = shortest + (longest - shortest).mul_f64(self.spent);
-            let overdue =
-                awaited.due_look_ahead().filter(|&(_, since)| now >= since.max(half_since) + timeout);
+            let overdue = awaited
+                .due_look_ahead()
+                .filter(|&(_, since)| now >= awaited.look_ahead_due(since, half_since) + timeout);
             for (key @ (_, id), _) in Vec::from_iter(overdue) {
                 awaited.look_ahead.remove(&key);
+                awaited.hedged_look_ahead += 1;
                 self.spent += cost_of_hedge(sources);
                 late.push((id, Need::LookAhead));
             }
@@ -176,17 +188,14 @@ fn cost_of_hedge(sources: usize) -> f64 {
 /// Asks the other holders of a late request's block.
 pub(super) fn hedge<T>(agent: &mut Agent, request: &mut PendingRequest<T>, need: Need) {
     let Some(Via::Block(Key::Input { frame, source })) = request.route.via else { return };
-    let runners = agent.resolved.runners(frame);
-    let home = agent.resolved.home_among(&runners, frame, source);
     match need {
-        // Without a home, the block is with the spare if its source has found the path to us slow.
-        Need::LookAhead => request.hedge(agent, home.or(runners.last().copied())),
-        Need::Block if runners.first().copied() == agent.me => {
-            request.hedge(agent, home);
-            request.widen(agent);
+        Need::Block => request.widen(agent),
+        Need::LookAhead => {
+            // Without a home, the block is with the spare if its source has found the path to us slow.
+            let runners = agent.resolved.runners(frame);
+            let holder = agent.resolved.home_among(&runners, frame, source).or(runners.last().copied());
+            request.hedge(agent, holder);
         }
-        // A runner that gathers the frame has asked all of them.
-        Need::Block => {}
     }
 }
 
@@ -234,8 +243,8 @@ mod tests {
         assert!(hedges.is_idle());
 
         answer(hedges, ms(9000), 7, 20..21, Need::Block);
-        assert!(late(hedges, 9000..9250).is_empty());
-        assert_eq!(late(hedges, 9250..9300), [120]);
+        assert!(late(hedges, 9000..13_250).is_empty(), "its source has trailed by four seconds");
+        assert_eq!(late(hedges, 13_250..13_300), [120]);
     }
 
     #[test]

@@ -42,6 +42,8 @@ const STATEFUL_TIMEOUT: Duration = ms(60_000);
 const HEDGE_RATE: f64 = 0.08;
 /// The answers whose earnings can be saved up, as a time on [`Puller::answer_clock`]. That allows 32 hedges at once.
 const HEDGE_BURST: Duration = Duration::from_secs(388);
+/// A hedge counts as so many if the next runner must gather the whole frame. So they add at most 2% to the links' load.
+const GATHERING_COST: usize = 4;
 /// So many nodes are remembered, and for so long, to have had input of which they are no candidates.
 const MAX_OVERFLOWS: usize = CANDIDATES + 1;
 const OVERFLOW_MEMORY: Duration = ms(2000);
@@ -430,7 +432,9 @@ impl<T: Copy + Ord> Puller<T> {
                     && self.hedge_budget.has_credit(self.answer_clock)
                     && request.give_up(agent)
                 {
-                    self.hedge_budget.spend(self.answer_clock, 1);
+                    let moves_a_frame = request.route.job().is_some() && agent.resolved.gathers_from_homes();
+                    self.hedge_budget
+                        .spend(self.answer_clock, if moves_a_frame { GATHERING_COST } else { 1 });
                 } else if let Some(Via::Block(Key::Input { frame, .. })) = request.route.via
                     && exists
                     && self.transfers.senders(id).all(|node| agent.peers.is_silent(node))

@@ -25,7 +25,7 @@ use crate::{AnswerOffer, Link, Message, Nodes, Time, Urgency};
 /// The bytes that may be on their way, from all senders and from one. One that stalls leaves the rest to the others.
 const WINDOW: usize = 8 * ANSWER_PART_BYTES;
 const SENDER_WINDOW: usize = 3 * ANSWER_PART_BYTES;
-/// The window for what a runner lacks of its own frames. It shares the link with the window of younger input.
+/// The window for what a runner lacks of its own frames, unless input is behind. It competes with younger input.
 const OWN_FRAME_WINDOW: usize = 3 * WINDOW;
 /// The window while input is behind. It is not shut, since input is freed only once its output has been made.
 const YIELDING_WINDOW: usize = ANSWER_PART_BYTES;
@@ -238,8 +238,8 @@ impl Transfers {
         }
         let moving = self.owed.iter().filter(|&(&node, _)| !agent.peers.is_silent(node));
         let mut in_flight: usize = moving.map(|(_, bytes)| bytes).sum();
-        let has_own_frame = self.ranks.values().any(|rank| !rank.yields);
-        while in_flight < if has_own_frame { OWN_FRAME_WINDOW } else { WINDOW } {
+        let is_wide = !self.is_yielding && self.ranks.values().any(|rank| !rank.yields);
+        while in_flight < if is_wide { OWN_FRAME_WINDOW } else { WINDOW } {
             let must_yield = in_flight >= if self.is_yielding { YIELDING_WINDOW } else { WINDOW };
             let first = if self.grants.is_multiple_of(REPLAY_TURN) { Urgency::Replay } else { Urgency::Live };
             let preferred =
