@@ -132,8 +132,11 @@ fn next_window(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> u64 {
     let wanted = seen.flow().ingress.over(WINDOW).max(seen.flow().delivery.over(WINDOW));
     // Enough to keep every core busy, but not far beyond the input: a switch must make every standing request again.
     let busy = 4 * span * profiles().map(|profile| profile.cores as u64).sum::<u64>();
-    let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted.max(arriving(seen, marks));
-    let idle_units = Circuit::of(profiles().count()).map_or(SMALL_CLUSTER_IDLE_UNITS, |_| IDLE_UNITS);
+    let is_large = Circuit::of(profiles().count()).is_some();
+    // Otherwise tasks have little to fetch, and gain nothing from an early start.
+    let early = if is_large || seen.log.draft.gathers_from_homes() { arriving(seen, marks) } else { 0 };
+    let near = marks.ingested.0.saturating_sub(marks.floor.0) + wanted.max(early);
+    let idle_units = if is_large { IDLE_UNITS } else { SMALL_CLUSTER_IDLE_UNITS };
     let wanted = wanted.max(busy.min(near.max(idle_units * span)));
     // What is asked for is computed, and must wait in memory for its slowest reader.
     let exports =

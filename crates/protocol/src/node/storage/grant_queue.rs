@@ -28,9 +28,10 @@ const STALL_TIMEOUT: Duration = ms(150);
 const MIN_PROGRESS_BYTES: u64 = 2 << 10;
 /// A grant that has not been used by then leaves the window and gives up its memory, even if its block trickles in.
 const GRANT_TIMEOUT: Duration = ms(1000);
-/// A sender's pings queue behind its block, so while that arrives it is told this often that we are there. Most
-/// blocks have come by then, and a sender waits for over twice as long before it gives us up.
-const KEEP_ALIVE_INTERVAL: Duration = ms(300);
+/// A sender's pings queue behind its block, so while that arrives it is told now and then that we are there. Among
+/// many senders that is rarer, or it would take several packets for each block. A sender waits for over twice the longest.
+const KEEP_ALIVE_INTERVAL_PER_SENDER: Duration = ms(2);
+const KEEP_ALIVE_INTERVALS: (Duration, Duration) = (ms(40), ms(300));
 
 pub(super) struct GrantQueue {
     senders: BTreeMap<Link, Sender>,
@@ -143,7 +144,7 @@ impl Sender {
     }
 
     /// Lets old grants lapse. Returns whether it is to be told that we are still there.
-    fn tick(&mut self, now: Time) -> bool {
+    fn tick(&mut self, now: Time, interval: Duration) -> bool {
         while let Some(&(label, _)) =
             self.grants.get(self.lapsed).filter(|(_, at)| now >= *at + GRANT_TIMEOUT)
         {
@@ -151,7 +152,7 @@ impl Sender {
             self.release(label);
         }
         let may_be_sending = self.in_flight > 0 && (!self.is_idle || self.progressed.is_some());
-        let is_due = may_be_sending && now >= self.last_told + KEEP_ALIVE_INTERVAL;
+        let is_due = may_be_sending && now >= self.last_told + interval;
         if is_due {
             self.last_told = now;
         }
@@ -301,7 +302,9 @@ impl GrantQueue {
     /// Lets old grants lapse. Returns the senders that are to be told that we are still there.
     pub fn tick(&mut self, now: Time) -> Vec<Link> {
         let mut due = Vec::from_iter(self.sending.iter().copied());
-        due.retain(|&link| self.edit(link, |sender| sender.tick(now)));
+        let (shortest, longest) = KEEP_ALIVE_INTERVALS;
+        let interval = (KEEP_ALIVE_INTERVAL_PER_SENDER * self.senders.len() as u32).clamp(shortest, longest);
+        due.retain(|&link| self.edit(link, |sender| sender.tick(now, interval)));
         due
     }
 
@@ -363,6 +366,16 @@ mod tests {
         assert_eq!(grants(&mut grant_queue, ms(0)).len(), 16);
         assert_eq!((grant_queue.tick(ms(900)).len(), grants(&mut grant_queue, ms(900)).len()), (16, 0));
         assert_eq!((grant_queue.tick(ms(1000)).len(), grants(&mut grant_queue, ms(1000)).len()), (0, 1));
+    }
+
+    #[test]
+    fn keep_alives_are_rarer_among_many_senders() {
+        let sent = [8, 171].map(|senders| {
+            let mut grant_queue = offered((0..senders).map(|source| block(0, source, 1000)));
+            grants(&mut grant_queue, ms(0));
+            (0..1000).map(|now| grant_queue.tick(ms(now)).len()).sum::<usize>() / senders
+        });
+        assert_eq!(sent, [24, 3]);
     }
 
     #[test]

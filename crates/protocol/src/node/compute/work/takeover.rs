@@ -172,16 +172,19 @@ impl Work {
         let is_asked = rank(Some(by)).is_some_and(|theirs| !is_first || Some(theirs) > rank(agent.me));
         // Bids can be wrong, so a core that has nothing else to do goes on until somebody has the result.
         // Giving way drops what has been gathered. Were that done again and again, then with input that is slow to come
-        // the candidates would take the task from each other for ever. A bidder that gathers from the homes has only
-        // just begun, so the first runner will have the frame sooner, and so will one that has a good part of it.
-        let is_ahead =
-            rank(agent.me) == Some(0) || entry.needs.len() * HEAD_START_PARTS > agent.view().sources.len();
-        let has_head_start = || is_ahead && has_homes(agent, speculation.frame);
+        // the candidates would take the task from each other for ever. A first runner lacks less than a bidder that
+        // gathers from the homes, and so will have the frame sooner. So will any runner with a good part of a large frame.
+        let has_head_start = entry.needs.len() * HEAD_START_PARTS > agent.view().sources.len()
+            && agent.resolved.gathers_from_homes();
         let goes_on = match entry.phase {
             Phase::Running { .. } => self.ready.is_empty(),
-            Phase::Gathering => speculation.has_yielded || has_head_start(),
+            Phase::Gathering => {
+                speculation.has_yielded
+                    || has_head_start
+                    || (rank(agent.me) == Some(0) && has_homes(agent, speculation.frame))
+            }
             // It has had no tick yet in which to bid.
-            Phase::Ready => speculation.finish.is_none() && has_head_start(),
+            Phase::Ready => speculation.finish.is_none() && has_head_start,
             _ => false,
         };
         if is_asked && speculation.hear(agent.now, by, left) && !(goes_on && left.is_some()) {
