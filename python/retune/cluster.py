@@ -115,6 +115,24 @@ class Cluster:
             *self._client.add(program._check(), name, dict(inputs or {}), at, names, best_effort, force)
         )
 
+    # When to use `force`: see crates/cli/src/commands/add.rs.
+    def replace(
+        self,
+        program: Program,
+        name: str,
+        *,
+        inputs: Mapping[str, str] | None = None,
+        at: int | None = None,
+        subscriptions: str | Sequence[str] = "default",
+        force: bool = False,
+    ) -> Guest:
+        """Starts another program on the run's inputs at position `at`, and ends all older outputs there, with no gap.
+
+        The arguments are those of `add`, but the program must read every input of the run, and nothing else.
+        """
+        names = _listed(subscriptions)
+        return Guest(*self._client.replace(program._check(), name, dict(inputs or {}), at, names, force))
+
     # When to use `discard_unread`: see crates/cli/src/commands/remove.rs.
     def remove(self, name: str, *, at: int | None = None, discard_unread: bool = False) -> int:
         """Ends an output or a guest at position `at`, or as soon as possible, and returns that position.

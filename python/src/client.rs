@@ -69,10 +69,25 @@ impl Client {
         subscriptions: Vec<String>,
         best_effort: bool,
         force: bool,
-    ) -> PyResult<(u64, BTreeMap<String, u64>, Vec<String>)> {
+    ) -> PyResult<Guest> {
         let options = AddOptions { name, inputs, at: at.map(Position), subscriptions, best_effort, force };
-        let Added { from, inputs, outputs, .. } = wait(py, self.0.add(&program.0, options))?;
-        Ok((from.0, inputs.into_iter().map(|(input, (_, first))| (input, first)).collect(), outputs))
+        wait(py, self.0.add(&program.0, options)).map(guest)
+    }
+
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
+    fn replace(
+        &self,
+        py: Python<'_>,
+        program: &Loaded,
+        name: String,
+        inputs: BTreeMap<String, String>,
+        at: Option<u64>,
+        subscriptions: Vec<String>,
+        force: bool,
+    ) -> PyResult<Guest> {
+        let options =
+            AddOptions { name, inputs, at: at.map(Position), subscriptions, best_effort: false, force };
+        wait(py, self.0.replace(&program.0, options)).map(guest)
     }
 
     fn remove(&self, py: Python<'_>, name: &str, at: Option<u64>, discard_unread: bool) -> PyResult<u64> {
@@ -203,4 +218,11 @@ fn part_options(first: Option<(usize, usize)>, ranges: Ranges) -> SourceOptions 
         slice: slice_of(ranges),
         ..SourceOptions::default()
     }
+}
+
+/// The fields of `retune.Guest`.
+type Guest = (u64, BTreeMap<String, u64>, Vec<String>);
+
+fn guest(Added { from, inputs, outputs, .. }: Added) -> Guest {
+    (from.0, inputs.into_iter().map(|(input, (_, first))| (input, first)).collect(), outputs)
 }

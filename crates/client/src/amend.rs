@@ -1,8 +1,8 @@
-//! Adding a guest program to the one that is running, and removing outputs from it.
+//! Adding a guest program to the one that is running, replacing that, and removing outputs from it.
 
 use std::collections::BTreeMap;
 
-use retune_graph::{Graph, Guest, Position};
+use retune_graph::{Graph, Guest, Position, input_tap};
 use retune_protocol::request::{Addition, Reply, Request};
 use retune_stages::Loaded;
 
@@ -36,6 +36,8 @@ pub struct Added {
     pub inputs: BTreeMap<String, (String, u64)>,
     /// By the names under which they are read.
     pub outputs: Vec<String>,
+    /// The outputs that it replaces, and where each ends.
+    pub ended: BTreeMap<String, Position>,
     /// Its own `frequency`, which labels its outputs, and that of what it reads, if the two differ.
     pub frequencies: Option<(f64, f64)>,
 }
@@ -57,10 +59,20 @@ impl Client {
     /// Returns once the guest is part of the program. Its outputs are then what it would give if it ran alone on the
     /// streams that it reads, from their first tokens at its start.
     pub async fn add(&self, guest: &Loaded, options: AddOptions) -> Result<Added> {
+        self.join(guest, options, false).await
+    }
+
+    /// Adds a guest that reads the run's inputs, and in the same commit ends every older output where that takes over.
+    pub async fn replace(&self, program: &Loaded, options: AddOptions) -> Result<Added> {
+        self.join(program, options, true).await
+    }
+
+    async fn join(&self, guest: &Loaded, options: AddOptions, replaces: bool) -> Result<Added> {
         let AddOptions { name, inputs, at, subscriptions, best_effort, force } = options;
         let (run, host) = self.run().await?;
         inputs.keys().try_for_each(|input| find_input(&guest.graph, input).map(drop))?;
         let taps = guest.graph.inputs.iter().map(|it| inputs.get(&it.name).unwrap_or(&it.name).clone());
+        let taps = taps.map(|tap| if replaces { input_tap(&tap) } else { tap });
         let (id, taps) = (rand::random(), Vec::from_iter(taps));
         let join = |from: Position| {
             let graph = host.with_guest(&Guest { id, name: &name, graph: &guest.graph, taps: &taps, from });
@@ -92,9 +104,12 @@ impl Client {
             subscriptions,
             is_best_effort: best_effort,
             force,
+            replaces,
         };
         match client.request(Request::Add(addition)).await? {
-            Reply::Amended { at } => Ok(Added { frequencies, ..Added::of(&join(at)?, id, &name, at) }),
+            Reply::Amended { at } => {
+                Ok(Added { frequencies, ..Added::of(&join(at)?, id, &name, at, replaces) })
+            }
             other => Err(unexpected(other)),
         }
     }
@@ -112,11 +127,20 @@ impl Client {
 }
 
 impl Added {
-    fn of(graph: &Graph, id: u64, name: &str, from: Position) -> Added {
+    fn of(graph: &Graph, id: u64, name: &str, from: Position, replaces: bool) -> Added {
         let inputs = graph.taps(id).map(|(tap, stream, first)| {
             (tap.name[name.len() + 1..].to_owned(), (graph[stream].name.clone(), first))
         });
         let outputs = graph.outputs_called(name).into_iter().map(|output| graph.outputs[output].name.clone());
-        Added { from, inputs: inputs.collect(), outputs: outputs.collect(), frequencies: None }
+        let ends = graph.handovers(id, from).into_iter().filter(|_| replaces);
+        let ends = ends
+            .flat_map(|(at, ended)| ended.into_iter().map(move |it| (graph.outputs[it].name.clone(), at)));
+        Added {
+            from,
+            inputs: inputs.collect(),
+            outputs: outputs.collect(),
+            ended: ends.collect(),
+            frequencies: None,
+        }
     }
 }

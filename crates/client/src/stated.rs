@@ -36,8 +36,8 @@ impl Statements {
 
     /// What is stated of the first of the streams that a guest reads, and how many tokens that has for each position.
     fn of_first_tap(&self, taps: &[String]) -> (Stated, f64) {
-        let tapped = self.graph.tappable().find(|(name, _)| taps.first().is_some_and(|tap| tap == name));
-        tapped.map_or((self.host, 1.0), |(_, stream)| {
+        let tapped = taps.first().and_then(|tap| self.graph.tapped(tap));
+        tapped.map_or((self.host, 1.0), |stream| {
             let rate = self.graph[stream].rate;
             (self.of_stream(stream), rate.count as f64 / rate.per as f64)
         })

@@ -25,7 +25,7 @@ mod site;
 mod timeline;
 mod worker;
 
-pub use amend::Guest;
+pub use amend::{Guest, input_tap};
 pub use ancestry::components;
 pub use band::*;
 pub use builder::*;

@@ -143,19 +143,38 @@ pub async fn add(
     _: NoQuery,
     Upload(body, _place): Upload,
 ) -> Answer {
+    join(client, name, body, false).await
+}
+
+pub async fn replace(
+    Order(client): Order,
+    Path(name): Path<String>,
+    _: NoQuery,
+    Upload(body, _place): Upload,
+) -> Answer {
+    join(client, name, body, true).await
+}
+
+async fn join(client: Client, name: String, body: Bytes, replaces: bool) -> Answer {
     let Guest { program, file, defines, includes, tables, inputs, at, subscriptions, best_effort, force } =
         block_in_place(|| parse(&body))?;
     drop(body);
     let loaded = block_in_place(|| Files { program, file, defines, includes, tables }.load())?;
     let usual = AddOptions::named(&name);
     let subscriptions = subscriptions.unwrap_or(usual.subscriptions);
+    let options = AddOptions { name, inputs, at, subscriptions, best_effort, force };
     let added =
-        client.add(&loaded, AddOptions { name, inputs, at, subscriptions, best_effort, force }).await?;
+        if replaces { client.replace(&loaded, options).await } else { client.add(&loaded, options).await }?;
     let inputs = added
         .inputs
         .into_iter()
         .map(|(input, (stream, first))| (input, json!({ "stream": stream, "first": first })));
-    Ok(Json(json!({ "from": added.from, "inputs": inputs.collect::<Value>(), "outputs": added.outputs })))
+    let mut answer =
+        json!({ "from": added.from, "inputs": inputs.collect::<Value>(), "outputs": added.outputs });
+    if replaces {
+        answer["ended"] = json!(added.ended);
+    }
+    Ok(Json(answer))
 }
 
 pub async fn remove(Order(client): Order, Path(name): Path<String>, _: NoQuery, body: Bytes) -> Answer {

@@ -78,6 +78,7 @@ pub fn all(cluster: ClusterFile, watchers: Handle) -> Router {
         .route("/api/outputs/{name}/candidates", get(candidates::stream))
         .route("/api/submit", post(orders::submit))
         .route("/api/guests/{name}", post(orders::add))
+        .route("/api/replace/{name}", post(orders::replace))
         .route("/api/outputs/{name}/remove", post(orders::remove))
         .route("/api/stop", post(orders::stop))
         .route("/api/switch", post(orders::switch))

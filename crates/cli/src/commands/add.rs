@@ -1,4 +1,4 @@
-//! `retune add`
+//! `retune add` and `retune replace`
 
 use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{AddOptions, DEFAULT_SUBSCRIPTION};
@@ -12,26 +12,41 @@ use crate::progress::waiting;
 #[derive(clap::Args)]
 pub struct Add {
     #[command(flatten)]
-    program: ProgramArgs,
-    /// Its outputs and tables are then called NAME.theirs [default: the name of its file]
-    #[arg(long)]
-    name: Option<String>,
+    guest: GuestArgs,
     /// What an input reads in the running program: an output, a stage or an input [default: the one of the same name]
     #[arg(long = "input", value_name = "INPUT=STREAM", value_parser = assignment)]
     inputs: Vec<(String, String)>,
-    /// The position from which it reads [default: the earliest possible]
-    #[arg(long, value_name = "SAMPLE")]
-    at: Option<u64>,
-    /// Hold its outputs for this subscription, or with NAME=OUTPUT only that one; may be repeated
-    #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
-    subscriptions: Vec<String>,
     /// Never make the host wait for it: its readers may miss outputs, and if it has state it is evicted when it falls behind
     // As for `read --best-effort`: the guest's readers can then never fill the disks and stop the array.
     // Nothing was measured. Off because they lose output when they fall behind. Turn it on for a guest that
     // matters less than its host. See journal/best-effort.md.
     #[arg(long)]
     best_effort: bool,
-    /// Add it even if the nodes are not expected to carry the load then
+}
+
+#[derive(clap::Args)]
+pub struct Replace {
+    #[command(flatten)]
+    guest: GuestArgs,
+    /// Which input of the run an input reads [default: the one of the same name]
+    #[arg(long = "input", value_name = "INPUT=INPUT", value_parser = assignment)]
+    inputs: Vec<(String, String)>,
+}
+
+#[derive(clap::Args)]
+struct GuestArgs {
+    #[command(flatten)]
+    program: ProgramArgs,
+    /// Its outputs and tables are then called NAME.theirs [default: the name of its file]
+    #[arg(long)]
+    name: Option<String>,
+    /// The position from which it reads [default: the earliest possible]
+    #[arg(long, value_name = "SAMPLE")]
+    at: Option<u64>,
+    /// Hold its outputs for this subscription, or with NAME=OUTPUT only that one; may be repeated
+    #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
+    subscriptions: Vec<String>,
+    /// Start it even if the nodes are not expected to carry the load then
     // Gets past a forecast that is too gloomy. That gain was not measured. Off because a guest that is too
     // heavy holds up its host: one took the nodes from 2.11 to 4.02 core-seconds a GB
     // (journal/amending-a-program.md). Turn it on if you know that the nodes have the time, or a backlog is
@@ -40,21 +55,49 @@ pub struct Add {
     force: bool,
 }
 
+/// How a program joins the running one.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Guest,
+    BestEffortGuest,
+    Replacement,
+}
+
 impl Add {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        self.guest.join(
+            cluster,
+            self.inputs,
+            if self.best_effort { Role::BestEffortGuest } else { Role::Guest },
+        )
+    }
+}
+
+impl Replace {
+    pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        self.guest.join(cluster, self.inputs, Role::Replacement)
+    }
+}
+
+impl GuestArgs {
+    fn join(self, cluster: &ClusterArgs, inputs: Vec<(String, String)>, role: Role) -> Result<()> {
         let loaded = self.program.load()?;
         let stem = self.program.program.file_stem().unwrap_or_default().to_string_lossy();
         let name = self.name.unwrap_or(stem.into());
         let options = AddOptions {
             name: name.clone(),
-            inputs: self.inputs.into_iter().collect(),
+            inputs: inputs.into_iter().collect(),
             at: self.at.map(Position),
             subscriptions: self.subscriptions,
-            best_effort: self.best_effort,
+            best_effort: role == Role::BestEffortGuest,
             force: self.force,
         };
         let added = cluster.with_client(async |client| {
-            match waiting(&client, client.add(&loaded, options)).await {
+            let result = match role {
+                Role::Replacement => waiting(&client, client.replace(&loaded, options)).await,
+                Role::Guest | Role::BestEffortGuest => waiting(&client, client.add(&loaded, options)).await,
+            };
+            match result {
                 Err(retune_client::Error::Program(diagnostic)) => bail!(*diagnostic),
                 result => result.into_diagnostic(),
             }
@@ -64,6 +107,7 @@ impl Add {
             say!("input {input} reads {stream} from token {first}");
         }
         added.outputs.iter().for_each(|output| say!("output {output}"));
+        added.ended.iter().for_each(|(output, at)| say!("{output} ends at position {}", at.0));
         if let Some((own, read)) = added.frequencies {
             note!(
                 "note: its outputs are labelled with its own frequency, {own} Hz, though what it reads has {read} Hz"

@@ -81,6 +81,8 @@ enum Command {
     Submit(submit::Submit),
     /// Add a guest program to the running one, from some position on
     Add(add::Add),
+    /// Start another program on the same inputs at some position, and end all older outputs there, with no gap
+    Replace(add::Replace),
     /// End an output or a guest at some position, and drop the stages that only it needs
     Remove(remove::Remove),
     /// Send a file or the synthetic sky to an input
@@ -144,6 +146,7 @@ impl Cli {
             Command::Etcd(command) => command.run(),
             Command::Submit(command) => command.run(&self.cluster),
             Command::Add(command) => command.run(&self.cluster),
+            Command::Replace(command) => command.run(&self.cluster),
             Command::Remove(command) => command.run(&self.cluster),
             Command::Feed(command) => command.run(&self.cluster),
             Command::Gateway(command) => command.run(&self.cluster),

@@ -248,6 +248,8 @@ pub struct Addition {
     pub is_best_effort: bool,
     /// Adds it even if the nodes are not expected to carry the load then.
     pub force: bool,
+    /// All older outputs end where it takes over. It must read every input of the run, and nothing else.
+    pub replaces: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

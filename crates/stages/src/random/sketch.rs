@@ -68,7 +68,8 @@ impl Sketch {
     }
 
     /// One whose inputs are like some streams of `host`. Returns the names of those too.
-    pub fn draw_guest(seed: u64, host: &Graph) -> (Sketch, Vec<String>) {
+    /// One that `replaces` it has just the host's inputs.
+    pub fn draw_guest(seed: u64, host: &Graph, replaces: bool) -> (Sketch, Vec<String>) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let is_open = |id: usize| host.life(StreamId(id)).removal.is_none();
         let streams = host.streams.iter().enumerate().filter(|&(id, stream)| {
@@ -76,7 +77,10 @@ impl Sketch {
             is_named && is_open(id) && PERIOD.is_multiple_of(stream.rate.per)
         });
         let (streams, count) = (Vec::from_iter(streams.map(|(_, it)| it)), rng.random_range(1..=2));
-        let tapped: Vec<_> = streams.choose_multiple(&mut rng, count).collect();
+        let tapped: Vec<_> = match replaces {
+            true => host.inputs.iter().map(|input| &host[input.stream]).collect(),
+            false => streams.choose_multiple(&mut rng, count).copied().collect(),
+        };
         let mut axes: Vec<Axis> = tapped.iter().flat_map(|stream| stream.shape.axes.clone()).collect();
         axes.sort_by(|a, b| a.name.cmp(&b.name));
         axes.dedup();

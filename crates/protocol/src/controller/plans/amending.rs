@@ -12,6 +12,7 @@ use super::Switcher;
 use super::cut::{earliest_cut, earliest_live_cut, has_lost_none};
 use super::orders::{REPLAN_INTERVAL, STALL_TIMEOUT};
 use super::planner::{Approved, Planner, Refusal};
+use super::replacing::plan_replacement;
 use super::switch::{MAX_PLANS, SwitchRequest};
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Prepared, Purpose};
 use crate::controller::callers::admission::check_room_to_subscribe;
@@ -53,6 +54,8 @@ pub struct Baggage {
     /// The updates under which its tables were staged.
     pub tables: Vec<u64>,
     pub subscriptions: Vec<Subscription>,
+    /// Whether the removals of all older outputs come with it.
+    pub replaces: bool,
 }
 
 /// Where outputs end that an operator wants removed.
@@ -68,6 +71,7 @@ impl Amending {
         mut planner: Planner,
         build: Build,
         force: bool,
+        replaces: bool,
     ) -> Result<Amending, Refusal> {
         let graph = amended(&planner.run.graph, &amendment, build)?;
         let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
@@ -80,16 +84,22 @@ impl Amending {
             check_disks(&planner.view, &graph, planner.run.longest_span())?;
         }
         planner.run.graph = graph;
-        Ok(Amending { approved: planner.amended_plan(force, reason)?, amendment })
+        let approved = match &amendment {
+            Amendment::Add(guest) if replaces => plan_replacement(&planner, guest, force)?,
+            _ => planner.amended_plan(force, reason)?,
+        };
+        Ok(Amending { approved, amendment })
     }
 }
 
 impl Switcher {
     /// Has a guest checked and planned for, and returns what is to be proposed. `None` means not yet.
+    /// A replacement must keep the output that lies before `finished`.
     pub fn prepare_guest(
         &self,
         seen: Observed,
         addition: Addition,
+        finished: Position,
         pending: &mut Pending,
         jobs: &mut BackgroundJobs,
     ) -> Result<Option<(Amending, Baggage)>, RequestError> {
@@ -100,8 +110,13 @@ impl Switcher {
         if seen.view().marks.fault.is_some() {
             return Err("the program has halted".into());
         }
-        if let Some(at) = addition.at.filter(|&at| !can_start_at(seen, at)) {
-            let earliest = to_name(seen, seen.view().marks.ingested, 2 * START_LEAD).0;
+        if addition.replaces && addition.is_best_effort {
+            return Err("a replacement cannot be best-effort, since no other output would be left".into());
+        }
+        let reached = seen.view().marks.ingested.max(finished);
+        let is_late = |at| if addition.replaces { at < reached } else { !can_start_at(seen, at, false) };
+        if let Some(at) = addition.at.filter(|&at| is_late(at)) {
+            let earliest = to_name(seen, reached, 2 * START_LEAD).0;
             return Err(format!(
                 "too late to start at {}; the earliest position that will do is {earliest}",
                 at.0
@@ -110,7 +125,9 @@ impl Switcher {
         }
         let since = *pending.since.get_or_insert(seen.now);
         self.check_attempts(pending.last_attempt, since)?;
-        let is_timely = self.can_amend(seen) && are_stored(seen, &addition.tables)?;
+        // Input that is just short of a replacement's start will soon either pass it or be seen to rest.
+        let is_clear = addition.at.is_none_or(|at| can_start_at(seen, at, addition.replaces));
+        let is_timely = self.can_amend(seen) && are_stored(seen, &addition.tables)? && is_clear;
         match pending.prepared.take() {
             _ if !is_timely => {}
             Some(Prepared::Addition(Ok(amending))) => {
@@ -124,7 +141,7 @@ impl Switcher {
             }
             Some(Prepared::Addition(Err(Refusal { why, .. }))) => return Err(why),
             _ if seen.now < pending.next_job || jobs.is_running(Purpose::Request) => {}
-            _ => self.plan_addition(seen, addition, pending, jobs),
+            _ => self.plan_addition(seen, addition, reached, pending, jobs),
         }
         Ok(None)
     }
@@ -133,17 +150,18 @@ impl Switcher {
         &self,
         seen: Observed,
         addition: Addition,
+        reached: Position,
         pending: &Pending,
         jobs: &mut BackgroundJobs,
     ) {
-        let Addition { id, name, program, taps, at, force, .. } = addition;
+        let Addition { id, name, program, taps, at, force, replaces, .. } = addition;
         let lead = START_LEAD * (1 << pending.attempts.min(MAX_DOUBLINGS));
-        let from = at.unwrap_or_else(|| ahead_of_input(seen, lead));
+        let from = at.unwrap_or_else(|| ahead_of_input(seen, reached, lead));
         let planner = self.planner(seen, seen.view().plans.basis.clone());
         let (request, build) = ((pending.link, pending.id), seen.log.draft.build);
         jobs.prepare(request, &seen.log.draft.view, move || {
             let guest = GuestEntry { id, name, program: PackedProgram::new(program), taps, from };
-            let amending = Amending::new(Amendment::Add(guest), planner, build, force);
+            let amending = Amending::new(Amendment::Add(guest), planner, build, force, replaces);
             Prepared::Addition(amending.map(Box::new))
         });
     }
@@ -180,7 +198,7 @@ impl Switcher {
         let (planner, build) = (self.planner(seen, seen.view().plans.basis.clone()), seen.log.draft.build);
         jobs.start(Purpose::Retirement, &seen.log.draft.view, move || {
             Finished::Retirement(
-                Amending::new(Amendment::Retire { floor }, planner, build, true).map(Box::new),
+                Amending::new(Amendment::Retire { floor }, planner, build, true, false).map(Box::new),
             )
         });
     }
@@ -222,7 +240,7 @@ fn checked_baggage(
     if let Amendment::Add(guest) = &amending.amendment {
         check_backlog(seen, new, guest.from)?;
     }
-    Ok(Baggage { tables: addition.tables.clone(), subscriptions })
+    Ok(Baggage { tables: addition.tables.clone(), subscriptions, replaces: addition.replaces })
 }
 
 fn staged_table(seen: Observed<'_>, update: u64) -> Result<&TableEntry, RequestError> {
@@ -230,10 +248,9 @@ fn staged_table(seen: Observed<'_>, update: u64) -> Result<&TableEntry, RequestE
     entry.ok_or_else(|| "another guest came in between; try again".into())
 }
 
-/// The first frame that the input will not have reached after this long.
-fn ahead_of_input(seen: Observed, lead: Duration) -> Position {
-    let (marks, frame) = (&seen.view().marks, seen.running().graph.frame);
-    Position((marks.ingested.0 + seen.flow().ingress.over(lead)).next_multiple_of(frame))
+/// The first frame that input at `reached` will not have reached after this long.
+fn ahead_of_input(seen: Observed, reached: Position, lead: Duration) -> Position {
+    Position((reached.0 + seen.flow().ingress.over(lead)).next_multiple_of(seen.running().graph.frame))
 }
 
 /// A position for a refusal to name: one that input at `reached` will not pass for this long, even just after a rest.
@@ -241,9 +258,11 @@ fn to_name(seen: Observed, reached: Position, lead: Duration) -> Position {
     Position((reached.0 + seen.flow().ingress.at_pace(lead)).next_multiple_of(seen.running().graph.frame))
 }
 
-/// A guest can start anywhere that the work has not reached, also within a backlog.
-pub fn can_start_at(seen: Observed, from: Position) -> bool {
-    from >= seen.view().marks.floor && (from >= earliest_cut(seen) || from >= earliest_live_cut(seen))
+/// A guest can start anywhere that the work has not reached, also within a backlog. One that `replaces` the program
+/// must lie ahead of the input, so that readers hear of their end before they can pass it.
+pub fn can_start_at(seen: Observed, from: Position, replaces: bool) -> bool {
+    let is_ahead_of_work = !replaces && from >= earliest_cut(seen);
+    from >= seen.view().marks.floor && (is_ahead_of_work || from >= earliest_live_cut(seen))
 }
 
 /// Whether these staged versions are on two nodes. Fails if one has been displaced.

@@ -14,6 +14,7 @@ pub mod panics;
 pub mod planner;
 pub mod planning;
 mod preparation;
+pub mod replacing;
 mod retirement;
 mod stalls;
 pub mod switch;

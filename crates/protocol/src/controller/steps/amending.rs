@@ -13,6 +13,7 @@ use crate::controller::plans::amending::{
     Amending, Baggage, End, are_stored, can_start_at, find_end, shortened,
 };
 use crate::controller::plans::planner::Refusal;
+use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
 use crate::controller::requests::{Outcome, Pending};
 use crate::model::view::{Amendment, AmendmentEntry, GuestEntry};
@@ -30,8 +31,18 @@ impl Controller {
         if let Some(guest) = self.view().amendments.guests().find(|guest| guest.id == addition.id) {
             return Ok(Some(Reply::Amended { at: guest.from }));
         }
+        let mut finished = Position(0);
+        if addition.replaces && self.view().plans.proposed.is_none() {
+            // The marks may be far behind the input, as after a change of leader.
+            let since = *pending.since.get_or_insert(self.now);
+            let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
+                return self.ingest.await_inventory_poll(self.observed(), since);
+            };
+            let outputs = Vec::from_iter(0..self.observed().running().graph.outputs.len());
+            finished = end_of_finished(self.observed(), &outputs, &stored);
+        }
         if let Some((amending, baggage)) =
-            self.switcher.prepare_guest(observed!(self), addition, pending, &mut self.jobs)?
+            self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?
         {
             pending.attempts += 1;
             self.propose_amendment(amending, Some(baggage));
@@ -52,13 +63,18 @@ impl Controller {
     /// Commits the amendment that is proposed, if there is one. Returns the latest cut that its plan may have.
     pub(super) fn commit_amendment(&mut self) -> Result<Position, RequestError> {
         let Some(amendment) = self.view().amendments.proposed.clone() else { return Ok(Position(u64::MAX)) };
-        let latest_cut = match &amendment {
-            Amendment::Add(guest) => self.admit(guest).map(|()| guest.from)?,
-            _ => Position(u64::MAX),
+        let (latest_cut, replacement) = match &amendment {
+            Amendment::Add(guest) => {
+                let baggage = self.switcher.take_baggage();
+                let replacement = baggage.replaces.then(|| guest.clone());
+                self.admit(guest, baggage).map(|()| (guest.from, replacement))?
+            }
+            _ => (Position(u64::MAX), None),
         };
         edit!(self, amendments).proposed = None;
         self.amend(amendment);
         let graph = self.observed().running().graph.clone();
+        replacement.iter().flat_map(|guest| removals(&graph, guest)).for_each(|removal| self.amend(removal));
         // A best-effort reader that returns must still learn what it has missed.
         let floor = self.observed().running().floor.clone();
         edit!(self, subscriptions).retain(|it| {
@@ -68,9 +84,9 @@ impl Controller {
         Ok(latest_cut)
     }
 
-    fn admit(&mut self, guest: &GuestEntry) -> Result<(), RequestError> {
-        let Baggage { tables, subscriptions } = self.switcher.take_baggage();
-        if !can_start_at(self.observed(), guest.from) {
+    fn admit(&mut self, guest: &GuestEntry, baggage: Baggage) -> Result<(), RequestError> {
+        let Baggage { tables, subscriptions, replaces } = baggage;
+        if !can_start_at(self.observed(), guest.from, replaces) {
             return Err(format!(
                 "the stream reached the start of `{}` before the nodes were ready",
                 guest.name

@@ -1,0 +1,65 @@
+//! Replaces the running program.
+//!
+//! A replacement is a guest that reads only inputs. The commit that adds it also ends every older output, so no
+//! failure can leave both programs running, or neither.
+
+use std::sync::Arc;
+
+use retune_compiler::{Compiled, Plan, Proposal};
+use retune_graph::{Graph, Position, Writer};
+
+use super::planner::{Approved, Planner, Refusal};
+use crate::limits::MAX_TOKEN;
+use crate::model::view::{Amendment, GuestEntry};
+use crate::wire::bounds::check_plan;
+
+/// What is committed after a replacement. `graph` has it as a guest already.
+pub fn removals(graph: &Graph, guest: &GuestEntry) -> impl Iterator<Item = Amendment> + use<> {
+    let handovers = graph.handovers(guest.id, guest.from).into_iter();
+    handovers.map(|(at, outputs)| Amendment::Remove { outputs, at, fault: None })
+}
+
+/// A plan for the planner's graph, which has both the old program and its replacement.
+///
+/// The two take turns, so their loads do not add up. The replacement gets the plan that suits it alone, and is judged by
+/// that. The old program stays where it is.
+pub(super) fn plan_replacement(
+    planner: &Planner,
+    guest: &GuestEntry,
+    force: bool,
+) -> Result<Approved, Refusal> {
+    let both = &planner.run.graph;
+    check_reads_the_inputs(both, guest)?;
+    let ended = both.handovers(guest.id, guest.from).into_values().flatten().collect::<Vec<_>>();
+    let mut alone = planner.clone();
+    alone.run.graph =
+        Arc::new(both.with_removal(&ended, guest.from).with_retirement(Position(2 * MAX_TOKEN)));
+    let reason = format!("`{}` replaces the program at position {}", guest.name, guest.from.0);
+    let approved = alone.amended_plan(force, reason.clone())?;
+    match beside_present_plan(planner, &approved.plan.plan) {
+        Some(plan) => Ok(Approved { plan: Arc::new(plan), ..approved }),
+        None => planner.amended_plan(true, reason),
+    }
+}
+
+/// The present plan followed by these pieces, if the nodes have the memory for that.
+fn beside_present_plan(planner: &Planner, new: &Plan) -> Option<Compiled> {
+    let pieces = planner.view.plans.log.last()?.plan.pieces.iter().chain(&new.pieces).cloned().collect();
+    let plan = Compiled::new(planner.run.graph.clone(), Plan { pieces }).ok()?;
+    let proposal = Proposal::of(plan, &planner.machines).ok()?;
+    (proposal.runs_on(&planner.machines) && check_plan(proposal.plan()).is_ok()).then_some(proposal.compiled)
+}
+
+fn check_reads_the_inputs(graph: &Graph, guest: &GuestEntry) -> Result<(), String> {
+    let tapped = Vec::from_iter(graph.taps(guest.id).map(|(_, stream, _)| stream));
+    if let Some(&stream) = tapped.iter().find(|&&it| !matches!(graph[it].writer, Writer::Input(_))) {
+        return Err(format!("a replacement can read only inputs, and `{}` is not one", graph[stream].name));
+    }
+    match graph.inputs.iter().find(|input| !tapped.contains(&input.stream)) {
+        Some(input) => Err(format!(
+            "`{}` does not read the input `{}`; a replacement must have the same inputs as the run",
+            guest.name, input.name
+        )),
+        None => Ok(()),
+    }
+}
