@@ -6,6 +6,7 @@ mod commands;
 mod display;
 mod etcd;
 mod files;
+mod filterbank;
 mod layout;
 mod log;
 mod observation;

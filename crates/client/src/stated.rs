@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use retune_formats::Stated;
+use retune_formats::{Source, Stated};
 use retune_graph::{Graph, Program, StreamId};
 use retune_protocol::Failure;
 use retune_protocol::view::Amendment;
@@ -17,11 +17,18 @@ pub struct Statements {
     program: Program,
     host: Stated,
     guests: BTreeMap<u64, Stated>,
+    /// By guest.
+    sources: BTreeMap<Option<u64>, Source>,
 }
 
 impl Statements {
     pub fn of_output(&self, name: &str) -> Result<Stated> {
         Ok(self.of_stream(self.graph.outputs[find_output(&self.graph, name)?.0].stream))
+    }
+
+    /// What the program of an output observes.
+    pub fn source_of(&self, output: &str) -> Result<Source> {
+        Ok(self.sources[&self.graph.outputs[find_output(&self.graph, output)?.0].life.guest].clone())
     }
 
     fn of_stream(&self, stream: StreamId) -> Stated {
@@ -54,12 +61,21 @@ impl Client {
         let (run, graph) = view.run_id().zip(graph).ok_or(Failure::NoRun)?;
         let program = self.for_run(self.run.unwrap_or(run)).submitted_program()?;
         let host = Stated::of(&program).map_err(Box::new)?;
-        let mut statements = Statements { graph, program, host, guests: BTreeMap::new() };
+        // An earlier release did not check these parameters.
+        let sources = BTreeMap::from([(None, Source::of(&program).unwrap_or_default())]);
+        let mut statements = Statements { graph, program, host, guests: BTreeMap::new(), sources };
         for entry in &view.amendments.log {
             let Amendment::Add(guest) = &entry.amendment else { continue };
             let program = guest.program.unpack().ok_or(Failure::NoRun)?;
             let (own, read, tap_rate) = statements.of_guest(&program, &guest.taps)?;
             statements.guests.insert(guest.id, own.as_guest_of(&read, tap_rate));
+            // The inputs outlast an observation, so only a guest that reads a stage can be taken to share its source.
+            let read =
+                guest.taps.first().and_then(|tap| statements.graph.writer(statements.graph.tapped(tap)?));
+            let shared =
+                read.and_then(|stage| statements.sources.get(&statements.graph[stage].life.guest)).cloned();
+            let own = Source::of(&program).ok().filter(|source| *source != Source::default());
+            statements.sources.insert(Some(guest.id), own.or(shared).unwrap_or_default());
         }
         Ok(statements)
     }

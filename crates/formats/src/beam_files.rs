@@ -10,8 +10,9 @@ use retune_graph::{Elem, Shape, Sideband, Slice};
 use crate::durable::sync_folder;
 use crate::error::on_file;
 use crate::labels::CHANNEL;
+use crate::levels::Quantizer;
 use crate::overwrite::Lock;
-use crate::{Error, Labels, Problem, dada, filterbank};
+use crate::{Error, Labels, Problem, Source, dada, filterbank};
 
 /// In a path, this stands for the number of the beam.
 pub const BEAM: &str = "{beam}";
@@ -28,6 +29,7 @@ pub enum Kind {
 #[derive(Clone, Debug)]
 pub(crate) struct Spectra {
     pub labels: Labels,
+    pub source: Source,
     /// In the files. No reader takes 32-bit integers, so those become floats.
     pub elem: Elem,
     /// In the whole output.
@@ -59,6 +61,8 @@ pub struct FileSet {
     /// For each element of a spectrum in a file, its place in that beam's part of a token.
     order: Vec<usize>,
     spectra: Spectra,
+    /// Beside each filterbank of eight bits, one that keeps as floats the first spectra, which fix its levels.
+    levels: Option<Box<FileSet>>,
 }
 
 impl FileSet {
@@ -121,6 +125,7 @@ impl FileSet {
         };
         let spectra = Spectra {
             labels,
+            source: Source::default(),
             elem: if shape.elem == Elem::Ci32 { Elem::Cf32 } else { shape.elem },
             beams: if matches!(axes[0], "pol" | "stokes" | CHANNEL) { 1 } else { shape.axes[0].len },
             products,
@@ -135,11 +140,34 @@ impl FileSet {
             elem: shape.elem,
             order: (0..products * channels.len()).map(place).collect(),
             spectra,
+            levels: None,
         })
     }
 
+    /// The same filterbanks, with the source in their headers.
+    pub fn of_source(mut self, source: Source) -> Result<FileSet, Error> {
+        let (pointings, beams) = (source.pointings.len(), self.spectra.beams);
+        if pointings > 1 && pointings != beams {
+            let problem = format!("there are {pointings} pointings, but the whole output has {beams} beams");
+            return Err(Error { path: self.files[0].1.clone(), problem: Problem::Unfit(problem) });
+        }
+        self.spectra.source = source;
+        Ok(self)
+    }
+
+    /// The same filterbanks, with a byte for each value.
+    pub fn with_eight_bits(mut self) -> FileSet {
+        let mut levels = self.clone();
+        levels.files.iter_mut().for_each(|(_, path)| path.as_mut_os_string().push(".levels"));
+        (self.spectra.elem, self.levels) = (Elem::U8, Some(Box::new(levels)));
+        self
+    }
+
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
-        self.files.iter().map(|(_, path)| path.as_path())
+        self.files
+            .iter()
+            .chain(self.levels.iter().flat_map(|levels| &levels.files))
+            .map(|(_, path)| path.as_path())
     }
 
     fn spectrum_bytes(&self) -> usize {
@@ -191,6 +219,39 @@ pub struct Writer {
     /// Each with the header that it was begun with. It keeps that one, so its labels never change under a reader.
     files: Vec<(Arc<File>, Vec<u8>)>,
     tokens: u64,
+    scaling: Option<Box<Scaling>>,
+}
+
+/// How filterbanks of eight bits get their levels. No token waits in memory for those, so all can be confirmed at once.
+#[derive(Debug)]
+struct Scaling {
+    quantizer: Quantizer,
+    /// It has every token that the quantizer has measured.
+    floats: Writer,
+    /// Whether the levels have changed since those tokens were last written as bytes.
+    is_stale: bool,
+}
+
+impl Scaling {
+    /// Measures again all that fixes the levels of so many `tokens`.
+    fn open(file_set: &FileSet, locks: &[Lock], first: u64, tokens: u64) -> Result<Box<Scaling>, Error> {
+        let mut floats = Writer::open(file_set, locks, first, 0)?;
+        let mut quantizer = Quantizer::new(file_set.files.len(), file_set.order.len());
+        while floats.tokens < tokens && !quantizer.is_fixed() {
+            quantizer.measure(&floats.spectra(floats.tokens)?);
+            floats.tokens += 1;
+        }
+        Ok(Box::new(Scaling { is_stale: !quantizer.is_fixed(), quantizer, floats }))
+    }
+
+    fn measure(&mut self, token: &[u8]) -> Result<(), Error> {
+        if !self.quantizer.is_fixed() {
+            self.floats.append(token)?;
+            self.quantizer.measure(&self.floats.spectra(self.quantizer.measured())?);
+            self.is_stale = true;
+        }
+        Ok(())
+    }
 }
 
 impl Writer {
@@ -204,13 +265,16 @@ impl Writer {
                 Ok(sync_folder(path)?)
             })?;
         }
+        if let Some(levels) = &file_set.levels {
+            Writer::create(levels, &locks[file_set.files.len()..], first)?;
+        }
         Writer::open(file_set, locks, first, 0)
     }
 
     /// Opens files that [`Writer::create`] began, and of which so many `tokens` were committed. It changes nothing.
     pub fn open(file_set: &FileSet, locks: &[Lock], first: u64, tokens: u64) -> Result<Writer, Error> {
         assert!(file_set.paths().eq(locks.iter().map(Lock::path)), "these locks are of other files");
-        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), tokens };
+        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), tokens, scaling: None };
         for ((beam, path), file) in file_set.files.iter().zip(locks.iter().map(Lock::file)) {
             on_file(path, || {
                 let (mut found, bytes) = (file_set.header(*beam, first, 0), file.metadata()?.len());
@@ -233,6 +297,9 @@ impl Writer {
                 Ok(())
             })?;
         }
+        if let Some(levels) = &file_set.levels {
+            writer.scaling = Some(Scaling::open(levels, &locks[file_set.files.len()..], first, tokens)?);
+        }
         Ok(writer)
     }
 
@@ -240,41 +307,57 @@ impl Writer {
         self.tokens
     }
 
-    /// The first spectrum of each file, one after the other. There must be a token.
+    /// The first spectrum of each file, one after the other, before any scaling. There must be a token.
     pub fn first_spectra(&self) -> Result<Vec<u8>, Error> {
+        self.scaling.as_ref().map_or(self, |scaling| &scaling.floats).spectra(0)
+    }
+
+    fn spectra(&self, token: u64) -> Result<Vec<u8>, Error> {
         let mut spectra = vec![0; self.files.len() * self.file_set.spectrum_bytes()];
         let files = self.files.iter().zip(self.file_set.paths());
         for (((file, header), path), spectrum) in
             files.zip(spectra.chunks_mut(self.file_set.spectrum_bytes()))
         {
-            on_file(path, || Ok(file.read_exact_at(spectrum, header.len() as u64)?))?;
+            let start = header.len() as u64 + token * spectrum.len() as u64;
+            on_file(path, || Ok(file.read_exact_at(spectrum, start)?))?;
         }
         Ok(spectra)
     }
 
     /// Cuts off whatever follows the committed tokens. After a power cut, that may be rubbish.
     pub fn trim(&mut self) -> Result<(), Error> {
+        self.scaling.iter_mut().try_for_each(|scaling| scaling.floats.trim())?;
         self.each(|_, file, end| file.set_len(end))
     }
 
     /// Adds whole tokens of the slice.
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), Error> {
-        let spectrum_bytes = self.file_set.spectrum_bytes();
+        let spectrum_bytes = self.file_set.order.len() * self.file_set.elem.bytes();
         let token_bytes = spectrum_bytes * self.files.len();
         assert!(bytes.len().is_multiple_of(token_bytes), "not a whole number of tokens");
-        self.each(|index, file, end| {
+        if let Some(scaling) = &mut self.scaling {
+            bytes.chunks(token_bytes).try_for_each(|token| scaling.measure(token))?;
+        }
+        let mut scaling = self.scaling.take();
+        let written = self.each(|index, file, end| {
             let mut spectra = Vec::with_capacity(bytes.len() / self.files.len());
             for part in bytes.chunks(spectrum_bytes).skip(index).step_by(self.files.len()) {
                 self.file_set.arrange(part, &mut spectra);
             }
+            if let Some(scaling) = &mut scaling {
+                spectra = scaling.quantizer.quantize(index, &spectra);
+            }
             file.write_all_at(&spectra, end)
-        })?;
+        });
+        self.scaling = scaling;
+        written?;
         self.tokens += (bytes.len() / token_bytes) as u64;
         Ok(())
     }
 
     /// Makes all that was appended survive a power cut.
     pub fn commit(&mut self) -> Result<(), Error> {
+        self.rescale()?;
         self.each(|index, file, end| {
             if self.file_set.kind == Kind::Dada {
                 let header = &self.files[index].1;
@@ -284,8 +367,29 @@ impl Writer {
         })
     }
 
+    /// Until the levels are fixed, writes the first spectra again, so that a whole file always has the same levels.
+    fn rescale(&mut self) -> Result<(), Error> {
+        let Some(Scaling { quantizer, floats, is_stale: is_stale @ true }) = self.scaling.as_deref_mut()
+        else {
+            return Ok(());
+        };
+        let (mut spectrum, values) =
+            (vec![0; floats.file_set.spectrum_bytes()], self.file_set.order.len() as u64);
+        for (index, path) in self.file_set.paths().enumerate().take(self.files.len()) {
+            let ((from, header), (to, _)) = (&floats.files[index], &self.files[index]);
+            let mut copy = |token: u64| {
+                from.read_exact_at(&mut spectrum, header.len() as u64 + 4 * token * values)?;
+                to.write_all_at(&quantizer.quantize(index, &spectrum), header.len() as u64 + token * values)
+            };
+            on_file(path, || Ok((0..floats.tokens).try_for_each(&mut copy)?))?;
+        }
+        floats.commit()?;
+        *is_stale = false;
+        Ok(())
+    }
+
     /// `work` is given each file's number, the file, and where its tokens end.
-    fn each(&self, work: impl Fn(usize, &File, u64) -> std::io::Result<()>) -> Result<(), Error> {
+    fn each(&self, mut work: impl FnMut(usize, &File, u64) -> std::io::Result<()>) -> Result<(), Error> {
         let bytes = self.tokens * self.file_set.spectrum_bytes() as u64;
         let mut files = self.files.iter().zip(self.file_set.paths()).enumerate();
         files.try_for_each(|(index, ((file, header), path))| {

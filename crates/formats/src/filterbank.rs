@@ -8,20 +8,21 @@ pub(crate) fn header(spectra: &Spectra, beam: usize, first: u64) -> Vec<u8> {
     let text = |text: &str| [&(text.len() as u32).to_le_bytes(), text.as_bytes()].concat();
     let (whole, real) = (|n: usize| (n as i32).to_le_bytes().into(), |x: f64| x.to_le_bytes().into());
     let Mjd { day, seconds } = Mjd::of(spectra.labels.time(first));
+    let [right_ascension, declination] = spectra.source.pointing(beam).packed();
     let fields: [(_, Vec<u8>); _] = [
-        ("source_name", text(&format!("beam{beam}"))),
+        ("source_name", text(spectra.source.name.as_ref().unwrap_or(&format!("beam{beam}")))),
         ("telescope_id", whole(0)),
         ("machine_id", whole(0)),
         ("data_type", whole(1)),
         ("barycentric", whole(0)),
-        ("src_raj", real(0.0)),
-        ("src_dej", real(0.0)),
+        ("src_raj", real(right_ascension)),
+        ("src_dej", real(declination)),
         ("fch1", real(spectra.frequency / 1e6)),
         ("foff", real(spectra.frequency_step / 1e6)),
         ("nchans", whole(spectra.channels)),
         ("nbeams", whole(spectra.beams)),
         ("ibeam", whole(beam)),
-        ("nbits", whole(32)),
+        ("nbits", whole(8 * spectra.elem.bytes())),
         ("nifs", whole(spectra.products)),
         ("tstart", real(day as f64 + seconds / SECONDS_A_DAY)),
         ("tsamp", real(spectra.labels.interval())),

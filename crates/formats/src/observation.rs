@@ -3,7 +3,7 @@
 use jiff::{SignedDuration, Timestamp};
 use retune_graph::{Diagnostic, Program};
 
-use crate::parse_time;
+use crate::{Source, parse_time};
 
 /// The value of `start` in a program that does not know it.
 const UNKNOWN: &str = "unknown";
@@ -52,8 +52,9 @@ impl Stated {
         Ok(Stated { sample_rate, frequency, start })
     }
 
-    /// Refuses a `start`, `sample_rate` or `frequency` that could not label the program's outputs.
+    /// Refuses a `start`, `sample_rate`, `frequency` or [`Source`] that could not label the program's outputs.
     pub fn check(program: &Program) -> Result<(), Diagnostic> {
+        Source::of(program)?;
         let parameters = program.parameters()?;
         let refuse = |name: &str, help: String| {
             let error = Diagnostic::new(format!("cannot use the parameter `{name}`")).help(help);

@@ -13,6 +13,7 @@ use retune_formats::has_extension;
 use retune_formats::spead::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES};
 
 use crate::cluster::ClusterArgs;
+use crate::filterbank::FilterbankArgs;
 use crate::log::{self, note};
 use crate::observation::ObservationArgs;
 use crate::overwrite::expect_extension;
@@ -58,6 +59,8 @@ pub struct Read {
     slice: SliceArgs,
     #[command(flatten)]
     observation: ObservationArgs,
+    #[command(flatten)]
+    filterbank: FilterbankArgs,
 }
 
 impl Read {
@@ -93,6 +96,9 @@ impl Read {
         if kind.is_none() && spead.is_none() {
             self.observation.expect_none("only .fil and .dada files and SPEAD have times in them")?;
         }
+        if kind != Some(Kind::Filterbank) {
+            self.filterbank.expect_none()?;
+        }
         let options = ConsumerOptions {
             subscription: self.subscription,
             slice: self.slice.slice()?,
@@ -108,7 +114,15 @@ impl Read {
                     Recording::to_spead(&client, output, options, spead, observation, force).await
                 }
                 (None, Some(kind)) => {
-                    let format = Format::Beams(kind, self.observation.observation(stated()?)?);
+                    let observation = self.observation.observation(stated()?)?;
+                    let format = match kind {
+                        Kind::Dada => Format::Dada(observation),
+                        Kind::Filterbank => {
+                            let source =
+                                client.statements().and_then(|it| it.source_of(output)).into_diagnostic()?;
+                            self.filterbank.format(observation, source)?
+                        }
+                    };
                     Recording::to_file(&client, output, options, &self.to, format, force).await
                 }
                 _ if self.to.as_os_str() == "-" => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use retune_formats::beam_files::{FileSet, Kind};
 use retune_formats::overwrite::Lock;
 use retune_formats::spead::Packetizer;
-use retune_formats::{Labels, Observation};
+use retune_formats::{Labels, Observation, Source};
 use retune_protocol::status::Filled;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
@@ -26,11 +26,17 @@ use crate::{Client, Consumer, ConsumerOptions, Error, Failure, Result};
 
 const SYNC_EVERY: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Format {
     Npy,
     /// A file for each beam.
-    Beams(Kind, Observation),
+    Dada(Observation),
+    /// Likewise.
+    Filterbank {
+        observation: Observation,
+        source: Source,
+        has_eight_bits: bool,
+    },
 }
 
 /// What a recording reports as it goes.
@@ -118,11 +124,21 @@ impl Recording {
         let (index, whole) = find_output(&graph, output)?;
         check_slice(whole, &options.slice)?;
         let (run, slice) = (run.to_string(), options.slice.clone());
+        let beams = |kind, observation| {
+            FileSet::new(
+                kind,
+                path,
+                whole,
+                &slice,
+                Labels::new(&graph, graph.outputs[index].stream, observation),
+            )
+        };
         let target = match format {
             Format::Npy => Target::Npy(path.into(), whole.sliced(&slice)),
-            Format::Beams(kind, observation) => {
-                let labels = Labels::new(&graph, graph.outputs[index].stream, observation);
-                Target::Beams(FileSet::new(kind, path, whole, &slice, labels)?)
+            Format::Dada(observation) => Target::Beams(beams(Kind::Dada, observation)?),
+            Format::Filterbank { observation, source, has_eight_bits } => {
+                let files = beams(Kind::Filterbank, observation)?.of_source(source)?;
+                Target::Beams(if has_eight_bits { files.with_eight_bits() } else { files })
             }
         };
         // The provenance of the first file stands for all.
