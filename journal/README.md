@@ -57,6 +57,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Layouts and readers](layouts.md): a lane keeps its bytes as they came, so no rule of time had to change.
 - [Dropped packets](gateway-reading.md): a thread that only reads the socket, and why 2 GB/s is not reached yet.
 - [Released input](released-input.md): bytes that can no longer be compared are never acknowledged.
+- [Filterbanks of eight bits](filterbank-bits.md): how the levels are fixed without holding output back.
 - [Files and labels](files-and-labels.md): which DADA keys are heeded or refused, a guest's labels, and reading transposed arrays.
 
 ## Changing a running cluster
@@ -72,6 +73,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Zeros for an absent source](absent-sources.md): a filler is one more incarnation, so the survey keeps it off acknowledged samples.
 - [A standby gateway](standby-gateway.md): it watches the acknowledged position, and a wrong takeover costs only time.
 - [Adding stages to a running program](amending-a-program.md): a guest is a whole program that taps the host, in a graph that only grows.
+- [The next observation](replacing-and-forgetting.md): replacing a program in one commit, and forgetting guests without using a number twice.
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Slow best-effort guests](slow-guests.md): they get only idle cores, and are evicted if a snapshot waits for their state.
 - [Live tables](live-tables.md): changing weights without a stall, and a lead that survives a change of leader.

@@ -44,7 +44,7 @@ impl Loaded {
     }
 
     fn outputs(&self) -> Vec<(String, Token)> {
-        self.tokens(&self.0.graph.outputs)
+        self.tokens(self.0.graph.outputs.kept())
     }
 
     fn tables(&self) -> Vec<(String, Token)> {

@@ -38,8 +38,12 @@ def test_each_observation_names_its_own_source_and_options_overrule_it(site):
     assert "only for .fil" in site.refusal("read beams --to x.npy --bits 8")
     site.retune("read beams --to first{beam}.fil")
     site.retune("read vela.beams --to vela{beam}.fil")
-    site.retune("read vela.beams --subscription one --to one{beam}.fil --source-name X --ra 1:00:00 --dec -1:30:00")
-    site.retune("read vela.beams --subscription each --to each{beam}.fil --slice beam=2..4 --pointings beams.txt")
+    site.retune(
+        "read vela.beams --subscription one --to one{beam}.fil --source-name X --ra 1:00:00 --dec -1:30:00"
+    )
+    site.retune(
+        "read vela.beams --subscription each --to each{beam}.fil --slice beam=2..4 --pointings beams.txt"
+    )
     assert source_in(site, "first1.fil") == ("B0329+54", 53.25, 54.58)
     assert source_in(site, "vela1.fil") == ("J0835-4510", 128.8, -45.175)
     assert source_in(site, "one1.fil") == ("X", 15, -1.5)
@@ -70,7 +74,11 @@ def test_eight_bits_follow_from_the_first_spectra_that_are_not_zeros_wherever_th
     site.retune("read beams --to floats{beam}.fil --subscription floats")
 
     floats, found = spectra_in(site, "floats5.fil").astype(float), spectra_in(site, "bytes5.fil")
-    assert (found.dtype, found.shape, opened(site, "bytes5.fil").your_header.nbits) == (np.uint8, (400, CHANNELS), 8)
+    assert (found.dtype, found.shape, opened(site, "bytes5.fil").your_header.nbits) == (
+        np.uint8,
+        (400, CHANNELS),
+        8,
+    )
     assert not floats[:10].any() and floats[10].any()
     first = floats[10:266]
     exact = np.clip(128 + 16 * (floats - first.mean(0)) / first.std(0), 0, 255)

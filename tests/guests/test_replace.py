@@ -49,7 +49,9 @@ def test_another_program_starts_at_its_position_with_its_own_labels_and_outlasts
     sent, at = noise(40 * FRAME), 20 * FRAME + 1000
     site.retune(f"add {BURSTS} --at {FRAME}")
     cluster.feed("antennas", sent[:at])
-    search = retune.Program.load(ROOT / "programs/search.toml", **SMALL | {"channels": 32, "frequency": 600e6})
+    search = retune.Program.load(
+        ROOT / "programs/search.toml", **SMALL | {"channels": 32, "frequency": 600e6}
+    )
     started = cluster.replace(search, "next", at=at)
     assert (started.start, started.first_tokens) == (at, {"antennas": at})
     assert sorted(started.outputs) == ["next.beams", "next.peaks"]
@@ -76,7 +78,9 @@ def test_a_program_with_other_inputs_is_refused_and_ends_nothing(site):
     def write(name, inputs):
         lines = ["[inputs]", *(f'{it} = "i16[lane=4]"' for it in inputs)]
         lines += [f'[stages.{it}_few]\nkind = "decimate"\nfrom = "{it}"\nby = 2' for it in inputs]
-        (site.folder / name).write_text("\n".join([*lines, "[outputs]", *(f'{it} = "{it}_few"' for it in inputs)]))
+        (site.folder / name).write_text(
+            "\n".join([*lines, "[outputs]", *(f'{it} = "{it}_few"' for it in inputs)])
+        )
 
     write("both.toml", "ab")
     write("one.toml", "a")

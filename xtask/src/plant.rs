@@ -24,11 +24,13 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 14] = [
+const SUBJECTS: [Subject; 16] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
     guests::RELIED_ON,
+    guests::REPLACED,
+    guests::FORGOTTEN,
     trailing::SUBJECT,
     moves::MIRRORS,
     upgrades::VERSIONS,

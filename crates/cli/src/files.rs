@@ -56,8 +56,10 @@ impl FileArgs {
     pub fn open(&self, loaded: &Loaded) -> Result<Files> {
         let graph = &loaded.graph;
         let mut files = Files { inputs: vec![], outputs: vec![], tables: vec![] };
-        let (inputs, outputs) =
-            (paths(&self.inputs, &graph.inputs, "input")?, paths(&self.outputs, &graph.outputs, "output")?);
+        let (inputs, outputs) = (
+            paths(&self.inputs, &graph.inputs, "input")?,
+            paths(&self.outputs, graph.outputs.kept(), "output")?,
+        );
         files.inputs = self.open_inputs(loaded, &inputs)?;
         if self.count.is_some() && !files.inputs.iter().any(|input| matches!(input, Reader::Count(_))) {
             bail!(help = "leave out --count", "the program runs for as long as its input files last");
@@ -188,7 +190,7 @@ fn replay(folder: &Folder, loaded: &Loaded, inputs: &[Reader]) -> Result<Vec<Vec
     let mut front = graph.front(Position(1 << 56), &ends);
     let needed = graph.tables_needed(&front);
     // The horizon does not go on for a stage that was removed, although the replay does.
-    for (stage, firings) in graph.stages.iter().zip(&mut front.firings) {
+    for (stage, firings) in graph.stages.iter().zip(front.firings.iter_mut()) {
         if stage.tables.iter().all(|&table| history.removed.contains(&graph[table].name)) {
             *firings = 0;
         }

@@ -6,18 +6,23 @@ use crate::{Error, Result};
 
 /// The input's number, and the shape of its tokens.
 pub fn find_input<'a>(graph: &'a Graph, name: &str) -> Result<(usize, &'a Shape)> {
-    find(graph, &graph.inputs, "input", name)
+    find(graph, graph.inputs.iter().enumerate(), "input", name)
 }
 
 /// The output's number, and the shape of its tokens.
 pub fn find_output<'a>(graph: &'a Graph, name: &str) -> Result<(usize, &'a Shape)> {
-    find(graph, &graph.outputs, "output", name)
+    find(graph, graph.outputs.iter().enumerate(), "output", name)
 }
 
-fn find<'a>(graph: &'a Graph, all: &[Endpoint], what: &str, name: &str) -> Result<(usize, &'a Shape)> {
-    match all.iter().position(|endpoint| endpoint.name == name) {
-        Some(index) => Ok((index, &graph[all[index].stream].shape)),
-        None => Err(Error::unknown(what, name, all.iter().map(|endpoint| endpoint.name.as_str()))),
+fn find<'a>(
+    graph: &'a Graph,
+    all: impl Iterator<Item = (usize, &'a Endpoint)> + Clone,
+    what: &str,
+    name: &str,
+) -> Result<(usize, &'a Shape)> {
+    match all.clone().find(|(_, endpoint)| endpoint.name == name) {
+        Some((index, endpoint)) => Ok((index, &graph[endpoint.stream].shape)),
+        None => Err(Error::unknown(what, name, all.map(|(_, endpoint)| endpoint.name.as_str()))),
     }
 }
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use retune_formats::{Source, Stated};
 use retune_graph::{Graph, Program, StreamId};
 use retune_protocol::Failure;
-use retune_protocol::view::Amendment;
 
 use crate::endpoint::find_output;
 use crate::{Client, Result};
@@ -64,8 +63,7 @@ impl Client {
         // An earlier release did not check these parameters.
         let sources = BTreeMap::from([(None, Source::of(&program).unwrap_or_default())]);
         let mut statements = Statements { graph, program, host, guests: BTreeMap::new(), sources };
-        for entry in &view.amendments.log {
-            let Amendment::Add(guest) = &entry.amendment else { continue };
+        for guest in view.amendments.guests() {
             let program = guest.program.unpack().ok_or(Failure::NoRun)?;
             let (own, read, tap_rate) = statements.of_guest(&program, &guest.taps)?;
             statements.guests.insert(guest.id, own.as_guest_of(&read, tap_rate));

@@ -1,6 +1,6 @@
 //! What makes a piece sound. Plans come from files and from the network, so nothing in one is trusted.
 
-use retune_graph::{Axis, Graph, Shape, StageId, StreamId, Writer};
+use retune_graph::{Axis, Graph, Numbered, Shape, StageId, StreamId, Writer};
 
 use crate::{Crew, Piece, Plan, PlanError, SNAPSHOT_FRAMES, Team};
 
@@ -61,8 +61,8 @@ pub(crate) fn title(graph: &Graph, stages: &[StageId]) -> String {
 }
 
 /// Checks that every stage but the retired is in exactly one piece, and returns which.
-pub(crate) fn partition(graph: &Graph, plan: &Plan) -> Result<Vec<Option<usize>>, PlanError> {
-    let mut pieces = vec![None; graph.stages.len()];
+pub(crate) fn partition(graph: &Graph, plan: &Plan) -> Result<Numbered<Option<usize>>, PlanError> {
+    let mut pieces = graph.stages.filled(None);
     for (index, piece) in plan.pieces.iter().enumerate() {
         if piece.stages.is_empty() || !piece.stages.is_sorted() {
             return Err(PlanError(format!(
@@ -70,13 +70,13 @@ pub(crate) fn partition(graph: &Graph, plan: &Plan) -> Result<Vec<Option<usize>>
             )));
         }
         for &stage in &piece.stages {
-            let Some(place) = pieces.get_mut(stage.0).filter(|_| !graph[stage].life.is_retired()) else {
+            if graph.stages.get(stage.0).is_none_or(|stage| stage.life.is_retired()) {
                 return Err(PlanError(format!(
                     "there is no stage {}: is the plan for another program?",
                     stage.0
                 )));
-            };
-            if place.replace(index).is_some() {
+            }
+            if pieces[stage.0].replace(index).is_some() {
                 return Err(PlanError(format!("stage `{}` is listed twice: keep one", graph[stage].name)));
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use retune_graph::{Graph, Name, Position, RUN_BYTES, Slice, StreamId};
+use retune_graph::{Graph, Name, Numbered, Position, RUN_BYTES, Slice, StreamId};
 
 use crate::circuit::scatter;
 use crate::segment::resident_bytes;
@@ -22,7 +22,7 @@ pub struct Compiled {
     /// How units are dealt, if its teams have many nodes between them.
     pub circuit: Option<Circuit>,
     /// For each stream, the piece that writes it.
-    writers: Vec<Option<usize>>,
+    writers: Numbered<Option<usize>>,
     pieces: Vec<Facts>,
     order: Vec<usize>,
 }
@@ -50,8 +50,9 @@ impl Compiled {
         plan.pieces.iter().try_for_each(|piece| check::piece(&graph, piece))?;
         let order = waits::order(&graph, &plan, &piece_of_stage)?;
 
-        let writers = (0..graph.streams.len())
-            .map(|stream| check::writer(&graph, StreamId(stream)).and_then(|stage| piece_of_stage[stage.0]));
+        let writers = graph.streams.map(|stream, _| {
+            check::writer(&graph, StreamId(stream)).and_then(|stage| piece_of_stage[stage.0])
+        });
         let pieces = plan.pieces.iter().map(|piece| {
             let shares = piece.crew.teams().iter().scan(0, |sum, team| {
                 *sum += u64::from(team.share);
@@ -64,10 +65,10 @@ impl Compiled {
             streams.sort_unstable();
             streams.dedup();
             // Each guest's stages follow all that were there before it.
-            let (first, guest) = (piece.stages[0].0, graph[piece.stages[0]].life.guest);
+            let guest = graph.guests.iter().find(|it| Some(it.id) == graph[piece.stages[0]].life.guest);
             Facts {
                 streams,
-                joining_order: graph.stages[..first].partition_point(|it| it.life.guest != guest),
+                joining_order: guest.map_or(0, |guest| guest.first.stage),
                 follows_state: false,
                 sequential: piece.stages.iter().any(|&stage| graph[stage].is_sequential()),
                 mirrored: check::is_mirrored(&graph, &piece.stages),
@@ -80,7 +81,7 @@ impl Compiled {
         let nodes: BTreeSet<_> =
             dealt.flatten().flat_map(|team| &team.shards).flat_map(|shard| &shard.nodes).collect();
         let circuit = Circuit::of(nodes.len());
-        let (writers, mut pieces): (Vec<_>, Vec<_>) = (writers.collect(), pieces.collect());
+        let mut pieces = Vec::from_iter(pieces);
         for &index in &order {
             let mut makers = pieces[index].streams.iter().filter_map(|stream| writers[stream.0]);
             pieces[index].follows_state = makers.any(|it| pieces[it].sequential || pieces[it].follows_state);
@@ -179,7 +180,7 @@ impl Compiled {
 
     /// The memory that every node needs for the program itself, beyond what its reserve covers.
     pub fn program_bytes(&self) -> usize {
-        self.graph.expense.node_bytes().saturating_sub(USUAL_PROGRAM_BYTES)
+        self.graph.total_expense().node_bytes().saturating_sub(USUAL_PROGRAM_BYTES)
     }
 
     /// The memory for one shard's tables and one worker's buffers, apart from what tasks need and make.

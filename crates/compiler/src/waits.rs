@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retune_graph::{Graph, Rate, Read, StageId, Stride, Writer, components};
+use retune_graph::{Graph, Numbered, Rate, Read, StageId, Stride, Writer, components};
 
 use crate::check::{title, writer};
 use crate::{Compiled, Plan, PlanError};
@@ -15,7 +15,11 @@ use crate::{Compiled, Plan, PlanError};
 pub(crate) const MAX_LAPS_FOR_A_PIECE: u64 = 3;
 
 /// Orders the pieces so that each comes after those whose tasks of the same positions it waits for.
-pub(crate) fn order(graph: &Graph, plan: &Plan, piece_of: &[Option<usize>]) -> Result<Vec<usize>, PlanError> {
+pub(crate) fn order(
+    graph: &Graph,
+    plan: &Plan,
+    piece_of: &Numbered<Option<usize>>,
+) -> Result<Vec<usize>, PlanError> {
     let (count, mut slack) = (plan.pieces.len(), Slack::new(graph));
     let (mut reads_from, mut waits_for) = (vec![Vec::new(); count], vec![Vec::new(); count]);
     for (index, stage) in graph.stages.iter().enumerate() {
@@ -111,7 +115,7 @@ pub(crate) fn ratio(rate: Rate) -> f64 {
 /// Judges the slack on the reads of a graph, and keeps the [`offsets`] for each span that it is asked about.
 struct Slack<'a> {
     graph: &'a Graph,
-    offsets: BTreeMap<u64, (Vec<f64>, Vec<f64>)>,
+    offsets: BTreeMap<u64, (Numbered<f64>, Numbered<f64>)>,
 }
 
 impl<'a> Slack<'a> {
@@ -142,8 +146,8 @@ impl<'a> Slack<'a> {
 ///
 /// Going round a live loop never lowers a count, so only paths that visit no stage twice decide it. One
 /// round, and one more for each read of a later stage, finds them all.
-fn offsets(graph: &Graph, span: u64) -> (Vec<f64>, Vec<f64>) {
-    let mut least = vec![f64::INFINITY; graph.stages.len()];
+fn offsets(graph: &Graph, span: u64) -> (Numbered<f64>, Numbered<f64>) {
+    let mut least = graph.stages.filled(f64::INFINITY);
     let mut most = least.clone();
     let reads = graph
         .stages
@@ -181,7 +185,7 @@ fn offsets(graph: &Graph, span: u64) -> (Vec<f64>, Vec<f64>) {
 }
 
 /// The same bound for the tokens of a stream. An input is rounded down, by `rounding` times its worst.
-fn token_offset(graph: &Graph, read: &Read, firings: &[f64], rounding: f64) -> f64 {
+fn token_offset(graph: &Graph, read: &Read, firings: &Numbered<f64>, rounding: f64) -> f64 {
     let stream = &graph[read.stream];
     match stream.writer {
         Writer::Input(_) => rounding * (1.0 - 1.0 / stream.rate.per as f64),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use retune_buffer::Buffer;
 use retune_compiler::Task;
-use retune_graph::{Elem, Graph, Name, Packed, Part, Read, gather};
+use retune_graph::{Elem, Graph, Name, Numbered, Packed, Part, Read, gather};
 
 use crate::given::{Given, open};
 use crate::plain::Ports;
@@ -67,7 +67,7 @@ impl Inlet {
     }
 
     /// The window, if it already lies dense and aligned somewhere.
-    pub fn in_place<'a>(&'a self, read: &Read, tapes: &'a [Option<Tape>]) -> Option<&'a [u8]> {
+    pub fn in_place<'a>(&'a self, read: &Read, tapes: &'a Numbered<Option<Tape>>) -> Option<&'a [u8]> {
         let (0, tokens) = self.split(read) else { return None };
         if let Some(tape) = &tapes[read.stream.0] {
             return (!self.own).then(|| tape.tokens(&tokens));
@@ -82,7 +82,7 @@ impl Inlet {
     }
 
     /// The scratch that [`Inlet::copy`] needs, which is none if the window can be read in place.
-    pub fn bytes_to_copy(&self, read: &Read, tapes: &[Option<Tape>]) -> usize {
+    pub fn bytes_to_copy(&self, read: &Read, tapes: &Numbered<Option<Tape>>) -> usize {
         if self.in_place(read, tapes).is_some() { 0 } else { self.bytes().next_multiple_of(ALIGNMENT) }
     }
 

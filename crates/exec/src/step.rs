@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use retune_buffer::Buffer;
 use retune_compiler::{Segment, Task};
-use retune_graph::{Batch, Fault, Graph, Kernel, StageId, StreamId, Stride, Window, Worker, Write, gather};
+use retune_graph::{
+    Batch, Fault, Graph, Kernel, Numbered, StageId, StreamId, Stride, Window, Worker, Write, gather,
+};
 
 use crate::given::Given;
 use crate::inlet::Inlet;
@@ -34,13 +36,13 @@ pub(crate) type Tools = Vec<(u64, Arc<Tool>)>;
 /// The steps of a task, in the order of their first stages, by which they are also found.
 pub(crate) struct Steps<'a> {
     pub all: Vec<Step<'a>>,
-    places: Vec<Option<usize>>,
+    places: Numbered<Option<usize>>,
 }
 
 /// What a batch reads and writes besides the task's given parts.
 pub(crate) struct Bench<'a> {
     /// For each stream.
-    pub tapes: &'a mut [Option<Tape>],
+    pub tapes: &'a mut Numbered<Option<Tape>>,
     pub scratch: &'a mut Option<Buffer>,
     pub worker: &'a dyn Worker,
 }
@@ -50,7 +52,7 @@ pub(crate) const ALIGNMENT: usize = 64;
 
 impl<'a> Steps<'a> {
     pub fn new(graph: &Graph, all: Vec<Step<'a>>) -> Steps<'a> {
-        let mut places = vec![None; graph.stages.len()];
+        let mut places = graph.stages.filled(None);
         all.iter().enumerate().for_each(|(place, step)| places[step.segment.first().0] = Some(place));
         Steps { all, places }
     }
@@ -139,7 +141,7 @@ impl<'a> Step<'a> {
     }
 
     /// The next batch, which stops at `goal`, at the end of what has been written, or at a new table.
-    pub fn batch(&self, graph: &Graph, tapes: &[Option<Tape>], goal: u64) -> Range<u64> {
+    pub fn batch(&self, graph: &Graph, tapes: &Numbered<Option<Tape>>, goal: u64) -> Range<u64> {
         let reads = graph[self.segment.first()].reads.iter();
         let written = reads.filter_map(|read| Some(read.firings_given(tapes[read.stream.0].as_ref()?.end())));
         let possible = written.min().map_or(goal, |firings| self.segment.firings_given(graph, 0, firings));
@@ -224,8 +226,8 @@ impl<'a> Step<'a> {
 fn writing<T>(
     writes: &[Write],
     firings: u64,
-    tapes: &mut [Option<Tape>],
-    work: impl FnOnce(&mut [&mut [u8]], &[Option<Tape>]) -> T,
+    tapes: &mut Numbered<Option<Tape>>,
+    work: impl FnOnce(&mut [&mut [u8]], &Numbered<Option<Tape>>) -> T,
 ) -> T {
     let taken = writes.iter().map(|write| tapes[write.stream.0].take().expect("every write has a tape"));
     let mut taken: Ports<Tape> = taken.collect();

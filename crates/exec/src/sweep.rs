@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use retune_compiler::Task;
-use retune_graph::{Graph, StageId};
+use retune_graph::{Graph, Numbered, StageId};
 use retune_lang::{Import, Interruption, Member, Product, Subgraph};
 
 use crate::given::Given;
@@ -37,7 +37,7 @@ impl<'a> Sweep<'a> {
         task: &Task,
         given: Given,
         steps: &mut Steps<'_>,
-        tapes: &[Option<Tape>],
+        tapes: &Numbered<Option<Tape>>,
     ) -> Option<Sweep<'a>> {
         let (mut start, mut end) = (0, u64::MAX);
         for member @ &Member { stage, firings, lead } in &subgraph.members {
@@ -92,7 +92,7 @@ impl<'a> Sweep<'a> {
     }
 
     /// Leaves the rest to the members' own steps.
-    pub fn release(self, graph: &Graph, steps: &mut Steps<'_>, tapes: &mut [Option<Tape>]) {
+    pub fn release(self, graph: &Graph, steps: &mut Steps<'_>, tapes: &mut Numbered<Option<Tape>>) {
         let done = self.periods.start - self.first_period;
         for product in self.subgraph.products.iter().filter(|product| !product.is_stored && done > 0) {
             let tape = tapes[product.stream.0].as_mut().expect("every write has a tape");
@@ -114,7 +114,13 @@ impl<'a> Sweep<'a> {
     }
 
     /// The next periods, once the schedule has covered `reach` positions.
-    pub fn batch(&self, graph: &Graph, steps: &Steps<'_>, tapes: &[Option<Tape>], reach: u64) -> Range<u64> {
+    pub fn batch(
+        &self,
+        graph: &Graph,
+        steps: &Steps<'_>,
+        tapes: &Numbered<Option<Tape>>,
+        reach: u64,
+    ) -> Range<u64> {
         let (subgraph, next) = (self.subgraph, self.periods.start);
         let Member { stage, firings, .. } = subgraph.members[0];
         // A tile is sized for stages that pass all their tokens through memory, so it is often less than a chunk.

@@ -1,7 +1,7 @@
 //! When each token of a stream was, and at what frequency each of its channels is.
 
 use jiff::Timestamp;
-use retune_graph::{Graph, Lineage, Read, Stage, StreamId, Stride};
+use retune_graph::{Graph, Lineage, Numbered, Read, Stage, StreamId, Stride};
 
 use crate::{Band, Observation};
 
@@ -98,7 +98,7 @@ impl Reach {
     }
 
     /// Of a write of a stage, if that of any stream which it reads is `known`.
-    fn of(graph: &Graph, stage: &Stage, lineage: Lineage, known: &[Option<Reach>]) -> Option<Reach> {
+    fn of(graph: &Graph, stage: &Stage, lineage: Lineage, known: &Numbered<Option<Reach>>) -> Option<Reach> {
         let through = |read: &Read| Some(known[read.stream.0]?.through(graph, read, lineage.made_from));
         let reads: Vec<Reach> = stage.reads.iter().filter_map(through).collect();
         // An average of the past, such as a baseline to divide by, does not change when the other read's tokens were.
@@ -115,10 +115,10 @@ impl Reach {
 }
 
 /// Of each stream. What comes back round a loop does not count, just as a stage's state does not.
-fn reaches(graph: &Graph) -> Vec<Option<Reach>> {
-    let mut known = vec![None; graph.streams.len()];
+fn reaches(graph: &Graph) -> Numbered<Option<Reach>> {
+    let mut known = graph.streams.filled(None);
     graph.inputs.iter().for_each(|input| known[input.stream.0] = Some(Reach::at(0.0)));
-    for group in graph.stages.chunk_by(|a, b| a.on_loop.is_some() && a.on_loop == b.on_loop) {
+    for group in graph.stages.kept().chunk_by(|a, b| a.on_loop.is_some() && a.on_loop == b.on_loop) {
         let mut left = Vec::from_iter(group);
         while let Some(index) =
             left.iter().position(|stage| stage.reads.iter().any(|read| known[read.stream.0].is_some()))

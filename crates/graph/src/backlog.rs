@@ -4,7 +4,7 @@
 //! *anchor*, the last point through which all its input passes, to within limits that follow from its reads. Where
 //! paths join, the tokens on one wait for the slowest of the others, which those limits bound.
 
-use crate::{Graph, Name, Rate, Read, Stage, StreamId, Stride, Writer};
+use crate::{Graph, Name, Numbered, Rate, Read, Stage, StreamId, Stride, Writer};
 
 /// How many positions something can be ahead of something else, counting tokens and firings by their rates.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -31,7 +31,7 @@ struct Anchors<'a> {
     /// For each point: its anchor, and its lead over that.
     points: Vec<(usize, Lead)>,
     /// For each stream, whether it or any that is made from it is read with a delay.
-    precedes_delay: Vec<bool>,
+    precedes_delay: Numbered<bool>,
 }
 
 const CLOCK: usize = 0;
@@ -43,14 +43,14 @@ impl Anchors<'_> {
             (CLOCK, Lead { least: -((per - 1) as f64) / count as f64, most: 0.0 })
         });
         let points = std::iter::once((CLOCK, Lead::default())).chain(inputs).collect();
-        let mut precedes_delay = vec![false; graph.streams.len()];
+        let mut precedes_delay = graph.streams.filled(false);
         for stage in graph.stages.iter().rev() {
             let precedes =
                 stage.on_loop.is_some() || stage.writes.iter().any(|it| precedes_delay[it.stream.0]);
             stage.reads.iter().for_each(|read| precedes_delay[read.stream.0] |= precedes || read.delay > 0);
         }
         let mut anchors = Anchors { graph, points, precedes_delay };
-        for stages in graph.stages.chunk_by(|a, b| a.on_loop.is_some() && a.on_loop == b.on_loop) {
+        for stages in graph.stages.kept().chunk_by(|a, b| a.on_loop.is_some() && a.on_loop == b.on_loop) {
             anchors.add(stages);
         }
         anchors
@@ -79,8 +79,12 @@ impl Anchors<'_> {
     fn point(&self, stream: StreamId) -> usize {
         match self.graph[stream].writer {
             Writer::Input(input) => 1 + input,
-            Writer::Stage(stage) | Writer::State(stage) => 1 + self.graph.inputs.len() + stage.0,
+            Writer::Stage(stage) | Writer::State(stage) => self.point_of_stage(stage.0),
         }
+    }
+
+    fn point_of_stage(&self, stage: usize) -> usize {
+        1 + self.graph.inputs.len() + self.graph.stages.place(stage).expect("nothing reads a forgotten stage")
     }
 
     fn common(&self, mut a: usize, mut b: usize) -> usize {
@@ -125,7 +129,7 @@ impl Anchors<'_> {
 
     /// For each read of a stage, the most tokens that have been written from the first one of its next firing on.
     fn unread(&self, index: usize) -> Vec<u64> {
-        let (anchor, _) = self.points[1 + self.graph.inputs.len() + index];
+        let (anchor, _) = self.points[self.point_of_stage(index)];
         let stage @ Stage { reads, .. } = &self.graph.stages[index];
         let allowed: Vec<Lead> = reads.iter().map(|read| self.allowed_by(stage, read, anchor)).collect();
         let unread = reads.iter().enumerate().map(|(port, read)| {
@@ -142,7 +146,7 @@ impl Anchors<'_> {
 impl Graph {
     /// Sets [`crate::Stream::most_kept`]. It follows [`Graph::first_needed`].
     pub(crate) fn with_backlogs(mut self) -> Graph {
-        let (anchors, mut kept) = (Anchors::of(&self), vec![0_u64; self.streams.len()]);
+        let (anchors, mut kept) = (Anchors::of(&self), self.streams.filled(0_u64));
         for (index, stage) in self.stages.iter().enumerate().rev() {
             let again = stage.writes.iter().map(|write| kept[write.stream.0].div_ceil(write.push)).max();
             let again = again.filter(|_| !stage.is_sequential()).unwrap_or(0);
@@ -152,7 +156,7 @@ impl Graph {
                 kept[read.stream.0] = kept[read.stream.0].max(tokens);
             }
         }
-        self.streams.iter_mut().zip(kept).for_each(|(stream, kept)| stream.most_kept = kept);
+        self.streams.iter_mut().zip(&kept).for_each(|(stream, &kept)| stream.most_kept = kept);
         self
     }
 

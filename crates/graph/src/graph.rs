@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Builder, DeclaredBand, Expense, Life, Lineage, Name, Op, Parts, Shape};
+use crate::{Builder, DeclaredBand, Expense, Joined, Life, Lineage, Name, Numbered, Op, Parts, Shape};
 
 macro_rules! index {
     ($id:ident, $item:ident, $field:ident) => {
@@ -28,20 +28,22 @@ index!(TableId, Table, tables);
 #[derive(Clone, Debug)]
 pub struct Graph {
     /// Producers come before their readers, except around a loop, whose stages are adjacent.
-    pub stages: Vec<Stage>,
-    pub streams: Vec<Stream>,
-    pub tables: Vec<Table>,
+    pub stages: Numbered<Stage>,
+    pub streams: Numbered<Stream>,
+    pub tables: Numbered<Table>,
     pub inputs: Vec<Endpoint>,
     /// Each is written by a stage.
-    pub outputs: Vec<Endpoint>,
+    pub outputs: Numbered<Endpoint>,
     /// How many positions one block of input spans. It has no effect on the bits.
     pub frame: u64,
     /// See [`Graph::as_written`].
     pub original: Option<Arc<Graph>>,
     /// What it was built from, so that it can be built again as the guest of another.
     pub declared: Arc<Builder>,
-    /// Of the program that it was read from, and of every guest that has joined it.
+    /// Of the program that it was read from. See also [`Graph::total_expense`].
     pub expense: Expense,
+    /// In the order in which they joined.
+    pub guests: Vec<Joined>,
 }
 
 /// An input or output of the program.
@@ -219,7 +221,7 @@ impl Graph {
 
     /// The stages that a plan must have, which are all but the retired.
     pub fn planned_stages(&self) -> impl Iterator<Item = StageId> {
-        (0..self.stages.len()).map(StageId).filter(|&stage| !self[stage].life.is_retired())
+        self.stages.numbers().map(StageId).filter(|&stage| !self[stage].life.is_retired())
     }
 
     /// The outputs that a plan must make.

@@ -43,7 +43,7 @@ impl Job {
         let loaded = retune_stages::load(&scenario.program, scenario.defines())?;
         let graph = &loaded.graph;
         let sources = taps(graph, &graph.inputs, &scenario.sources).context("in `sources`")?;
-        let consumers = taps(graph, &graph.outputs, &scenario.consumers).context("in `consumers`")?;
+        let consumers = taps(graph, graph.outputs.kept(), &scenario.consumers).context("in `consumers`")?;
         ensure!(consumers.iter().any(Tap::is_punctual), "at least one consumer must not be `behind`");
         for (index, input) in graph.inputs.iter().enumerate() {
             let whole = &graph[input.stream].shape;

@@ -79,7 +79,7 @@ impl Settings {
 
     /// The share of the budget that is not set aside for keeping and compiling the program, which the heap does.
     fn buffer_budget(&self, graph: Option<&Graph>) -> u64 {
-        let program_bytes = graph.map_or(0, |graph| graph.expense.node_bytes());
+        let program_bytes = graph.map_or(0, |graph| graph.total_expense().node_bytes());
         budget(self.memory_bytes - PROCESS_BYTES).saturating_sub(program_bytes as u64)
     }
 

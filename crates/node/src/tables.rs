@@ -58,7 +58,7 @@ impl<'a> StoredTables<'a> {
 
 impl Tables for StoredTables<'_> {
     fn versions(&self, table: TableId) -> Vec<(Position, Hash)> {
-        self.index.versions[table.0].clone()
+        self.index.versions(table).to_vec()
     }
 
     fn contents(&self, hash: &Hash, bytes: Range<usize>) -> Option<Bytes> {

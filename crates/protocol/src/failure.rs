@@ -90,13 +90,13 @@ pub(crate) fn granted(agent: &mut Agent, request: u64) -> Result<Option<Reply>, 
 }
 
 /// Finds an input or output by name.
-pub(crate) fn find_endpoint(
+pub(crate) fn find_endpoint<'a>(
     kind: &str,
-    all: &[retune_graph::Endpoint],
+    all: impl Iterator<Item = (usize, &'a retune_graph::Endpoint)> + Clone,
     name: &str,
 ) -> Result<usize, Failure> {
-    all.iter().position(|endpoint| endpoint.name == name).ok_or_else(|| {
-        let names: Vec<&str> = all.iter().map(|endpoint| endpoint.name.as_str()).collect();
+    all.clone().find_map(|(index, endpoint)| (endpoint.name == name).then_some(index)).ok_or_else(|| {
+        let names: Vec<&str> = all.map(|(_, endpoint)| endpoint.name.as_str()).collect();
         Failure::Refused(format!("the program has no {kind} `{name}`; it has: {}", names.join(", ")))
     })
 }

@@ -217,6 +217,18 @@ fn an_eviction_is_written_as_it_always_was() {
 }
 
 #[test]
+fn a_compacted_log_is_written_as_it_always_was() {
+    let gap = json!({"next": {"stage": 302, "stream": 303, "table": 304, "output": 305}});
+    let compacted = json!({"revision": 307, "revision_at_floor": 308, "names": [[1, 2, 3, 4, 5, 6, 7, 8]]});
+    let log = json!([
+        {"version": 301, "amendment": {"Gap": gap}},
+        {"version": 306, "amendment": {"Compacted": compacted}},
+    ]);
+    let view = View { amendments: section(json!({"log": log, "proposed": null})), ..View::default() };
+    assert_golden("compaction/", view.update_since(ViewVersion(0)).entries());
+}
+
+#[test]
 fn labels_are_written_and_read_as_they_always_were() {
     let input = json!({"Input": {"frame": 301, "source": 302}});
     let labels = [

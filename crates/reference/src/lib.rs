@@ -64,6 +64,7 @@ pub struct Interpreter<'a> {
 
 impl<'a> Interpreter<'a> {
     pub fn new(graph: &'a Graph, tables: &'a [Vec<TableVersion>]) -> Interpreter<'a> {
+        assert!(graph.stages.gaps().is_empty(), "the reference runs from the start, so it needs every guest");
         let queues = graph.streams.iter().map(|stream| {
             let mut queue = Queue::new(stream.shape.bytes(), 0);
             if let Writer::State(_) = stream.writer {
@@ -97,7 +98,7 @@ impl<'a> Interpreter<'a> {
             }
         }
         this.queues =
-            graph.streams.iter().zip(first).map(|(s, first)| Queue::new(s.shape.bytes(), first)).collect();
+            graph.streams.iter().zip(&first).map(|(s, &first)| Queue::new(s.shape.bytes(), first)).collect();
         for name in graph.carry(front) {
             let mut bytes = vec![0; graph.bytes(&name)];
             retune_graph::gather(carry, &name, &mut bytes);

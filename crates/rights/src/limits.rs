@@ -145,9 +145,13 @@ pub const MAX_DEALS_BYTES: usize = 10 * KIB;
 pub const MAX_ROSTER_BYTES: usize = 256 * KIB;
 /// The program with its written stages, compressed. Generated text shrinks to between a quarter and a tenth.
 pub const MAX_PACKED_PROGRAM_BYTES: usize = 384 * KIB;
-/// The guests that a run has had, with their programs compressed, and its removals: about a hundred of each.
+/// The guests that a run remembers, with their programs compressed, and its removals: about a hundred of each.
 /// It takes the place of the program in a commit, since that is written before any.
 pub const MAX_AMENDMENTS_BYTES: usize = 84 * KIB;
+/// The guests that a run remembers after they have left. It forgets older ones, unless something still refers to them.
+pub const MAX_RETIRED_GUESTS: usize = 8;
+/// The names of forgotten guests that stay taken.
+pub const MAX_FORGOTTEN_NAMES: usize = 256;
 /// The tables of one guest.
 pub const MAX_GUEST_TABLES: usize = 256;
 /// The name of a stage that has failed, and likewise what it says.

@@ -49,7 +49,8 @@ impl Tuner {
 
     /// The program has been amended. What it has learnt of plans is about another graph, but nothing is renumbered, so
     /// what it has measured of nodes and stages still holds.
-    pub fn follow_amendment(&mut self) {
+    pub fn follow_amendment(&mut self, graph: &retune_graph::Graph) {
+        self.model.forget_stages(graph);
         (self.flow, self.switching, self.next_decision) = Default::default();
     }
 

@@ -14,6 +14,8 @@ pub async fn describe(site: Site) -> Answer {
     let sight = site.monitor.look().await?;
     let plan = sight.plan.as_deref().ok_or(Error::from(Failure::NoRun))?;
     let graph = &*plan.graph;
+    // The answer refers to stages and streams by their places in its own lists, which lack those of forgotten guests.
+    let place = |stream: StreamId| graph.streams.place(stream.0);
     let streams = graph.streams.iter().map(|stream| {
         let tokens = stream.rate.count as f64 / stream.rate.per as f64;
         json!({
@@ -27,17 +29,19 @@ pub async fn describe(site: Site) -> Answer {
     let stages = graph.stages.iter().map(|stage| {
         json!({
             "name": stage.name,
-            "reads": stage.reads.iter().map(|read| read.stream).collect::<Vec<StreamId>>(),
-            "writes": stage.writes.iter().map(|write| write.stream).collect::<Vec<StreamId>>(),
+            "reads": stage.reads.iter().map(|read| place(read.stream)).collect::<Vec<_>>(),
+            "writes": stage.writes.iter().map(|write| place(write.stream)).collect::<Vec<_>>(),
             "tables": stage.tables.iter().map(|&table| &graph[table].name).collect::<Vec<_>>(),
             "sequential": stage.is_sequential(),
         })
     });
     let pieces = plan.order().iter().map(|&index| {
         let piece = &plan.plan.pieces[index];
-        json!({ "stages": piece.stages, "splitting": plan.splitting(index) })
+        let stages = Vec::from_iter(piece.stages.iter().map(|stage| graph.stages.place(stage.0)));
+        json!({ "stages": stages, "splitting": plan.splitting(index) })
     });
-    let inputs = graph.inputs.iter().map(|input| json!({ "name": input.name, "stream": input.stream }));
+    let inputs =
+        graph.inputs.iter().map(|input| json!({ "name": input.name, "stream": place(input.stream) }));
     let outputs = graph.planned_outputs().map(|output| {
         let labels = sight.statements.as_ref().and_then(|statements| {
             let stated = statements.of_output(&output.name).ok()?;
@@ -51,7 +55,7 @@ json!({ "middle": band.middle, "channel_width": band.width, "order": order, "sid
             Some(json!({ "start": start, "interval": labels.interval(), "band": band }))
         });
         let has_candidates = BurstSearch::of(graph, output.stream).is_some();
-        json!({ "name": output.name, "stream": output.stream, "labels": labels, "has_candidates": has_candidates })
+        json!({ "name": output.name, "stream": place(output.stream), "labels": labels, "has_candidates": has_candidates })
     });
     Ok(Json(json!({
         "streams": streams.collect::<Value>(),

@@ -1,4 +1,4 @@
-//! Bugs in the treatment of best-effort guests. The drawn seeds have no slow guest.
+//! Bugs in the treatment of guests. The drawn seeds have no slow guest, and no replacement.
 
 use super::{Bug, Subject};
 
@@ -34,6 +34,30 @@ pub(super) const RELIED_ON: Subject = Subject {
         file: "model/best_effort.rs",
         sound: "guests.chain([None])",
         broken: "guests.take(0).chain([None])",
+    }],
+    ..SLOW
+};
+
+pub(super) const REPLACED: Subject = Subject {
+    test: "no_output_stalls_or_passes_its_end_while_programs_replace_each_other",
+    bugs: &[Bug {
+        name: "let an old output go on after its program is replaced",
+        breaks: "AtMostOnce",
+        file: "controller/plans/replacing.rs",
+        sound: "handovers.map(",
+        broken: "handovers.skip(1).map(",
+    }],
+    ..SLOW
+};
+
+pub(super) const FORGOTTEN: Subject = Subject {
+    test: "the_promises_hold_under_faults_while_replaced_programs_are_forgotten",
+    bugs: &[Bug {
+        name: "use the numbers of a forgotten guest again",
+        breaks: "ExactOutput",
+        file: "model/view/compacted.rs",
+        sound: "new.push(entry.version, Amendment::Gap { next: first });",
+        broken: "let _ = first;",
     }],
     ..SLOW
 };

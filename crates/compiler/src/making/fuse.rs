@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use retune_graph::{Axis, Graph, StageId, StreamId};
+use retune_graph::{Axis, Graph, Numbered, StageId, StreamId};
 
 use crate::check::writer;
 use crate::cost::bytes_per_position;
@@ -14,9 +14,9 @@ use crate::independent_axes;
 pub(super) struct Groups<'a> {
     graph: &'a Graph,
     /// For each stage, the number of its group.
-    group_of: Vec<usize>,
+    group_of: Numbered<usize>,
     /// One that has been merged into another is left empty.
-    groups: Vec<Group>,
+    groups: Numbered<Group>,
 }
 
 #[derive(Default)]
@@ -42,7 +42,7 @@ pub(super) struct Merge<'a> {
     pub first: &'a Group,
     pub second: &'a Group,
     numbers: [usize; 2],
-    group_of: &'a [usize],
+    group_of: &'a Numbered<usize>,
 }
 
 pub(super) fn is_sequential(graph: &Graph, stages: &[StageId]) -> bool {
@@ -74,7 +74,7 @@ impl Merge<'_> {
 impl<'a> Groups<'a> {
     /// Each stage alone, but each loop together.
     pub fn new(graph: &'a Graph) -> Groups<'a> {
-        let alone = graph.stages.iter().enumerate().map(|(index, stage)| {
+        let alone = graph.stages.map(|index, stage| {
             let id = StageId(index);
             let readers = || stage.writes.iter().flat_map(|write| &graph[write.stream].readers).copied();
             let writers = stage.reads.iter().filter_map(|read| writer(graph, read.stream));
@@ -89,8 +89,7 @@ impl<'a> Groups<'a> {
                 neighbours: [others(writers.collect()), others(readers().collect())],
             }
         });
-        let mut groups =
-            Groups { graph, group_of: (0..graph.stages.len()).collect(), groups: alone.collect() };
+        let mut groups = Groups { graph, group_of: graph.stages.map(|index, _| index), groups: alone };
         for (index, stage) in graph.stages.iter().enumerate() {
             if let Some(first) = stage.on_loop.filter(|first| first.0 != index) {
                 groups.unite(groups.group_of[first.0], index);
@@ -113,7 +112,7 @@ impl<'a> Groups<'a> {
     /// Merges groups that share a stream for as long as `wanted` agrees.
     pub fn merge(&mut self, wanted: impl Fn(&Merge<'_>) -> bool) {
         let graph = self.graph;
-        let mut streams: Vec<StreamId> = (0..graph.streams.len()).map(StreamId).collect();
+        let mut streams: Vec<StreamId> = graph.streams.numbers().map(StreamId).collect();
         streams.sort_by(|&a, &b| bytes_per_position(graph, b).total_cmp(&bytes_per_position(graph, a)));
         let mut pairs = Vec::new();
         for stream in streams {

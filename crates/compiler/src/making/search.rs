@@ -168,8 +168,9 @@ impl Search {
         acceptable: impl Fn(&Proposal) -> bool,
         refusals: &mut Refusals,
     ) -> Option<(Style, Arc<Proposal>)> {
-        let is_hopeless =
-            |layout| layout == Layout::Unfused && layouts.len() > 1 && self.graph.stages.len() > MAX_PIECES;
+        let is_hopeless = |layout| {
+            layout == Layout::Unfused && layouts.len() > 1 && self.graph.stages.kept().len() > MAX_PIECES
+        };
         let hopeful = layouts.iter().filter(|&&layout| !is_hopeless(layout));
         let found = hopeful.filter_map(|&layout| self.best_in(layout, &acceptable, refusals));
         found.reduce(|old, new| if new.1.prediction.rate > old.1.prediction.rate * TIE { new } else { old })

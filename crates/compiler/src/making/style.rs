@@ -147,7 +147,7 @@ impl Style {
             bulky.iter().any(|(a, b)| merge.first.stages.contains(a) && merge.second.stages.contains(b))
         };
         // Last first, or a stage with state would be refused a reader whose own reader is still outside.
-        for reader in (0..graph.stages.len()).rev().map(StageId) {
+        for reader in graph.stages.numbers().rev().map(StageId) {
             if let Some(writer) = tied_writer(graph, reader) {
                 groups.join(writer, reader, |_| true);
             }

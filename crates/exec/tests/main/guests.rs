@@ -22,7 +22,9 @@ fn whole_stream(trial: &Trial, stream: StreamId) -> Bytes {
     }
     let mut written = trial.graph.as_written().clone();
     let stream = written.streams.iter().position(|it| it.name == trial.graph[stream].name).unwrap();
-    written.outputs = vec![Endpoint { name: String::new(), stream: StreamId(stream), life: Life::default() }];
+    written.outputs = [Endpoint { name: String::new(), stream: StreamId(stream), life: Life::default() }]
+        .into_iter()
+        .collect();
     retune_reference::run(&written, &trial.tables, &trial.inputs).unwrap().remove(0).into()
 }
 

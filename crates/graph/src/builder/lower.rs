@@ -93,7 +93,7 @@ fn helper(whole: &Declared, role: &str, definition: Definition, edge: &mut Edge)
     Declared { name, definition, edges: vec![std::mem::replace(edge, onward)], tables: vec![], span }
 }
 
-pub(super) fn copy(shape: &Shape) -> Definition {
+pub(crate) fn copy(shape: &Shape) -> Definition {
     let axes = shape.axes.iter().map(|axis| &axis.name);
     Definition::new(CopyToken { bytes: shape.bytes() })
         .read(1, 1)

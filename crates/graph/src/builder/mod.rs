@@ -3,7 +3,7 @@
 mod frame;
 mod guest;
 mod liveness;
-mod lower;
+pub(crate) mod lower;
 mod order;
 mod rates;
 mod sizes;
@@ -151,15 +151,16 @@ impl Builder {
     /// The graph with its stages still as they were declared, and no rates.
     fn connect(&self) -> Result<Graph, Diagnostic> {
         let mut graph = Graph {
-            stages: vec![],
-            streams: vec![],
-            tables: vec![],
+            stages: Default::default(),
+            streams: Default::default(),
+            tables: Default::default(),
             inputs: vec![],
-            outputs: vec![],
+            outputs: Default::default(),
             frame: 1,
             original: None,
             declared: Arc::default(),
             expense: Default::default(),
+            guests: Vec::new(),
         };
         for (index, (name, shape, span)) in self.inputs.iter().enumerate() {
             check_size(shape, 1, "a token").map_err(|error| error.at(span.clone(), ""))?;

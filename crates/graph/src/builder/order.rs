@@ -93,7 +93,7 @@ pub(super) fn apply(mut graph: Graph, order: &[usize]) -> Graph {
         stream.readers.iter_mut().for_each(|reader| *reader = renumbered[reader.0]);
         stream.readers.sort_unstable();
     }
-    let mut stages: Vec<_> = order.iter().map(|&old| graph.stages[old].clone()).collect();
+    let mut stages: crate::Numbered<_> = order.iter().map(|&old| graph.stages[old].clone()).collect();
     let mut first = 0;
     for (new, &old) in order.iter().enumerate() {
         if graph.stages[old].on_loop != graph.stages[order[first]].on_loop {

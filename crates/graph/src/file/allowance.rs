@@ -34,19 +34,23 @@ impl Expense {
         COPIES_ON_A_NODE * self.kept_bytes + self.compiling_bytes
     }
 
-    /// That of a run which a guest has joined. A guest that has left still counts: its definitions are kept, and a
-    /// process that starts checks it again.
-    pub(crate) fn with_guest(self, guest: Expense) -> Result<Expense, Diagnostic> {
-        let sum = self.plus(guest);
-        sum.excess().map_or(Ok(sum), |excess| {
+    /// The part of a run's allowance that it takes, in memory or in time.
+    pub fn share(self) -> f64 {
+        let time = self.checking.saturating_add(self.compiling).div_duration_f64(MAX_TIME);
+        time.max(self.kept_bytes as f64 / MAX_BYTES as f64)
+    }
+
+    /// A guest that has left counts until it is forgotten: its definitions are kept, and a process that starts checks it again.
+    pub(crate) fn check_room_for(self, guest: Expense) -> Result<(), Diagnostic> {
+        self.plus(guest).excess().map_or(Ok(()), |excess| {
             Err(Diagnostic::new(format!(
                 "with this guest, the stages of the run and all its guests would {excess}"
             ))
-            .help("make the guest smaller, or begin a new run; guests that were removed still count"))
+            .help("make the guest smaller, or remove others; they count until their outputs have been read"))
         })
     }
 
-    fn plus(self, other: Expense) -> Expense {
+    pub(crate) fn plus(self, other: Expense) -> Expense {
         Expense {
             kept_bytes: self.kept_bytes.saturating_add(other.kept_bytes),
             checking: self.checking.saturating_add(other.checking),

@@ -104,7 +104,7 @@ impl Premise {
     fn of(view: &View) -> Premise {
         Premise(
             view.run_id(),
-            view.amendments.log.len(),
+            view.amendments.revision(),
             view.plans.last_epoch,
             view.plans.proposed.is_some(),
             view.roster

@@ -1,5 +1,6 @@
 //! A view, together with what each process works out from it for itself.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -16,9 +17,7 @@ use crate::model::frames::{
 use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
 use crate::model::succession::Succession;
-use crate::model::view::{
-    Amendment, Amendments, Fingerprint, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View,
-};
+use crate::model::view::{Amendment, Fingerprint, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View};
 use crate::wire::status::{Filled, OtherAxes};
 use crate::{Epoch, Nodes};
 
@@ -110,7 +109,7 @@ impl ResolvedView {
         let (view, old) = (&self.view, self.run.take());
         let Some(run) = view.run.as_ref().filter(|run| self.refused != Some(run.id)) else { return };
         let (revisions, plans) = match old.filter(|old| old.id == run.id) {
-            Some(old) if old.revision == view.amendments.log.len() => (old.revisions, old.plans),
+            Some(old) if old.revision == view.amendments.revision() => (old.revisions, old.plans),
             Some(old) => (old.revisions, BTreeMap::new()),
             None => match self.next_run.take_if(|next| next.run == run.id) {
                 Some(revisions) => (revisions, BTreeMap::new()),
@@ -135,7 +134,8 @@ impl ResolvedView {
         let Some(run) = view.run_id() else { return true };
         let known = self.run.iter_mut().map(|running| &mut running.revisions).chain(&mut self.next_run);
         let revisions = known.into_iter().find(|it| it.run == run).filter(|_| self.refused != Some(run));
-        let graph = revisions.and_then(|it| it.after(&view.amendments.log, self.build).ok());
+        let graph =
+            revisions.and_then(|it| it.graph(&view.amendments, view.amendments.revision(), self.build).ok());
         graph.is_some_and(|graph| view.fingerprint.is_none_or(|it| it == Fingerprint::of(&graph)))
     }
 
@@ -315,15 +315,15 @@ impl ResolvedRun {
         mut compiled: BTreeMap<Epoch, Arc<Compiled>>,
         build: Build,
     ) -> Result<ResolvedRun, ProgramError> {
-        let Amendments { log, proposed } = &*view.amendments;
-        let graph = revisions.after(log, build)?;
-        let mut graph_of = |entry: &PlanEntry| match log.get(..entry.revision) {
-            Some(before) if before.len() < log.len() => {
-                Some(Arc::new(revisions.after(before, build).ok()?.with_ends_of(&graph)))
+        let (amendments, revision) = (&*view.amendments, view.amendments.revision());
+        let graph = revisions.graph(amendments, revision, build)?;
+        let mut graph_of = |entry: &PlanEntry| match entry.revision.cmp(&revision) {
+            Ordering::Less => {
+                Some(Arc::new(revisions.graph(amendments, entry.revision, build).ok()?.with_ends_of(&graph)))
             }
-            Some(_) => Some(graph.clone()),
-            None => match proposed.as_ref()? {
-                Amendment::Add(guest) => revisions.with_guest(log.len(), guest)?.ok(),
+            Ordering::Equal => Some(graph.clone()),
+            Ordering::Greater => match amendments.proposed.as_ref()? {
+                Amendment::Add(guest) => revisions.with_guest(revision, guest)?.ok(),
                 other => amended(&graph, other, build).ok(),
             },
         };
@@ -338,7 +338,7 @@ impl ResolvedRun {
         Ok(ResolvedRun {
             snapshot_interval: OnceLock::new(),
             id: run.id,
-            revision: log.len(),
+            revision,
             revisions,
             hedging: run.hedging,
             succession: Succession::new(&view.plans, &plans),

@@ -3,13 +3,15 @@
 //! Checking a program can take seconds. So only [`Revisions::for_view`] and [`amended`] do that, away from the event
 //! loop, and following the view finds each guest's graph made already.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use retune_graph::{Graph, Guest};
 
 use crate::model::resolved_view::Build;
-use crate::model::view::{Amendment, AmendmentEntry, GuestEntry, PackedProgram, Run, RunId, View};
+use crate::model::view::{
+    Amendment, AmendmentEntry, Amendments, GuestEntry, PackedProgram, Run, RunId, View,
+};
 use crate::wire::request::RequestError;
 
 /// Why the graph of a run's program, or of a guest's, cannot be made.
@@ -60,40 +62,52 @@ impl Revisions {
             Some(known) => known,
             None => Revisions::new(run.id, graph_of(&run.program, build)?),
         };
-        let log = &view.amendments.log;
+        let newest = view.amendments.revision();
         for revision in in_force(view) {
-            revisions.after(&log[..revision], build)?;
+            revisions.graph(&view.amendments, revision, build)?;
         }
         if let Some(amendment @ Amendment::Add(guest)) = &view.amendments.proposed
-            && revisions.with_guest(log.len(), guest).is_none()
+            && revisions.with_guest(newest, guest).is_none()
         {
-            let graph = amended(&revisions.graphs[&log.len()], amendment, build);
-            revisions.propose(log.len(), guest, graph);
+            let graph = amended(&revisions.graphs[&newest], amendment, build);
+            revisions.propose(newest, guest, graph);
         }
         Ok(revisions)
     }
 
     /// Whether the graphs of all that `view` has committed can be had without checking a program.
     pub fn covers(&self, view: &View) -> bool {
-        let is_quick = |revision: usize| match &view.amendments.log[revision].amendment {
-            Amendment::Add(guest) => self.with_guest(revision, guest).is_some(),
-            Amendment::Remove { .. } | Amendment::Evict { .. } | Amendment::Retire { .. } => true,
+        let is_quick = |revision: usize| {
+            let (known, entries) = self.nearest(&view.amendments, revision);
+            let is_checked = |(entry, revision): (&AmendmentEntry, usize)| match &entry.amendment {
+                Amendment::Add(guest) => self.with_guest(revision, guest).is_some(),
+                _ => true,
+            };
+            entries.iter().zip(known..).all(is_checked) && !is_compacted(entries)
         };
-        view.run_id() == Some(self.run) && in_force(view).all(|it| (self.nearest(it).0..it).all(is_quick))
+        view.run_id() == Some(self.run) && in_force(view).all(is_quick)
     }
 
-    /// The graph after all of `log`.
-    pub fn after(&mut self, log: &[AmendmentEntry], build: Build) -> Result<Arc<Graph>, ProgramError> {
-        let (known, graph) = self.nearest(log.len());
-        let graph = (known..log.len()).try_fold(graph.clone(), |graph, revision| {
-            let amendment = &log[revision].amendment;
+    /// The graph of a revision that is in force, without the guests that `amendments` has forgotten.
+    pub fn graph(
+        &mut self,
+        amendments: &Amendments,
+        revision: usize,
+        build: Build,
+    ) -> Result<Arc<Graph>, ProgramError> {
+        let remembered = BTreeSet::from_iter(amendments.guests().map(|guest| guest.id));
+        let pruned =
+            |graph: Arc<Graph>| graph.keeping_guests(|id| remembered.contains(&id)).map_or(graph, Arc::new);
+        let (known, entries) = self.nearest(amendments, revision);
+        let (mut graph, is_rewritten) = (pruned(self.graphs[&known].clone()), is_compacted(entries));
+        for (AmendmentEntry { amendment, .. }, revision) in entries.iter().zip(known..) {
             let proposed = match amendment {
-                Amendment::Add(guest) => self.with_guest(revision, guest),
-                Amendment::Remove { .. } | Amendment::Evict { .. } | Amendment::Retire { .. } => None,
+                Amendment::Add(guest) if !is_rewritten => self.with_guest(revision, guest),
+                _ => None,
             };
-            proposed.unwrap_or_else(|| amended(&graph, amendment, build))
-        })?;
-        self.graphs.insert(log.len(), graph.clone());
+            graph = pruned(proposed.unwrap_or_else(|| amended(&graph, amendment, build))?);
+        }
+        self.graphs.insert(revision, graph.clone());
         Ok(graph)
     }
 
@@ -120,21 +134,27 @@ impl Revisions {
 
     /// Call once the graphs that `view` needs have been made.
     pub fn forget_unused(&mut self, view: &View) {
-        let oldest = self.nearest(in_force(view).next().unwrap_or(0)).0;
+        let oldest = self.nearest(&view.amendments, in_force(view).next().unwrap_or(0)).0;
         self.graphs.retain(|&revision, _| revision == 0 || revision >= oldest);
         self.proposal
-            .take_if(|it| view.amendments.proposed.is_none() && it.revision <= view.amendments.log.len());
+            .take_if(|it| view.amendments.proposed.is_none() && it.revision <= view.amendments.revision());
     }
 
-    fn nearest(&self, revision: usize) -> (usize, &Arc<Graph>) {
-        let (&known, graph) = self.graphs.range(..=revision).next_back().expect("the first graph is kept");
-        (known, graph)
+    /// The latest known revision from which the log leads to this one, and the entries between the two.
+    fn nearest<'a>(&self, amendments: &'a Amendments, revision: usize) -> (usize, &'a [AmendmentEntry]) {
+        let mut known = self.graphs.range(..=revision).rev();
+        let nearest = known.find_map(|(&known, _)| Some((known, amendments.between(known, revision)?)));
+        nearest.expect("the first graph is kept, and the log leads from it to every revision in force")
     }
+}
+
+fn is_compacted(entries: &[AmendmentEntry]) -> bool {
+    entries.iter().any(|entry| matches!(entry.amendment, Amendment::Compacted(_)))
 }
 
 /// The revisions of the committed plans and the newest, in order.
 fn in_force(view: &View) -> impl Iterator<Item = usize> {
-    let newest = view.amendments.log.len();
+    let newest = view.amendments.revision();
     view.plans.log.iter().map(move |entry| entry.revision.min(newest)).chain([newest])
 }
 
@@ -155,5 +175,7 @@ pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc
         }
         Amendment::Remove { outputs, at, fault: Some(fault) } => graph.with_fault(outputs, *at, fault),
         Amendment::Retire { floor } => graph.with_retirement(*floor),
+        Amendment::Gap { next } => graph.with_gap_until(*next),
+        Amendment::Compacted(_) => graph.clone(),
     }))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::{Compiled, Task};
-use retune_graph::{Fault, Part, Position, Slice};
+use retune_graph::{Fault, Part, Position, Slice, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::Priority;
@@ -24,8 +24,14 @@ pub struct Memo {
 #[derive(Debug, Default, PartialEq)]
 pub struct TableIndex {
     /// For each table, in order of position. Staged versions come last, at a position that never comes.
-    pub versions: Vec<Vec<(Position, Hash)>>,
+    pub versions: std::collections::BTreeMap<TableId, Vec<(Position, Hash)>>,
     pub chunks: std::collections::BTreeMap<Hash, Vec<Label>>,
+}
+
+impl TableIndex {
+    pub fn versions(&self, table: TableId) -> &[(Position, Hash)] {
+        self.versions.get(&table).map_or(&[], Vec::as_slice)
+    }
 }
 
 #[derive(Debug)]

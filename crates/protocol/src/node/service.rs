@@ -187,6 +187,10 @@ impl Processor {
     }
 
     /// Stages' numbers mean something else in another run.
+    pub fn forget_stages(&mut self, graph: &retune_graph::Graph) {
+        self.costs.retain(|kind, _| graph.stages.get(kind.first_stage.0).is_some());
+    }
+
     pub fn forget_costs(&mut self) {
         self.costs.clear();
     }

@@ -303,7 +303,7 @@ fn check_addition(addition: &Addition) -> Checked {
 pub(crate) fn check_amendments(amendments: &Amendments, next: &Amendment, outputs: usize) -> Checked {
     const ENTRY_BYTES: usize = 32;
     let reserve = if let Amendment::Add(_) = next { MAX_AMENDMENTS_BYTES / 4 } else { 0 };
-    let bytes = encoded_bytes(&(&amendments.log, next)) + (outputs + 1) * ENTRY_BYTES;
+    let bytes = encoded_bytes(&(amendments.log(), next)) + (outputs + 1) * ENTRY_BYTES;
     at_most("the size in bytes of the run's amendments", bytes, MAX_AMENDMENTS_BYTES - reserve)
 }
 

@@ -47,7 +47,7 @@ fn a_front_is_what_the_interpreter_reaches_even_when_inputs_end_unevenly() {
         for position in 1..POSITIONS {
             let front = graph.front(Position(position), &ends);
             advance(&mut interpreter, graph, &inputs, &front);
-            assert_eq!(interpreter.firings(), front.firings, "seed {seed}, position {position}");
+            assert_eq!(interpreter.firings(), front.firings.kept(), "seed {seed}, position {position}");
         }
     }
 }

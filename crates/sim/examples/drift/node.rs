@@ -48,7 +48,7 @@ impl Running {
     /// A task waits for the kernels of the newest version that it reaches of each table.
     fn can_go_on(&self, built: &TableIndex) -> bool {
         let Assignment { tables, task, .. } = &self.work;
-        let versions = tables.versions.iter();
+        let versions = tables.versions.values();
         let mut reached = versions.filter_map(|it| it.iter().rfind(|(from, _)| *from < task.positions.end));
         self.is_abandoned || reached.all(|(_, hash)| built.chunks.contains_key(hash))
     }

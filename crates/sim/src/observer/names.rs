@@ -29,6 +29,7 @@ pub(super) fn unduly_changed(
         | Amendment::Remove { at, .. }
         | Amendment::Evict { at, .. } => [floor.min(at), at],
         Amendment::Retire { floor } => [floor, end],
+        Amendment::Gap { .. } | Amendment::Compacted(_) => return None,
     };
     // Nothing lies before position zero, and it has no snapshot.
     positions.into_iter().filter(|position| position.0 > 0).find_map(|position| {
@@ -76,7 +77,7 @@ impl Observer {
         };
         for &stage in &work.plan.plan.pieces[work.task.id.piece].stages {
             for &table in &graph[stage].tables {
-                let (given, history) = (&work.tables.versions[table.0], history(table));
+                let (given, history) = (work.tables.versions(table), history(table));
                 let is_wrong =
                     |&firing: &u64| version(given, stage, firing) != version(&history, stage, firing);
                 if let Some(firing) = work.plan.firings(&work.task, stage).find(is_wrong) {

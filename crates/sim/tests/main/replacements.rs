@@ -46,3 +46,30 @@ fn the_promises_hold_through_a_fault_at_each_step_of_a_replacement() {
     });
     assert!(tally.replacements >= 40 && tally.faults >= 30 && tally.elections_in_a_switch > 0, "{tally:?}");
 }
+
+/// One of each fault, once the first guests are being forgotten. Whatever restarts has only the compacted log.
+fn late_faults(seed: u64, from: u64) -> Vec<(When, Fault)> {
+    (0..4)
+        .map(|turn| (When::After(ms(from + 5300 * turn + 371 * seed)), FAULTS[(seed + turn) as usize % 4]))
+        .collect()
+}
+
+#[test]
+fn the_promises_hold_under_faults_while_replaced_programs_are_forgotten() {
+    let tally = holds(0..8, |seed| Scenario { faults: late_faults(seed, 58_000), ..night(seed, 20) });
+    assert!(tally.forgotten_guests >= 24 && tally.faults >= 24, "{tally:?}");
+}
+
+#[test]
+fn the_promises_hold_under_faults_while_guests_that_read_each_other_are_forgotten() {
+    let tally = holds(0..8, |seed| {
+        let mut scenario = Scenario { faults: late_faults(seed, 45_000), ..night(seed, 16) };
+        let removal = Change::Remove { discard_unread: seed % 2 == 0 };
+        let turns =
+            [Change::Add, removal, Change::AddFailing, Change::AddBestEffort, removal, Change::Replace];
+        scenario.programs[0].changes =
+            (0..36).map(|turn| (ms(1000 + 1800 * turn), turns[turn as usize % 6])).collect();
+        scenario
+    });
+    assert!(tally.forgotten_guests >= 24 && tally.failed_guests > 0 && tally.faults >= 24, "{tally:?}");
+}

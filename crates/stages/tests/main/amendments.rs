@@ -137,7 +137,8 @@ fn an_output_ends_at_the_soonest_fault_of_a_position() {
     let spread = join(&resampling(1, 1, 6), 0, &resampling(1, 1, 1), "out", 0);
     let end_after = |firings: &[u64]| {
         let graph = firings.iter().fold(spread.clone(), |graph, &firing| {
-            let fault = graph.locate(Fault::new(firing, "it was made to fail"), graph.stages.last().unwrap());
+            let fault =
+                graph.locate(Fault::new(firing, "it was made to fail"), graph.stages.kept().last().unwrap());
             graph.with_fault(&[1], Position(10), &fault)
         });
         assert_eq!(graph.outputs[0].life.removal, None);

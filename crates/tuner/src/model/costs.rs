@@ -54,6 +54,11 @@ impl Costs {
         Machines { corrections: self.stages.clone(), prices: self.prices(), ..machines }
     }
 
+    /// Drops what it has learnt of the stages that `graph` has forgotten.
+    pub fn forget_stages(&mut self, graph: &retune_graph::Graph) {
+        self.stages.retain(|stage, _| graph.stages.get(stage.0).is_some());
+    }
+
     /// `measured` gives a piece's processor seconds for one position of the units that ran.
     pub fn learn_stages(
         &mut self,

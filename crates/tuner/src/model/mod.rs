@@ -171,6 +171,10 @@ impl Model {
         self.costs.apply(Machines { nodes: nodes.collect(), ..known.clone() })
     }
 
+    pub fn forget_stages(&mut self, graph: &retune_graph::Graph) {
+        self.costs.forget_stages(graph);
+    }
+
     pub fn costs(&self) -> &Costs {
         &self.costs
     }

@@ -99,6 +99,8 @@ struct Reading {
     /// The requests that make `confirmed` durable, with what each covers.
     commits: Vec<(u64, u64)>,
     committed: u64,
+    /// Once all has been taken, how the output ended. The run may forget that.
+    finished: Option<Option<GuestEnd>>,
     /// The planned requests that reach beyond `delivered`.
     requests: VecDeque<Range<u64>>,
     planned: Assembly,
@@ -196,16 +198,19 @@ impl Consumer {
     /// Whether the stream has ended and all of it has been taken.
     pub fn ended(&self) -> bool {
         let run = self.agent.resolved.run.as_ref().filter(|run| run.id == self.run);
-        self.reading
-            .as_ref()
-            .zip(run)
-            .is_some_and(|(reading, run)| reading.taken >= run.length(reading.stream))
+        self.reading.as_ref().zip(run).is_some_and(|(reading, run)| {
+            match run.graph.outputs.get(reading.output) {
+                Some(_) => reading.taken >= run.length(reading.stream),
+                None => reading.finished.is_some(),
+            }
+        })
     }
 
     /// Why the output ends where it does, if that is because its guest failed or was evicted.
     pub fn guest_end(&self) -> Option<GuestEnd> {
-        let view = self.agent.view();
-        view.amendments.end_of(self.reading.as_ref()?.output).filter(|_| view.run_id() == Some(self.run))
+        let (view, reading) = (self.agent.view(), self.reading.as_ref()?);
+        let end = view.amendments.end_of(reading.output).or_else(|| reading.finished.clone()?);
+        end.filter(|_| view.run_id() == Some(self.run))
     }
 
     /// Lets the cluster forget what only tokens before `index` need. It hears of this with the next heartbeat.
@@ -254,6 +259,17 @@ impl Consumer {
         let (view, running) =
             (self.agent.view(), self.agent.resolved.run.as_ref().expect("the run was checked"));
         let (graph, stream) = (&running.graph, reading.stream);
+        if graph.outputs.get(reading.output).is_none() {
+            let why = || {
+                format!(
+                    "`{}` ended while this reader was away, and the run has forgotten it",
+                    self.output_name
+                )
+            };
+            return if reading.finished.is_some() { Ok(()) } else { Err(Failure::Refused(why())) };
+        }
+        reading.finished =
+            (reading.taken >= running.length(stream)).then(|| view.amendments.end_of(reading.output));
         if reading.delivered < graph.output_before(&running.floor, reading.output) {
             if let Some(name) = self.subscription.as_ref().filter(|_| !self.is_best_effort) {
                 let why =
@@ -390,7 +406,7 @@ impl Consumer {
 
     fn subscribe(&mut self, run: RunId) -> Result<Option<Reading>, Failure> {
         let graph = self.agent.resolved.run.as_ref().expect("the run was checked").graph.clone();
-        let output = find_endpoint("output", &graph.outputs, &self.output_name)?;
+        let output = find_endpoint("output", graph.outputs.iter().enumerate(), &self.output_name)?;
         let stream = graph.outputs[output].stream;
         let shape = &graph[stream].shape;
         for (axis, range) in &self.slice.0 {
@@ -419,6 +435,7 @@ impl Consumer {
             confirmed: from,
             commits: Vec::new(),
             committed: 0,
+            finished: None,
             requests: VecDeque::new(),
             planned: Assembly::default(),
             cutover: Cutover::default(),

@@ -70,7 +70,7 @@ impl Source {
     fn open(&mut self, run: RunId) -> Result<(), Failure> {
         let (agent, Phase::Opening(request)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
         let graph = agent.resolved.run.as_ref().expect("the run was checked").graph.clone();
-        let input = find_endpoint("input", &graph.inputs, &self.input)?;
+        let input = find_endpoint("input", graph.inputs.iter().enumerate(), &self.input)?;
         let range = self.range.clone().unwrap_or_else(|| Rectangle::whole(input_shape(&graph, input)));
         let secret = self.secret;
         let id = *request.get_or_insert_with(|| {

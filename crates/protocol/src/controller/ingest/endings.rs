@@ -165,7 +165,7 @@ fn check_all_is_read(seen: Observed, stored: &[u64]) -> Result<(), RequestError>
     let (view, run, front) = (seen.view(), seen.running(), finished_front(seen, stored));
     let held = view.holding_subscriptions().map(|it| (it.output, it.confirmed, Some(&it.name)));
     // With no subscription, all output above the floor is held for the first.
-    let unclaimed = (0..run.graph.outputs.len()).filter(|_| !run.has_subscribers(view));
+    let unclaimed = run.graph.outputs.numbers().filter(|_| !run.has_subscribers(view));
     let unclaimed = unclaimed.map(|output| (output, run.graph.output_before(&run.floor, output), None));
     for (output, read, subscription) in held.chain(unclaimed) {
         if let tokens @ 1.. = run.graph.output_before(&front, output).saturating_sub(read) {

@@ -110,6 +110,11 @@ impl Switcher {
         if seen.view().marks.fault.is_some() {
             return Err("the program has halted".into());
         }
+        if seen.view().amendments.has_forgotten(&addition.name) {
+            return Err(
+                format!("the name `{}` has been used in this run; choose another", addition.name).into()
+            );
+        }
         if addition.replaces && addition.is_best_effort {
             return Err("a replacement cannot be best-effort, since no other output would be left".into());
         }
@@ -218,7 +223,7 @@ fn checked_baggage(
     let (view, old, new) = (seen.view(), &seen.running().graph, &amending.approved.plan.graph);
     let staged =
         addition.tables.iter().map(|&update| staged_table(seen, update).map(|it| (it.table, it.bytes)));
-    let sizes = new.tables.iter().map(|table| table.shape.bytes()).enumerate().skip(old.tables.len());
+    let sizes = (old.tables.len()..new.tables.len()).map(|table| (table, new.tables[table].shape.bytes()));
     if !sizes.eq(staged.collect::<Result<Vec<_>, _>>()?) {
         return Err("another guest came in between, or the tables do not match the program; try again".into());
     }
@@ -235,8 +240,8 @@ fn checked_baggage(
     });
     let subscriptions = subscriptions.collect::<Result<Vec<_>, RequestError>>()?;
     check_room_to_subscribe(seen, &subscriptions)?;
-    check_amendments(&view.amendments, &amending.amendment, new.outputs.len())
-        .map_err(|error| format!("this run has had as many guests as it has room for: {error}"))?;
+    check_amendments(&view.amendments, &amending.amendment, new.outputs.kept().len())
+        .map_err(|error| format!("this run has as many guests as it has room for: {error}"))?;
     if let Amendment::Add(guest) = &amending.amendment {
         check_backlog(seen, new, guest.from)?;
     }

@@ -35,7 +35,7 @@ fn stated_machines(
     let mut readers: BTreeMap<_, f64> = outputs.map(|output| (output.stream, 0.0)).collect();
     // Best-effort subscriptions cost nothing while nobody reads them, and anybody may leave a hundred behind. So those of
     // one output count for one reader at most.
-    let mut room_for_idle = vec![1.0; run.graph.outputs.len()];
+    let mut room_for_idle = run.graph.outputs.filled(1.0);
     for subscription in view.subscriptions.iter() {
         let stream = run.graph.outputs[subscription.output].stream;
         let shape = &run.graph[stream].shape;

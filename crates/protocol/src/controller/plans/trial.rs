@@ -244,7 +244,7 @@ impl Switcher {
             return None;
         };
         let can_return = (way_back.from, way_back.epoch) == (Some(old.epoch), new.epoch)
-            && old.revision == view.amendments.log.len()
+            && old.revision == view.amendments.revision()
             && way_back
                 .nodes
                 .iter()

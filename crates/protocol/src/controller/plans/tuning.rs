@@ -205,7 +205,7 @@ impl Switcher {
     }
 
     pub fn tell_tuner_of_amendment(&mut self, seen: Observed) {
-        self.tuner.iter_mut().for_each(Tuner::follow_amendment);
+        self.tuner.iter_mut().for_each(|tuner| tuner.follow_amendment(&seen.running().graph));
         self.hold_tuner(seen);
     }
 }

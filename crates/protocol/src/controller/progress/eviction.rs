@@ -64,6 +64,6 @@ pub fn due_eviction(seen: Observed, needs_room: bool) -> Option<Amendment> {
 /// Whether a guest has been evicted for the snapshot that is being stored, so that the floor is about to rise.
 pub fn is_evicting(view: &View) -> bool {
     let saving = view.marks.saving.as_ref().map(|it| it.0).filter(|&position| position > view.marks.floor);
-    let last = view.amendments.log.last().map(|entry| &entry.amendment);
+    let last = view.amendments.log().last().map(|entry| &entry.amendment);
     matches!(last, Some(Amendment::Evict { at, .. }) if Some(Position(at.0 + 1)) == saving)
 }

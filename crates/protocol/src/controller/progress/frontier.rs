@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use retune_graph::{Graph, Position};
+use retune_graph::{Graph, Numbered, Position};
 
 use super::flow::Gauge;
 use crate::machine::ms;
@@ -20,7 +20,7 @@ const SLACK_FRAMES: u64 = 16;
 pub(in crate::controller) struct Frontier {
     position: Position,
     /// For each output that has begun by `position`, the tokens before that, and the position of the token after those.
-    outputs: Vec<Option<(u64, Position)>>,
+    outputs: Numbered<Option<(u64, Position)>>,
 }
 
 impl Frontier {
@@ -28,13 +28,13 @@ impl Frontier {
     pub fn new(graph: &Graph, stored: Position, ingress: &Gauge) -> Frontier {
         let position = Position(stored.0 + ingress.over(REPORT_LAG) + SLACK_FRAMES * graph.frame);
         let front = graph.front(position, &graph.open_ends());
-        let outputs = graph.outputs.iter().map(|output| {
+        let outputs = graph.outputs.map(|_, output| {
             // A reader that has had the last token of a removed output is no longer anywhere in the stream.
             let tokens = graph.written(&front, output.stream).min(output.life.max_count().checked_sub(1)?);
             let next = graph.position_of(output.stream, graph.written(&front, output.stream));
             (output.life.has_begun(position) && !output.life.is_retired()).then_some((tokens, next))
         });
-        Frontier { position, outputs: outputs.collect() }
+        Frontier { position, outputs }
     }
 
     pub fn position(&self) -> Position {

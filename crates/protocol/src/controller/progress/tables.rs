@@ -154,7 +154,7 @@ pub fn is_ready_to_set(
 
 /// The indices of the versions that the nodes keep for retired stages.
 pub fn unused_tables(seen: Observed) -> Vec<usize> {
-    if seen.view().amendments.log.is_empty() {
+    if seen.view().amendments.log().is_empty() {
         return Vec::new();
     }
     let (view, run) = (seen.view(), seen.running());

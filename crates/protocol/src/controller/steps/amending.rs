@@ -1,11 +1,13 @@
 //! Adds guests to the running program, and removes outputs from it. The decisions are made in `plans/amending.rs`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use retune_graph::{Position, StageId};
 
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_to_subscribe;
+use crate::controller::compaction::{Compaction, due_compaction};
 use crate::controller::ingest::endings::end_of_finished;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
@@ -16,9 +18,13 @@ use crate::controller::plans::planner::Refusal;
 use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
 use crate::controller::requests::{Outcome, Pending};
-use crate::model::view::{Amendment, AmendmentEntry, GuestEntry};
+use crate::machine::ms;
+use crate::model::view::{Amendment, GuestEntry};
 use crate::wire::bounds::check_amendments;
 use crate::wire::request::{Addition, Reply, RequestError};
+
+/// While a replacement waits, the nodes are asked this often how far the input has got.
+const POLL_INTERVAL: Duration = ms(250);
 
 impl Controller {
     pub(super) fn add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
@@ -31,16 +37,12 @@ impl Controller {
         if let Some(guest) = self.view().amendments.guests().find(|guest| guest.id == addition.id) {
             return Ok(Some(Reply::Amended { at: guest.from }));
         }
-        let mut finished = Position(0);
-        if addition.replaces && self.view().plans.proposed.is_none() {
-            // The marks may be far behind the input, as after a change of leader.
-            let since = *pending.since.get_or_insert(self.now);
-            let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
-                return self.ingest.await_inventory_poll(self.observed(), since);
-            };
-            let outputs = Vec::from_iter(0..self.observed().running().graph.outputs.len());
-            finished = end_of_finished(self.observed(), &outputs, &stored);
-        }
+        let finished = if addition.replaces {
+            self.poll_for_replacement(addition.id, pending)?
+        } else {
+            Some(Position(0))
+        };
+        let Some(finished) = finished else { return Ok(None) };
         if let Some((amending, baggage)) =
             self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?
         {
@@ -49,6 +51,34 @@ impl Controller {
             pending.last_attempt = Some(self.view().plans.last_epoch);
         }
         Ok(None)
+    }
+
+    /// How far the nodes' input has finished the old outputs, or `None` until they have said. The marks may be far behind
+    /// that, as when the sources cannot reach the leader. A proposal that the input has overtaken is dropped.
+    fn poll_for_replacement(
+        &mut self,
+        id: u64,
+        pending: &mut Pending,
+    ) -> Result<Option<Position>, RequestError> {
+        let proposed_start = match &self.view().amendments.proposed {
+            Some(Amendment::Add(guest)) if guest.id == id => Some(guest.from),
+            _ => None,
+        };
+        let since = *pending.polled.get_or_insert(self.now);
+        let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
+            // What is proposed may yet be committed, so it must not be refused.
+            if proposed_start.is_none() {
+                self.ingest.await_inventory_poll(self.observed(), since)?;
+            }
+            return Ok(None);
+        };
+        pending.polled.take_if(|since| self.now > *since + POLL_INTERVAL);
+        let outputs = Vec::from_iter(self.observed().running().graph.outputs.numbers());
+        let finished = end_of_finished(self.observed(), &outputs, &stored);
+        if proposed_start.is_some_and(|start| start < finished) {
+            self.drop_switch("the input reached the start of a replacement before the nodes were ready");
+        }
+        Ok(Some(finished))
     }
 
     fn propose_amendment(&mut self, Amending { amendment, approved }: Amending, baggage: Option<Baggage>) {
@@ -106,7 +136,7 @@ impl Controller {
 
     fn amend(&mut self, amendment: Amendment) {
         let version = self.log.next();
-        edit!(self, amendments).log.push(AmendmentEntry { version, amendment });
+        edit!(self, amendments).push(version, amendment);
         self.log.draft.refresh();
         self.record_fingerprint();
         self.switcher.tell_tuner_of_amendment(observed!(self));
@@ -195,13 +225,27 @@ impl Controller {
         edit!(self, marks).fault = Some(fault);
     }
 
-    /// Frees what removed stages still take up: their tables, and their places in the plan.
+    /// Frees what removed stages still take up: their tables, their places in the plan, and their records.
     pub(in crate::controller) fn retire_removed(&mut self) {
-        if self.view().amendments.log.is_empty() || self.log.draft.run.is_none() {
+        if self.view().amendments.log().is_empty() || self.log.draft.run.is_none() {
             return;
         }
         self.expire_unused_tables();
+        self.compact();
         self.switcher.plan_retirement(observed!(self), &mut self.jobs);
+    }
+
+    fn compact(&mut self) {
+        let Some(Compaction { amendments, last_forgotten }) = due_compaction(self.observed()) else { return };
+        *edit!(self, amendments) = amendments;
+        self.log.draft.refresh();
+        self.record_fingerprint();
+        let graph = self.observed().running().graph.clone();
+        edit!(self, tables).retain(|entry| graph.tables.place(entry.table).is_some());
+        edit!(self, subscriptions).retain(|it| graph.outputs.get(it.output).is_some());
+        if last_forgotten > self.view().marks.last_forgotten {
+            edit!(self, marks).last_forgotten = last_forgotten;
+        }
     }
 
     pub(in crate::controller) fn finish_retirement(&mut self, amending: Result<Box<Amending>, Refusal>) {

@@ -48,7 +48,7 @@ impl Controller {
     pub(super) fn propose(&mut self, approved: Approved) -> Epoch {
         let Approved { plan, nodes, held, reason } = approved;
         let amendments = &self.view().amendments;
-        let revision = amendments.log.len() + usize::from(amendments.proposed.is_some());
+        let revision = amendments.revision() + usize::from(amendments.proposed.is_some());
         let (since, plans) = (self.log.next(), edit!(self, plans));
         plans.last_epoch = plans.last_epoch.next();
         let epoch = plans.last_epoch;

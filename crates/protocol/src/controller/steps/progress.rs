@@ -128,7 +128,7 @@ impl Controller {
         }
         match graph.tables.get(entry.table) {
             // It is for a guest that is yet to join, and must not displace the table of one that is about to.
-            None if entry.table < graph.tables.len() + MAX_GUEST_TABLES => {
+            None if (graph.tables.len()..graph.tables.len() + MAX_GUEST_TABLES).contains(&entry.table) => {
                 if self.view().amendments.proposed.is_some() {
                     return Ok(None);
                 }

@@ -1,15 +1,15 @@
 //! What has been added to the running program and removed from it. Every process applies these to its graph in order.
 
-use retune_graph::{Fault, Position};
+use retune_graph::{Fault, Numbers, Position};
 use serde::{Deserialize, Serialize};
 
-use super::PackedProgram;
+use super::{Compacted, PackedProgram};
 use crate::ViewVersion;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Amendments {
-    /// It only grows. The graph after the first n is *revision* n.
-    pub log: Vec<AmendmentEntry>,
+    /// The graph after the run's first n amendments is *revision* n. The oldest may have been [compacted](Compacted).
+    pub(super) log: Vec<AmendmentEntry>,
     /// What the proposed plan brings with it. The two are committed together, or dropped together.
     pub proposed: Option<Amendment>,
 }
@@ -40,6 +40,11 @@ pub enum Amendment {
         outputs: Vec<usize>,
         at: Position,
     },
+    /// It stands for guests that are forgotten, and gives the numbers that follow theirs.
+    Gap {
+        next: Numbers,
+    },
+    Compacted(Compacted),
 }
 
 /// Why an output has ended although nobody removed it.
@@ -62,7 +67,31 @@ pub struct GuestEntry {
 }
 
 impl Amendments {
-    pub fn guests(&self) -> impl Iterator<Item = &GuestEntry> {
+    /// After a compaction, an entry's place here is not its revision.
+    pub fn log(&self) -> &[AmendmentEntry] {
+        &self.log
+    }
+
+    pub fn push(&mut self, version: ViewVersion, amendment: Amendment) {
+        self.log.push(AmendmentEntry { version, amendment });
+    }
+
+    /// How many amendments the run has had.
+    pub fn revision(&self) -> usize {
+        let (entries, revision) = self.compacted_part();
+        revision + self.log.len() - entries
+    }
+
+    /// The entries that lead from one revision to a later one. `None` if a compaction has left no way from there.
+    pub fn between(&self, from: usize, to: usize) -> Option<&[AmendmentEntry]> {
+        let (entries, oldest) = self.compacted_part();
+        let place = |revision: usize| {
+            if revision == 0 { Some(0) } else { Some(entries + revision.checked_sub(oldest)?) }
+        };
+        self.log.get(place(from)?..place(to)?)
+    }
+
+    pub fn guests(&self) -> impl DoubleEndedIterator<Item = &GuestEntry> {
         self.log.iter().filter_map(|entry| match &entry.amendment {
             Amendment::Add(guest) => Some(guest),
             _ => None,
@@ -91,18 +120,34 @@ impl Amendments {
     /// The first revision whose carry at `position` is as it is now. It is part of the name of a snapshot's blocks,
     /// so that those which were stored before an amendment are never mixed with those that are stored after.
     pub fn revision_at(&self, position: Position) -> usize {
-        let changes_carry = |entry: &AmendmentEntry| match &entry.amendment {
-            Amendment::Add(GuestEntry { from: at, .. })
-            | Amendment::Remove { at, .. }
-            | Amendment::Evict { at, .. } => *at < position,
-            Amendment::Retire { .. } => false,
-        };
-        self.log.iter().rposition(changes_carry).map_or(0, |last| last + 1)
+        self.last_change_before(position).0
     }
 
     /// The first version of the view that has that revision.
     pub(crate) fn version_at(&self, position: Position) -> ViewVersion {
-        self.revision_at(position).checked_sub(1).map_or(ViewVersion(0), |last| self.log[last].version)
+        self.last_change_before(position).1
+    }
+
+    /// A compaction leaves this as it is from the floor on.
+    pub(super) fn last_change_before(&self, position: Position) -> (usize, ViewVersion) {
+        let mut entries = self.log.iter().rev().zip((1..=self.revision()).rev());
+        let last = entries.find_map(|(AmendmentEntry { version, amendment }, revision)| match amendment {
+            Amendment::Compacted(compacted) => Some((compacted.revision_at_floor, *version)),
+            _ => amendment.position().is_some_and(|at| at < position).then_some((revision, *version)),
+        });
+        last.unwrap_or_default()
+    }
+}
+
+impl Amendment {
+    /// The position beyond which it changes the carry.
+    pub fn position(&self) -> Option<Position> {
+        match self {
+            Amendment::Add(GuestEntry { from: at, .. })
+            | Amendment::Remove { at, .. }
+            | Amendment::Evict { at, .. } => Some(*at),
+            Amendment::Retire { .. } | Amendment::Gap { .. } | Amendment::Compacted(_) => None,
+        }
     }
 }
 

@@ -18,6 +18,9 @@ impl Fingerprint {
         let mut digest = Digest::default();
         digest.add((ARITHMETIC_VERSION, graph.frame));
         digest.add([graph.inputs.len(), graph.outputs.len(), graph.streams.len(), graph.stages.len()]);
+        let gaps =
+            [graph.stages.gaps(), graph.streams.gaps(), graph.tables.gaps(), graph.outputs.gaps()].concat();
+        gaps.iter().for_each(|gap| digest.add(gap));
         for Endpoint { name, stream, life, .. } in graph.inputs.iter().chain(&graph.outputs) {
             digest.add((name, stream, span(life)));
         }
@@ -31,16 +34,10 @@ impl Fingerprint {
         }
         for stage in &graph.stages {
             let writes = Vec::from_iter(stage.writes.iter().map(|write| (write.stream, write.push)));
+            // Where a retired stage ended may have depended on a guest that is forgotten, and no longer matters.
+            let life = if stage.life.is_retired() && !gaps.is_empty() { Life::default() } else { stage.life };
             let held = stage.is_held.then_some(stage.tokens_held);
-            digest.add((
-                &stage.name,
-                writes,
-                stage.state,
-                &stage.tables,
-                stage.on_loop,
-                held,
-                span(&stage.life),
-            ));
+            digest.add((&stage.name, writes, stage.state, &stage.tables, stage.on_loop, held, span(&life)));
             digest.add(Vec::from_iter(stage.reads.iter().map(window)));
         }
         for table in &graph.tables {

@@ -169,7 +169,7 @@ fn kernel_bytes(plan: &Compiled, node: NodeId) -> u64 {
 fn is_at_hand(agent: &Agent, epoch: Epoch, tables: &TableIndex) -> bool {
     let Some(plan) = agent.resolved.run.as_ref().and_then(|run| run.plans.get(&epoch)) else { return false };
     let mut used = plan.graph.stages.iter().flat_map(|stage| &stage.tables);
-    used.all(|table| tables.versions.get(table.0).is_some_and(|versions| !versions.is_empty()))
+    used.all(|table| !tables.versions(*table).is_empty())
 }
 
 /// Whether a plan gives us a kernel that no plan in force does.
@@ -193,7 +193,6 @@ fn ahead_on_host(agent: &Agent, me: NodeId) -> u32 {
 /// A shard holds its slice of every version that is still needed, and a plan reckons with only one.
 fn later_versions_bytes(plan: &Compiled, piece: usize, slice: &Slice, tables: &TableIndex) -> usize {
     let used = plan.plan.pieces[piece].stages.iter().flat_map(|&stage| &plan.graph[stage].tables);
-    let later =
-        |table: TableId| tables.versions.get(table.0).map_or(0, |versions| versions.len().saturating_sub(1));
+    let later = |table: TableId| tables.versions(table).len().saturating_sub(1);
     used.map(|&table| later(table) * plan.graph[table].shape.sliced(slice).bytes()).sum()
 }

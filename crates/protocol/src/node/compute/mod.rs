@@ -291,7 +291,7 @@ impl Compute {
         is_work_void: bool,
     ) {
         let view = cx.agent.view().clone();
-        let is_amended = view.amendments.log.len() != old.amendments.log.len();
+        let is_amended = view.amendments.revision() != old.amendments.revision();
         if is_new_run || view.tables.changed != old.tables.changed {
             self.tables.take_stock(&cx.agent, storage.blocks());
         }

@@ -3,8 +3,9 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use retune_graph::{Name, Position, StreamId};
+use retune_graph::{Name, Numbered, Position, StreamId};
 
 use super::work::Chain;
 use crate::model::resolved_view::ResolvedView;
@@ -32,7 +33,7 @@ pub(super) struct Pins {
     /// How far the foremost reader of state has got.
     delivered: Position,
     /// For each stream, the first token that the readers just behind it may yet need.
-    first_needed: Vec<u64>,
+    first_needed: Numbered<u64>,
     /// The plans in force.
     epochs: Vec<Epoch>,
     /// The foremost unit that has given out carry, for each chain.
@@ -40,6 +41,15 @@ pub(super) struct Pins {
     /// Where carry is handed over, and the stream and the last token of each part of it.
     handovers: Vec<Position>,
     carry: BTreeSet<(StreamId, u64)>,
+}
+
+/// The keys of values that are needed no more, in an index by stream and end. All those of forgotten streams are among them.
+pub(super) fn unneeded(
+    first_needed: &Numbered<u64>,
+) -> impl Iterator<Item = RangeInclusive<(StreamId, u64, u64)>> {
+    let kept = first_needed.iter().enumerate().map(|(stream, &first)| (stream, stream, first));
+    let forgotten = first_needed.gaps().iter().map(|gap| (gap.start, gap.end - 1, u64::MAX));
+    kept.chain(forgotten).map(|(from, to, end)| (StreamId(from), 0, 0)..=(StreamId(to), end, u64::MAX))
 }
 
 impl Pins {
@@ -73,7 +83,7 @@ impl Pins {
         self.delivered
     }
 
-    pub fn first_needed(&self) -> &[u64] {
+    pub fn first_needed(&self) -> &Numbered<u64> {
         &self.first_needed
     }
 
@@ -119,7 +129,7 @@ impl Pins {
     }
 
     /// The foremost reader is at `delivered`, and one behind it needs these tokens on.
-    pub fn with_readers(self, delivered: Position, first_needed: Vec<u64>) -> Pins {
+    pub fn with_readers(self, delivered: Position, first_needed: Numbered<u64>) -> Pins {
         Pins { delivered, first_needed, ..self }
     }
 }

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use retune_graph::{Name, Part, Position, StreamId};
+use retune_graph::{Name, Numbered, Part, Position, StreamId};
 
 use super::pins::{Pin, Pins};
 use super::work::Chain;
@@ -147,7 +147,7 @@ impl Results {
 
     /// Call with each new view. `are_names_new` if the graph or its ends may have changed.
     pub fn follow(&mut self, resolved: &ResolvedView, are_names_new: bool) {
-        let were_needed = self.pins.first_needed().to_vec();
+        let were_needed = self.pins.first_needed().clone();
         let is_carry_new = self.pins.follow(resolved, are_names_new);
         let pinned = |first: Pin, last: Pin| {
             let places = (first, (StreamId(0), 0, 0))..=(last, (StreamId(usize::MAX), 0, 0));
@@ -156,7 +156,8 @@ impl Results {
         let (start, delivered) = (Position(0), self.pins.delivered());
         let mut stale: Vec<Place> = pinned(Pin::Served(start), Pin::Served(delivered)).collect();
         stale.extend(pinned(Pin::Unserved(Reverse(delivered)), Pin::Unserved(Reverse(start))));
-        for (stream, (&old, &new)) in were_needed.iter().zip(self.pins.first_needed()).enumerate() {
+        for (stream, &old) in were_needed.iter().enumerate() {
+            let Some(&new) = self.pins.first_needed().get(stream) else { continue };
             let places = (StreamId(stream), old.min(new) + 1, 0)..(StreamId(stream), new + 1, 0);
             let passed = self.by_name.range(places).filter(|(_, it)| matches!(it.pin, Some(Pin::Passed(_))));
             stale.extend(passed.map(|(&place, _)| place));
@@ -363,9 +364,8 @@ impl Results {
     }
 
     /// Drops what lies wholly before the first needed token of its stream, which peeking puts below the floor.
-    pub fn drop_before(&mut self, first_needed: &[u64]) {
-        for (stream, &first) in first_needed.iter().enumerate() {
-            let old = (StreamId(stream), 0, 0)..=(StreamId(stream), first, u64::MAX);
+    pub fn drop_before(&mut self, first_needed: &Numbered<u64>) {
+        for old in super::pins::unneeded(first_needed) {
             while let Some((&place, _)) = self.by_name.range(old.clone()).next() {
                 self.remove(place);
             }
@@ -549,7 +549,8 @@ mod tests {
 
     #[test]
     fn outputs_stay_for_a_reader_that_is_just_behind_the_foremost() {
-        let pins = Pins::at_a_cut(Epoch(1), &name(STATE, 0)).with_readers(Position(3), vec![1; 3]);
+        let pins =
+            Pins::at_a_cut(Epoch(1), &name(STATE, 0)).with_readers(Position(3), Numbered::from_iter([1; 3]));
         let outputs = [(FROM_STATE, 1), (FROM_STATE, 2), (FROM_STATE, 3)];
         assert_eq!(left_under(pins, 500, 0)[2..], outputs);
     }

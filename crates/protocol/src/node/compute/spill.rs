@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
-use retune_graph::{Name, Part, StreamId};
+use retune_graph::{Name, Numbered, Part};
 
 use super::results::{NEIGHBOURS, Place, places_for};
 use super::serve::Asker;
@@ -145,9 +145,8 @@ impl Spill {
     }
 
     /// Drops what lies wholly before the first needed token of its stream.
-    pub fn drop_before(&mut self, first_needed: &[u64]) {
-        for (stream, &first) in first_needed.iter().enumerate() {
-            let old = (StreamId(stream), 0, 0)..=(StreamId(stream), first, u64::MAX);
+    pub fn drop_before(&mut self, first_needed: &Numbered<u64>) {
+        for old in super::pins::unneeded(first_needed) {
             while let Some(&(.., number)) = self.by_name.range(old.clone()).next() {
                 self.remove(number);
             }
@@ -315,7 +314,7 @@ mod tests {
     const ASKER: Asker = (Link::Caller(1), 7);
 
     fn name(token: u64) -> Name {
-        Name { stream: StreamId(0), tokens: token..token + 1, region: Region::default() }
+        Name { stream: retune_graph::StreamId(0), tokens: token..token + 1, region: Region::default() }
     }
 
     fn write(spill: &mut Spill, token: u64, reason: Reason, block_bytes: u64) -> bool {

@@ -55,7 +55,7 @@ impl TableIndex {
         task.table_positions.is_none()
             || working.all(|(&stage, firings)| {
                 graph[stage].tables.iter().all(|table| {
-                    let first = self.versions.get(table.0).and_then(|versions| versions.first());
+                    let first = self.versions(*table).first();
                     first.is_some_and(|&(from, _)| graph.first_firing_from(stage, from) <= firings.start)
                 })
             })
@@ -82,16 +82,12 @@ impl Tables {
 
     /// Call when the view's tables or the chunks on disk have changed.
     pub fn take_stock(&mut self, agent: &Agent, block_index: &BlockIndex) {
-        // The tables of a guest are staged before the graph has them.
-        let listed = agent.view().tables.iter().map(|entry| entry.table + 1);
-        let count =
-            agent.resolved.run.as_ref().map_or(0, |run| listed.fold(run.graph.tables.len(), usize::max));
-        let mut index = TableIndex { versions: vec![Vec::new(); count], chunks: BTreeMap::new() };
+        let mut index = TableIndex::default();
         let was_missing = std::mem::take(&mut self.missing);
         self.skipped.clear();
         self.missing_from = None;
         let (entries, mut missing) = (agent.view().tables.iter().enumerate(), Vec::new());
-        for (place, entry) in entries.filter(|(_, entry)| !entry.expired && entry.table < count) {
+        for (place, entry) in entries.filter(|(_, entry)| !entry.expired && agent.resolved.run.is_some()) {
             let keys = (0..entry.chunks()).map(|chunk| Key::Table { hash: entry.hash, chunk });
             let labels: Option<Vec<Label>> =
                 keys.clone().map(|key| block_index.held.get(&key).map(|held| held.item.label)).collect();
@@ -100,7 +96,11 @@ impl Tables {
             });
             match (labels, entry.from) {
                 (Some(labels), from) => {
-                    index.versions[entry.table].push((from.unwrap_or(Position(u64::MAX)), entry.hash));
+                    index
+                        .versions
+                        .entry(retune_graph::TableId(entry.table))
+                        .or_default()
+                        .push((from.unwrap_or(Position(u64::MAX)), entry.hash));
                     index.chunks.insert(entry.hash, labels);
                 }
                 (None, from) => {
@@ -115,7 +115,7 @@ impl Tables {
         }
         missing.sort_by_key(|&(urgency, _)| urgency);
         self.missing = missing.into_iter().map(|(_, key)| key).collect();
-        index.versions.iter_mut().for_each(|versions| versions.sort_by_key(|&(from, _)| from));
+        index.versions.values_mut().for_each(|versions| versions.sort_by_key(|&(from, _)| from));
         if *self.index != index {
             self.index = Arc::new(index);
         }

@@ -318,7 +318,7 @@ impl Storage {
             (self.fences, self.respondent, self.repair, self.relays, self.juror) = Default::default();
             self.sightings = Sightings::default();
         }
-        let is_amended = view.amendments.log.len() != old.amendments.log.len();
+        let is_amended = view.amendments.revision() != old.amendments.revision();
         let basis =
             |view: &View| (view.roster.changed, view.plans.changed, view.tables.changed, view.sources.len());
         let has_changed = is_new_run || is_amended || basis(&view) != basis(old);

@@ -65,7 +65,7 @@ struct Candidate {
 /// Otherwise the old plan must soon go, and a new one is better passed late than never.
 pub(super) fn is_by_choice(view: &View, epoch: Epoch) -> bool {
     view.plans.log.iter().find(|entry| entry.epoch == epoch).is_some_and(|old| {
-        old.revision == view.amendments.log.len()
+        old.revision == view.amendments.revision()
             && view.roster.iter().all(|(node, member)| view.roster.serves(node) || member.changed < old.since)
     })
 }

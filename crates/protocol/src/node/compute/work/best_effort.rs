@@ -29,7 +29,7 @@ impl BestEffortStages {
 impl Work {
     /// Call when the subscriptions or the graph may have changed.
     pub fn follow_subscriptions(&mut self, agent: &Agent) {
-        let run = agent.resolved.run.as_ref().filter(|_| !agent.view().amendments.log.is_empty());
+        let run = agent.resolved.run.as_ref().filter(|_| !agent.view().amendments.log().is_empty());
         let stages =
             BestEffortStages(run.map(|run| best_effort_stages(&run.graph, agent.view())).unwrap_or_default());
         if stages != self.best_effort {

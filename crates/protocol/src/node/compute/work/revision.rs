@@ -87,6 +87,7 @@ impl Work {
     /// Those that failed are dropped too, and fail again if they are still the same. Returns who wanted them.
     pub fn follow_amendment(&mut self, agent: &mut Agent) -> Vec<Asker> {
         self.tally.fault = None;
+        agent.resolved.run.iter().for_each(|run| self.processor.forget_stages(&run.graph));
         let is_changed = |&(&job, entry): &(&Job, &Entry)| {
             entry.phase == Phase::Failed || task_of(agent, job).is_none_or(|(_, task)| *entry.task != task)
         };

@@ -1,0 +1,69 @@
+//! Decides which guests a run forgets, so that it can have any number of them one after another.
+
+use std::collections::BTreeSet;
+
+use retune_graph::{Graph, Joined, Position};
+
+use crate::controller::observed::Observed;
+use crate::limits::{MAX_AMENDMENTS_BYTES, MAX_RETIRED_GUESTS};
+use crate::model::view::{Amendments, TableEntry, View};
+use crate::wire::bounds::encoded_bytes;
+
+/// The retired guests that are remembered take no more than this of the log's room, and of the run's allowance.
+const RETIRED_SHARE: f64 = 0.25;
+
+pub struct Compaction {
+    pub amendments: Amendments,
+    /// The latest position of a table version that goes with those guests, and that may have been used.
+    pub last_forgotten: Option<Position>,
+}
+
+/// Forgets all but the latest of the retired guests. Those stay so that `status` and late readers can tell how they ended.
+pub fn due_compaction(seen: Observed) -> Option<Compaction> {
+    let (view, run) = (seen.view(), seen.running());
+    if view.amendments.proposed.is_some() || view.amendments.changed == seen.log.next() {
+        return None;
+    }
+    let oldest = view.plans.log.iter().min_by_key(|entry| entry.revision)?;
+    let (graph, oldest_graph) = (&run.graph, &run.plans.get(&oldest.epoch)?.graph);
+    let (mut count, mut share, mut read, mut forgotten) = (0, 0.0, BTreeSet::new(), Vec::new());
+    for (guest, entry) in graph.guests.iter().rev().zip(view.amendments.guests().rev()) {
+        if has_retired(oldest_graph, guest) {
+            count += 1;
+            share += guest.expense.share().max(encoded_bytes(entry) as f64 / MAX_AMENDMENTS_BYTES as f64);
+            let is_surplus = count > MAX_RETIRED_GUESTS || share > RETIRED_SHARE;
+            if is_surplus && !read.contains(&guest.id) && is_history_saved(view, guest) {
+                forgotten.push(*guest);
+                continue;
+            }
+        }
+        read.extend(graph.guests_read_by(guest));
+    }
+    (!forgotten.is_empty()).then(|| Compaction {
+        amendments: view.amendments.compacted(graph, &forgotten, oldest.revision, view.marks.floor),
+        last_forgotten: forgotten.iter().filter_map(|guest| last_used_version(view, guest)).max(),
+    })
+}
+
+fn has_retired(graph: &Graph, guest: &Joined) -> bool {
+    (guest.first.stage..guest.end.stage)
+        .all(|stage| graph.stages.get(stage).is_some_and(|it| it.life.is_retired()))
+}
+
+fn versions<'a>(view: &'a View, guest: &Joined) -> impl Iterator<Item = &'a TableEntry> {
+    view.tables.iter().filter(|entry| (guest.first.table..guest.end.table).contains(&entry.table))
+}
+
+/// A history that lacks a later version of a table would replay wrongly. One that lacks the first has no such table.
+fn last_used_version(view: &View, guest: &Joined) -> Option<Position> {
+    versions(view, guest)
+        .filter_map(|entry| entry.from)
+        .filter(|&from| from > Position(0) && from < view.marks.floor)
+        .max()
+}
+
+/// Whether no subscription to the history of the tables needs the records of this guest any more.
+fn is_history_saved(view: &View, guest: &Joined) -> bool {
+    versions(view, guest).all(|entry| !entry.is_kept())
+        && view.history.horizons().all(|(_, horizon)| Some(horizon) > last_used_version(view, guest))
+}
