@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 
 use retune_graph::{Graph, Guest, Position, input_tap};
 use retune_protocol::request::{Addition, Reply, Request};
+use retune_protocol::view::RunId;
 use retune_stages::Loaded;
+use tokio::task::JoinSet;
 
 use crate::client::unexpected;
 use crate::endpoint::find_input;
 use crate::submit::{first_versions, held_outputs};
 use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
+
+/// Each table waits for a commit, so this many are staged side by side.
+const MAX_STAGING: usize = 32;
 
 // When to turn on those that are off: see crates/cli/src/commands/add.rs.
 #[derive(Clone, Debug)]
@@ -86,14 +91,8 @@ impl Client {
         let frequencies = own.frequency.zip(read.frequency).filter(|(own, read)| own != read);
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;
 
-        let (client, mut tables) = (self.for_run(run), Vec::new());
-        for (mut entry, bytes) in first_versions(guest)? {
-            entry.table += host.tables.len();
-            tables.push(entry.update);
-            let hash = entry.hash;
-            client.order(Request::StageTable { run, entry }).await?;
-            self.operator.act(|operator| operator.upload(run, hash, bytes));
-        }
+        let client = self.for_run(run);
+        let tables = client.stage_tables(run, guest, host.tables.len()).await?;
         let addition = Addition {
             id,
             name: name.clone(),
@@ -111,6 +110,25 @@ impl Client {
                 Ok(Added { frequencies, ..Added::of(&join(at)?, id, &name, at, replaces) })
             }
             other => Err(unexpected(other)),
+        }
+    }
+
+    /// Stages a guest's tables under the numbers from `first` on, and begins to upload them. Returns their updates.
+    async fn stage_tables(&self, run: RunId, guest: &Loaded, first: usize) -> Result<Vec<u64>> {
+        let (mut versions, mut staging, mut updates) =
+            (first_versions(guest)?.into_iter(), JoinSet::new(), Vec::new());
+        loop {
+            for (mut entry, bytes) in versions.by_ref().take(MAX_STAGING - staging.len()) {
+                entry.table += first;
+                updates.push(entry.update);
+                let (client, hash) = (self.for_run(run), entry.hash);
+                staging.spawn(async move {
+                    client.order(Request::StageTable { run, entry }).await.map(|()| (hash, bytes))
+                });
+            }
+            let Some(staged) = staging.join_next().await else { return Ok(updates) };
+            let (hash, bytes) = staged.expect("staging a table panicked")?;
+            self.operator.act(|operator| operator.upload(run, hash, bytes));
         }
     }
 
