@@ -4,6 +4,7 @@
 mod cluster;
 mod commands;
 mod display;
+mod draft;
 mod etcd;
 mod files;
 mod filterbank;

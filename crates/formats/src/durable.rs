@@ -6,7 +6,11 @@ use std::path::Path;
 
 /// Without this a new file can vanish, however well its contents were synced.
 pub fn sync_folder(of: &Path) -> io::Result<()> {
-    File::open(std::path::absolute(of)?.parent().unwrap_or(of))?.sync_all()
+    match File::open(std::path::absolute(of)?.parent().unwrap_or(of))?.sync_all() {
+        // Some folders cannot be synced, such as the one through which a file without a name is opened.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+        synced => synced,
+    }
 }
 
 /// Has `write` make a draft, which then takes the place of `path`. No crash leaves half a file there.

@@ -1,6 +1,7 @@
 //! Turns the scores of a burst search into one candidate for each burst. It does no I/O.
 
 mod clusters;
+mod excess;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use serde::Serialize;
 
 use crate::{Client, Delivery, Error, Result, find_output};
 use clusters::{Clusters, Hit};
+use excess::Excesses;
 
 /// In standard deviations.
 pub const DEFAULT_THRESHOLD: f64 = 8.0;
@@ -43,6 +45,7 @@ pub struct CandidateFinder {
     sigma: f64,
     min_score: i32,
     clusters: Clusters,
+    excesses: Excesses,
     next_output: u64,
 }
 
@@ -67,7 +70,17 @@ impl CandidateFinder {
         let stated = client.statements()?.of_output(output)?;
         let sigma = search.sigma(noise.or(search.noise).unwrap_or(DEFAULT_NOISE));
         let (min_score, clusters) = ((threshold * sigma).ceil() as i32, Clusters::new(search.beams));
-        Ok(CandidateFinder { graph, scores, search, stated, sigma, min_score, clusters, next_output: 0 })
+        Ok(CandidateFinder {
+            graph,
+            scores,
+            search,
+            stated,
+            sigma,
+            min_score,
+            clusters,
+            excesses: Excesses::default(),
+            next_output: 0,
+        })
     }
 
     /// Takes the next whole tokens of scores, and returns the candidates that no later ones can improve.
@@ -75,6 +88,12 @@ impl CandidateFinder {
         let (search, mut found) = (self.search, vec![]);
         let peaks: &[[[u8; 4]; 2]] = delivery.bytes.as_chunks().0.as_chunks().0;
         for (output, token) in (delivery.first..).zip(peaks.chunks(search.beams * search.trials)) {
+            let undispersed = token.chunks(search.trials).map(|peaks| i32::from_le_bytes(peaks[0][0]));
+            self.excesses.record(
+                search.spectrum(output, 0)..search.spectrum(output + 1, 0),
+                undispersed.collect(),
+                self.sigma,
+            );
             for (beam, peaks) in token.chunks(search.trials).enumerate() {
                 let hits = peaks.iter().enumerate().filter_map(|(trial, peak)| {
                     let [score, time] = peak.map(i32::from_le_bytes);
@@ -85,10 +104,14 @@ impl CandidateFinder {
                         end: search.spectrum(output, time),
                     })
                 });
+                let hits = hits.filter(|hit| self.excesses.net_score(hit) >= self.min_score);
                 self.clusters.add(output, hits.collect());
             }
             self.next_output = output + 1;
             found.extend(self.close_before(search.spectrum(output + 1, 0) - search.trials as i64));
+            self.excesses.forget_before(
+                search.spectrum(output, 0) - 2 * (search.trials + BurstSearch::MAX_WIDTH) as i64,
+            );
         }
         found
     }
@@ -119,7 +142,12 @@ impl CandidateFinder {
     }
 
     fn close_before(&mut self, start: i64) -> Vec<Candidate> {
-        self.clusters.close_before(start).into_iter().map(|hit| self.describe(hit)).collect()
+        // An excess that begins in the last spectra of an output is seen only in the next.
+        let closed = self.clusters.close_before(start).into_iter();
+        closed
+            .filter(|hit| self.excesses.net_score(hit) >= self.min_score)
+            .map(|hit| self.describe(hit))
+            .collect()
     }
 
     fn describe(&self, hit: Hit) -> Candidate {
