@@ -66,4 +66,4 @@ cost comes back when it has gone.
 - A guest that hangs holds up the floor, and the guests that came after it, until it is discarded.
 - A guest's inputs have the full range of their type, where the host may know tighter bounds. The bits are the same, but `detect` may then sum in wider words.
 - A loop in a guest is never cut across pieces, since the proof of its slack counts from position zero.
-- Retired guests stay in the view, so a run has room for only about a hundred.
+- Retired guests stay in the view, so a run has room for only about a hundred. [They are now forgotten](replacing-and-forgetting.md).

@@ -60,7 +60,13 @@ def test_noise_gives_no_candidate_and_python_can_dump_it(site):
 def test_outages_give_no_candidate_and_do_not_hide_a_burst_between_them(site):
     site.submit("frb", trials=200)
     samples = retune.Sky(ANTENNAS, 1, [BURST]).samples(3 * LENGTH).copy()
-    for start, end, antennas in [(300, 400, 8), (2200, 3067, 8), (4400, 4410, 8), (5000, 5600, 3), (7000, 7900, 8)]:
+    for start, end, antennas in [
+        (300, 400, 8),
+        (2200, 3067, 8),
+        (4400, 4410, 8),
+        (5000, 5600, 3),
+        (7000, 7900, 8),
+    ]:
         samples[start * SPECTRUM : end * SPECTRUM, :antennas] = 0
     retune.Cluster(site.folder / site.cluster_file).feed("antennas", samples, close=True)
 

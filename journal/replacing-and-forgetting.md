@@ -1,0 +1,51 @@
+# The next observation
+
+2027-01-08. A replacement is a guest that is committed together with the removal of all older outputs. A run forgets the guests that have left, and their numbers become gaps that take no memory.
+
+## The problem
+
+To change the program took an `add` and then a `remove` for each output, and a failure between them left both running. The planner added up the two programs' loads, though they never
+work on the same input. And the log of amendments kept every guest, so the 229th small one was refused for good. That is one night of five-minute scans.
+
+## Replacing
+
+The options were weighed on paper.
+
+| | against it |
+|---|---|
+| The client calls `add` and `remove` | It is not atomic. |
+| A new kind of amendment | Snapshots' names, readers' ends and the simulator's oracle would each need a new case. And the host's outputs would lose their end when the first replacement was forgotten. |
+| **One commit with an `Add` and its `Remove`s** | Readers cannot see from a proposal that their end is coming. So it must lie ahead of the input, as a removal must. |
+
+The new program is planned and judged in a graph where the old one has retired. Its pieces are then put beside the present plan's, so no old state moves.
+
+The first version asked the nodes how far the input had got only when the request arrived. An outside check cut the leader off from its clients. The request waited for 2.3 s, and was accepted
+28,000 samples too late, so that the old readers ran past their end. The nodes are now asked every 250 ms until the commit.
+
+## Forgetting
+
+Stages and streams are indices into vectors, and every task makes several vectors of that length.
+
+| | against it |
+|---|---|
+| Keep a retired stage for each old number | Memory and the time of every task grow with the run's history. |
+| Use numbers again | Each guest's tokens count from zero. A late request, or a value in a cache or on a disk, could match the next guest's. |
+| **Sparse vectors,** `Numbered` | An index costs a walk over the gaps. There is usually one gap, or none. |
+
+An index in a gap gives a placeholder that looks retired, so no handler of messages needed a new check. The type has its own `enumerate` and `position`, which give numbers.
+
+Simply dropping a guest's entries from the log would have been wrong in three ways.
+
+- **A guest may read a stage that only a forgotten guest kept alive.** That is the documented way of chaining guests. Without the forgotten one, the stage has ended before the next reads it.
+  So the compacted entries have all additions first, and then the removals.
+- **Where a retired stage ended may depend on a forgotten guest.** A process that followed the log and one that starts afresh then differ in that, so the fingerprint leaves it out.
+- **Snapshots are named by a revision.** The compacted log keeps the one at the floor, and leaves alone the entries that the floor has yet to pass.
+
+Both new records are variants at the end of `Amendment`, so older stores need no migration.
+
+Tests found two mistakes in readers. One that had been paused until its output was forgotten saw an ordinary end, since the placeholder has no tokens. One that had read up to a guest's fault failed later, when the guest was forgotten.
+
+## Not done
+
+- Only the last 256 names stay taken. If a name comes again after that, a saved history of the tables lists only its last guest.
+- No stream at rest forgets anything, because no old plan retires then.
