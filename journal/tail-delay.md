@@ -46,6 +46,8 @@ Each row is one run of one seed, in two halves. The halves are 6 s long with 200
 | with the old dealer | 72 | 0.96, 0.95 | 1.86, 1.97 |
 | with no head start in bids | 72 | 0.92, 0.96 | 1.51, 1.64 |
 
+Two more seeds were run on 200 nodes, for the first half only. Their p99 fell from 2.76 to 2.09 s and from 2.59 to 1.84 s, and their medians from 1.69 and 1.40 s to 1.02 s.
+
 1. **Hedged look-ahead** goes to the homes 0.25 to 0.75 s after half of the worker's own frame has come. The timeout rises as a budget of a quarter of the requests is spent, so the budget goes to the latest.
    The fixed 0.35 s that ran on the real machines was below their median wait.
 2. **The last sixteenth of a frame's blocks** is requested from the other runners after 0.15 s. Before, the worker waited until the view showed that all earlier input was acknowledged.
@@ -55,6 +57,7 @@ Each row is one run of one seed, in two halves. The halves are 6 s long with 200
 6. **A runner with a quarter of a frame does not give way to a bid.** The case never came up in the model, so only the trace supports this.
 
 All but the fifth apply only where sources have homes, and 1, 2, 3 and 6 only to frames of 16 MiB or more.
+The seeded simulator's frames are smaller. So we also ran six real nodes with 20 sources beside them and such frames, through pauses, a partition and a kill. All 342 outputs were exact.
 
 ### The start
 
