@@ -105,7 +105,7 @@ class Site:
     def half_load(self) -> str:
         probe = [
             "bench",
-            SCENARIO,
+            MAIN_JOB,
             "--nodes",
             self.options.nodes,
             "--rate",
