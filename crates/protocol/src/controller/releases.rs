@@ -193,8 +193,8 @@ mod tests {
     const NEW: Versions = Versions::new(7, 8);
     const OPERATOR: u64 = 0;
 
-    /// A cluster at version 7, whose leader is the first of two controllers.
-    struct Cluster(Controller);
+    /// A cluster at version 7, whose leader is the first of two controllers, and the number of its last request.
+    struct Cluster(Controller, u64);
 
     fn identity(pid: u64, versions: Versions) -> Identity {
         Identity { versions, ..Identity::new(pid, "h".into(), pid as u32) }
@@ -213,7 +213,7 @@ mod tests {
                 1,
                 Time::ZERO,
             );
-            Cluster(leader.with_identity(identity(9, versions), 2))
+            Cluster(leader.with_identity(identity(9, versions), 2), 0)
         }
 
         fn send(&mut self, link: u64, message: Message) {
@@ -233,10 +233,11 @@ mod tests {
 
         /// The refusal, or nothing.
         fn finish(&mut self, with: Versions, force: bool) -> String {
+            self.1 += 1;
             let version = self.0.view().version();
             let origin = Origin { client: 1, version, run: None };
             let request = Box::new(Request::FinishUpgrade { to: with.newest, force });
-            self.send(OPERATOR, Message::Request { id: version.0, origin, request });
+            self.send(OPERATOR, Message::Request { id: self.1, origin, request });
             loop {
                 match self.0.poll(ROLL_CALL).expect("there is a reply") {
                     Effect::Commit { .. } => self.0.committed(ROLL_CALL),
