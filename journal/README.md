@@ -65,7 +65,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [State by name](state-by-name.md): one definition, the carry, serves switches, crashes and the floor.
 - [One part at a time](mirrors.md): unchanged tasks are renamed, an heir mirrors a late owner, and a new owner opens its links first.
 - [A reader that was away](trailing-reader.md): its output is kept on disk, and recalled across switches.
-- [Rehearsals](rehearsal.md): not finished. A plan runs as a shadow before it takes over, and only what nodes measure can withdraw it.
+- [Rehearsals](rehearsal.md): a plan runs as a shadow before it takes over, and only what nodes measure can withdraw it.
 - [The switch](switch.md): nothing is held back, and the old plan serves until the new one answers.
 - [The stalls that were left](switch-stalls.md): what the switches showed at full size, and the cause of each stall.
 - [The first switch](switch-cushion.md): what a ramp and a cushion cured, and what they only hid.

@@ -1,11 +1,10 @@
 # Rehearsals
 
-2027-01-08. **Not finished.** Shadow requests and tasks are in the product. The rehearsal that uses them is built on the branch `rehearse` (dccb38f5), where three switch tests still fail.
-Until it is merged, a switch has [its forecast and its trial](switch.md).
+2027-01-08. A rehearsal has replaced [the forecast and the trial](switch.md) of a switch.
 
 ## The problem
 
-A new plan is committed first and tried afterwards, so readers pay for a bad one. An earlier probe in the scale model had gaps of 774 to 1,544 ms under three plans that the links could not carry,
+A new plan was committed first and tried afterwards, so readers paid for a bad one. An earlier probe in the scale model had gaps of 774 to 1,544 ms under three plans that the links could not carry,
 and the trial passed them all. The forecast that should keep such plans out [refused every corner turn on 24 machines](trial-on-24-machines.md).
 
 ## The design
@@ -15,11 +14,11 @@ A shadow gets only idle cores, and one part at a time of a link. The floor is he
 
 | the shadow | what follows |
 |---|---|
-| stayed within 150 ms of every reader for 0.7 s, with no trend | The plan is committed at the same cut. Its tasks and requests become live in place, with no message. |
+| stayed within 150 ms of every reader for 0.7 s, with no trend, and no node found it late for two frames a node | The plan is committed at the same cut. Its tasks and requests become live in place, with no message. |
 | had no room, or answered steadily later, but the times that nodes measured for its tasks fit the load | It is committed at a new cut, and the old plan bridges until its first answer. |
 | overloads its cores, fills a link, keeps falling behind, or answers over 600 ms later | It is withdrawn. |
 
-Only the nodes' reports can withdraw a plan. On the branch, the test of [D13](bugs/D13-lying-reader-calls-switches-off.md) therefore passes.
+Only the nodes' reports can withdraw a plan. That closes [D13](bugs/D13-lying-reader-calls-switches-off.md). The tuner is told of a withdrawal, and proposes its next best structure.
 
 ## Options for a busy cluster
 
@@ -31,7 +30,7 @@ Only the nodes' reports can withdraw a plan. On the branch, the test of [D13](bu
 
 ## Figures
 
-These are single runs of the branch, from before its last changes. They were not timed against the old switch, and no change was measured alone.
+These are single runs of the first draft (dccb38f5), which had no [mirrors](mirrors.md). They were not timed against the old switch, and no change was measured alone.
 
 | case | outcome | worst, ms |
 |---|---|--:|
@@ -48,16 +47,36 @@ Once the forecast of load no longer judged rehearsed switches, all 400 were made
 
 ## What failed
 
-- **A shadow asked without end for an output that had been removed,** because its units were empty. One test grew to 68 GB. The loop now stops there, but the tests of amendments have not been run to their end since.
-- **A node sees a lag only to within a heartbeat.** Comparing two rounds of 1.5 s let `fetched` on 600 MB/s through, and so did three. The branch now allows a plan that waits for a link only 350 ms, which is unconfirmed.
-- **Both simulators misjudged shadows.** In one, a task that was overtaken ran on at full speed. In the scale model it could not be overtaken at all. The branch mends both.
+- **A shadow asked without end for an output that had been removed,** because its units were empty. One test grew to 68 GB. The loop now stops there.
+- **A node sees a lag only to within a heartbeat.** Comparing two rounds of 1.5 s let `fetched` on 600 MB/s through, and so did three. A plan that waits for a link is now allowed only 350 ms, and that one is withdrawn.
+- **Both simulators misjudged shadows.** In one, a task that was overtaken ran on at full speed. In the scale model it could not be overtaken at all. Both are mended.
 - **Without the forecast, frames of a second on one core stalled for 500 to 660 ms,** in 10 of 16 seeds. A bridge does not cover such a step, so the measured step is limited to 600 ms.
 - A sound plan was withdrawn at 50% load, because no node was crowded at the moment of the verdict. The sum of both plans' loads now counts too.
 
+## What the old tests found
+
+Each row is one change, with the test of the simulator that showed the need for it. No old test was eased.
+
+| what went wrong | change | before | after |
+|---|---|---|---|
+| A slow owner of state never reached the shadow's cut, so nothing was timed, and its heir could not mirror it until the rehearsal had timed out | Shards that only move, beside a plan at its limit, are committed at once | delay 10.5 s | under 2.5 s |
+| A switch to the same plan ran a shadow | A plan whose tasks are all unchanged is judged by the live times | 6.9% more work | under 0.5% |
+| Four frames were on time by luck, since three of their nodes held the input. The plan then stalled on its slow links | It must be on time for two frames a node, up to 16 frames or 5 s | stalls of 0.8 and 1 s | the tests of slow links pass |
+| A shadow's shards counted towards the cost of the live plan's whole frames. One node then seemed 15% quicker, and was dealt three frames of five | Such shadows leave a known cost alone | stall 526 ms in one of 40 seeds | none over 500 ms |
+| Nodes that were just full had neither an idle moment nor a backlog, so they never timed the shadow | After 3 s it gets its turns anyway | one of 400 sound switches refused | none |
+| A plan without its stragglers failed its rehearsal, and was refused after 3 s although they might still have got ready | That counts as a failed attempt, and the next waits 20 s for them | refused at once | refused after a minute, as before |
+
+On real links of 1 MB/s with a frame every 2 s, `fetched` was committed and stalled for 2.2 s. A round now spans two frames. That plan is then withdrawn, with a stall of 40 ms.
+Refusing it unrehearsed, by the links' measured rate, was tried and taken out. It never fired there, probably because so few frames had given no rate yet.
+
+Two more were made together with those, and were not measured alone. A shadow of state starts 0.5 s ahead of the quickest shard, and not 3 s. And a node that is stopped for most of the time counts its stops,
+since the outside check had a plan take over that gave half of the state to such a node.
+
 ## Left
 
-- `stepping` stalls for 505 ms in seed 30 and 517 in seed 131. In both traces a frame queued on a busy node while others had no live work. A likely cause is that a shadow's progress
-  is counted as the live task's, so its node bids too well. The branch has a fix for that, which has not been run.
-- `readers_apart` stalls for 545 ms in seed 3. No shadow ran during that gap, and it resembles [E11](bugs/E11-overload-with-state.md).
-- The Python tests, 160 crowded processes and the model of 1,000 nodes were not run.
-- The rounds of preparation are still there, and the tuner is not told the verdict.
+- A shadow that is crowded out cannot show that it would fill a link, and nothing calls a switch off after its commit. The tuner can still go back to the earlier structure.
+- On a busy cluster the bound comes from the bridge's pacing, and not by construction. [E11](bugs/E11-overload-with-state.md) stays open.
+- One part of a shadow's answer is 1 MiB, so on a link of a few MB/s it can still hold input up.
+- On a simulated network with heavy-tailed delays, an `unfused` plan of five pieces trailed by 950 ms and was withdrawn, although its cores had room.
+- The rounds of preparation are still there.
+- 160 crowded processes and the model of 1,000 nodes were not run.

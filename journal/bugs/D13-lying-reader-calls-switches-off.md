@@ -2,7 +2,9 @@
 
 ## Status
 
-Open, for a liar that no other reader can contradict. The case that was found, of a liar beside an honest reader of the same output, is fixed. No output is wrong, lost or held up.
+Fixed. [Rehearsals](../rehearsal.md) have replaced the trial, and a plan is withdrawn only for what nodes have measured. A reader can only say whether a shadow has kept up with it.
+If it denies that, the plan is committed a little later, at a new cut. If it is the only reader and affirms that falsely, it gets the plan that it vouched for.
+`the_only_reader_of_an_output_has_no_switch_called_off_by_lying` passes. The rest of this page is about the earlier, partial fix, whose code is gone.
 
 ## How it showed
 

@@ -25,7 +25,7 @@ This replaces the bridges of [E15](E15-stand-in-behind-a-slow-guest.md). It need
 
 ## Tests
 
-`slow_plans::a_slow_guest_does_not_stall_three_readers_up_to_the_end_of_its_trial`, which failed without the fix, and `two_slow_guests_do_not_stall_a_busy_host`.
+`slow_plans::a_slow_guest_does_not_stall_three_readers_in_a_long_stream`, which failed without the fix, and `two_slow_guests_do_not_stall_a_busy_host`.
 Seeds in which the host stalled after the `add`, in that scenario and in variants of it:
 
 | | seeds | before | after |

@@ -20,7 +20,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/control/test_etcd_members.py) | No fix was built: its file weighs three |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | Nothing. A larger reserve would make input crawl on small disks |
-| [D13](D13-lying-reader-calls-switches-off.md) | A reader that lies about a trial has switches called off | b5bd1152 | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | Other readers can now contradict a liar. Never to call a switch off was weighed, and is worse |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
@@ -192,6 +191,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C68](C68-reader-refused-beyond-an-empty-output.md) | A reader could not resume, because its output had been ended before its place | with its test | [test_a_reader_that_resumes_beyond_a_discarded_end_finds_its_output_ended](../../tests/guests/test_removal.py) | None |
 | [C69](C69-refusals-starve-older-copies.md) | A full node's refusals kept repair from offering it older blocks |  | [a_node_that_refuses_later_frames_is_still_offered_older_ones](../../crates/protocol/src/node/storage/repair.rs) | A few more offers |
 | [C70](C70-slow-link-under-state.md) | A slow link under a node with state stopped the stream until it healed | with its test | [test_output_keeps_up_when_the_link_of_the_node_with_state_is_slow](../../tests/switches/test_slow_link_with_state.py) | Protocol; padding while output is far below forecast |
+| [C71](C71-source-hangs-beyond-the-end.md) | A source beyond the end of its input could wait for ever to close | with rehearsals | [a_new_leader_does_not_wait_for_a_source_that_was_refused_beyond_the_end](../../crates/sim/tests/main/scripted.rs) | None |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/security/test_watch_right.py) | One more copy of some answers |
@@ -204,6 +204,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D10](D10-gateway-port-and-table-hashes.md) | A gateway listened anywhere and to anybody, and nodes never checked a table against its hash | 49625d9a | [a_node_takes_no_table_that_does_not_match_its_hash](../../crates/sim/tests/main/rogues.rs) | Real digitisers need a cluster with credentials; protocol and format |
 | [D11](D11-guests-and-compiling.md) | Guests' allowances added up, and compiling had no limit | 00d7bb34 | [test_guests_together_keep_a_node_within_its_memory](../../tests/security/test_costly_guests.py) | A very large program or guest may be refused |
 | [D12](D12-flood-of-strangers.md) | A lasting flood of strangers kept a slow caller out of HTTP | d07334c1 | [test_a_lasting_flood_of_strangers_does_not_keep_a_slow_caller_out](../../tests/security/test_http_callers.py) | None |
+| [D13](D13-lying-reader-calls-switches-off.md) | A reader that lied about a trial had switches called off | b5bd1152, and [rehearsals](../rehearsal.md) | [the_only_reader_of_an_output_has_no_switch_called_off_by_lying](../../crates/sim/tests/main/slow_plans.rs) | A liar can make a switch a second or so slower |
 | [D14](D14-large-feed-messages.md) | The largest messages of `feed` take a node beyond its memory | 4a8eb0d2, 11b98489 | [test_an_unfinished_message_does_not_take_a_full_node_beyond_its_memory](../../tests/security/test_feed_right.py) | Very large blocks wait up to 20 ms, and for each other |
 | [D15](D15-floods-of-queries.md) | A flood of queries stopped the controller, and with it output | 8200f873 | [a_flood_of_queries_is_answered_in_short_turns_and_holds_up_no_other_right](../../crates/protocol/src/controller/tests.rs) | A right's queries get a fifth of the leader's time |
 | [D16](D16-requests-that-wait.md) | Requests that wait kept the controller busy, and had no limit in bytes | 8200f873 | [large_requests_that_wait_take_a_bounded_memory](../../crates/protocol/src/controller/tests.rs) | An adoption that does not fit is refused later |
@@ -227,7 +228,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E12](E12-first-plans.md) | The gaps of a first plan fell into the first switch | bda87854, 7facb860 | [the_long_units_of_a_first_plan_stall_no_switch](../../crates/sim/tests/main/amendments.rs) | A run cannot begin with units of over a frame |
 | [E14](E14-called-off-plan-lost-its-stand-in.md) | Output stalled as a switch was called off | afb3c720, f4aac4f4 | [test_a_switch_onto_links_that_were_never_used_does_not_stall](../../tests/switches/test_slow_links.py) | The old plan leaves a second later |
 | [E15](E15-stand-in-behind-a-slow-guest.md) | The old plan's stand-in waited behind a slow guest, and the host stalled | 2c35ee06, 51e2b471 | [the_old_plan_gets_past_the_tasks_of_a_slow_guest](../../crates/sim/tests/main/slow_plans.rs) | That of E16, whose fix replaced this one |
-| [E16](E16-guest-that-never-passes-its-trial.md) | A host stalled beside a slow guest | 51e2b471 | [a_slow_guest_does_not_stall_three_readers_up_to_the_end_of_its_trial](../../crates/sim/tests/main/slow_plans.rs) | A guest of a heavy stream needs more memory, links and processor time |
+| [E16](E16-guest-that-never-passes-its-trial.md) | A host stalled beside a slow guest | 51e2b471 | [a_slow_guest_does_not_stall_three_readers_in_a_long_stream](../../crates/sim/tests/main/slow_plans.rs) | A guest of a heavy stream needs more memory, links and processor time |
 | [E17](E17-switch-with-no-reader-drops-state.md) | A switch with no reader connected dropped the state, and the next reader waited for a replay | with its test | [the_promises_hold_through_amendments_under_drawn_faults](../../crates/sim/tests/main/amendments.rs) | None |
 | [F1](F1-last-two-nodes.md) | When one of two nodes died, no single copies were counted | 906ac129 | [test_single_copies_are_counted_when_one_of_two_nodes_dies](../../tests/storage/test_last_two_nodes.py) | None |
 | [F2](F2-up-and-down.md) | `down` killed an unrelated program, and `up` joined its nodes to another cluster | 4f6d33d8 | [test_down_spares_another_program_that_names_a_nodes_folder](../../tests/operating/test_up_and_down.py) | `down` spares a node that was started by hand at another address |

@@ -240,7 +240,7 @@ class Cluster:
     ) -> int:
         """Moves to another plan, which leaves out the nodes `without`. Returns its epoch once it has taken over.
 
-        A plan that is not expected to carry the load raises `ClusterError`, unless `force` is set.
+        A plan that fails its rehearsal raises `ClusterError`. `force` accepts one that only overloads the cores.
         """
         return self._client.switch(layout, _listed(without), force)
 

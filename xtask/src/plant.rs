@@ -5,6 +5,7 @@ mod builds;
 mod gateway;
 mod guests;
 mod moves;
+mod rehearsal;
 mod trailing;
 mod upgrades;
 
@@ -24,7 +25,7 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 16] = [
+const SUBJECTS: [Subject; 17] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
@@ -34,6 +35,7 @@ const SUBJECTS: [Subject; 16] = [
     trailing::SUBJECT,
     moves::MIRRORS,
     upgrades::VERSIONS,
+    rehearsal::SUBJECT,
     blocks::ROOM,
     blocks::ROT,
     blocks::KEPT,

@@ -94,7 +94,7 @@ fn summary(run: &RunStatus) -> Vec<String> {
     lines.extend(
         run.plans.iter().map(|plan| format!("epoch {} from {}: {}", plan.epoch, plan.cut, plan.summary)),
     );
-    lines.extend(run.preparing.map(|epoch| format!("epoch {epoch} is being prepared")));
+    lines.extend(run.preparing.map(|epoch| format!("epoch {epoch} is being prepared or rehearsed")));
     // All that are still open, and the latest few of the others.
     let (open, mut closed): (Vec<_>, Vec<_>) = run.filled.iter().partition(|filled| filled.end.is_none());
     closed.sort_by_key(|filled| filled.end);

@@ -22,10 +22,10 @@ pub struct Switch {
     // journal/switch-cushion.md.
     #[arg(long)]
     stop_the_world: bool,
-    /// Switch even if the plan is not expected to carry the load
-    // Gets past a forecast that is too gloomy. That gain was not measured. Off because a plan that is
-    // forecast to carry under 90% of the load is likely to fall behind. Turn it on to try a plan, or if you
-    // know better than the forecast. It does not allow a stall. See journal/switch.md.
+    /// Switch even if the nodes' cores cannot carry the load under the new plan
+    // Gains nothing that can be measured. Off because a plan whose rehearsal shows that it carries under 90% of the
+    // load falls behind. Turn it on to try such a plan, or if a backlog is acceptable. It does not allow a stall.
+    // See journal/rehearsal.md.
     #[arg(long)]
     force: bool,
 }

@@ -122,7 +122,7 @@ fn the_readers_of_a_thousand_subscriptions_are_found_without_a_search() {
                 delivered: 0,
                 answered: Default::default(),
                 epoch: Epoch(0),
-                trial: None,
+                kept_up: None,
                 waiting: None,
             };
             controller.progress.keep_report(

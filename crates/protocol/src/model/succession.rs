@@ -6,10 +6,10 @@
 //! A piece with state has *moved* if the next plan has the same stages and span on other nodes, perhaps in other
 //! slices. Its new shards, the *heirs*, may then run it before their cut, as *mirrors* of the old ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use retune_compiler::{Compiled, Piece, Shard, TaskId};
+use retune_compiler::{Compiled, NodeId, Piece, Shard, TaskId};
 use retune_graph::Name;
 
 use crate::model::resolved_view::ResolvedView;
@@ -43,6 +43,40 @@ impl Succession {
         }
         Succession(pairs)
     }
+}
+
+/// How much a switch changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Difference {
+    /// Every task is unchanged.
+    Nothing,
+    /// Shards move, each piece's to at least as many nodes as it had.
+    Owners,
+    #[default]
+    Structure,
+}
+
+impl Difference {
+    pub fn between(old: &Compiled, new: &Compiled) -> Difference {
+        let of_piece = |(index, likeness): (usize, Likeness)| {
+            let Some(successor) = likeness.successor else { return Difference::Structure };
+            let (before, after) = (&old.plan.pieces[index], &new.plan.pieces[successor]);
+            if is_placed_alike(before, after) {
+                if likeness.has_same_tasks { Difference::Nothing } else { Difference::Owners }
+            } else if (1..=owners(after).len()).contains(&owners(before).len()) {
+                Difference::Owners
+            } else {
+                Difference::Structure
+            }
+        };
+        compare(old, new).into_iter().enumerate().map(of_piece).max().unwrap_or_default()
+    }
+}
+
+/// The nodes that are asked first for the piece's shards. There are none if it goes to the holders.
+pub(crate) fn owners(piece: &Piece) -> BTreeSet<NodeId> {
+    let teams = piece.crew.teams().iter().filter(|team| team.share > 0);
+    teams.flat_map(|team| &team.shards).filter_map(|shard| shard.nodes.first().copied()).collect()
 }
 
 fn compare(old: &Compiled, new: &Compiled) -> Vec<Likeness> {

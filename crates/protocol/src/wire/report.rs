@@ -77,6 +77,8 @@ pub struct RehearsalReport {
     pub epoch: Epoch,
     pub proposed: FrameTime,
     pub present: FrameTime,
+    /// Whether a shadow task can run whose kind has yet to be timed.
+    pub is_timing: bool,
     /// How long ago live output passed its oldest shadow task, and its oldest live task.
     pub lag: Duration,
     pub live_lag: Duration,
@@ -86,13 +88,16 @@ pub struct RehearsalReport {
     pub link_bound: f64,
 }
 
-/// How long a node's cores take for one frame under some plan. A time is `None` until such tasks have run there.
+/// How long a node's cores take for one frame under some plan. Tasks of a kind that has never run there count for nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct FrameTime {
-    /// For the shards that the plan gives it.
-    pub shards: Option<Duration>,
+    /// For the shards that the plan gives it: on average, and when it is the turn of their teams.
+    pub shards: Duration,
+    pub shards_in_turn: Duration,
     /// For the pieces that go to holders, if it is the frame's worker.
-    pub held: Option<Duration>,
+    pub held: Duration,
+    /// Whether the plan has work for it, and all of that has been timed.
+    pub is_whole: bool,
 }
 
 /// What a node has asked for, and not yet got, of the snapshot that it is to store.
@@ -216,23 +221,9 @@ pub struct ConsumerReport {
     pub delivered: u64,
     /// The end of the newest answer, in or out of order.
     pub answered: Position,
-    /// Of the newest plan that has shown that it answers on time, or zero.
+    /// Of the newest plan that has answered it, or zero.
     pub epoch: Epoch,
-    pub trial: Option<TrialReport>,
+    /// Of the plan that is being rehearsed, if that has been keeping up with its live output.
+    pub kept_up: Option<Epoch>,
     pub waiting: Option<Waiting>,
-}
-
-impl ConsumerReport {
-    /// Whether the plan of `epoch` has made some of what a newer one, which has yet to pass, was late with.
-    pub fn has_needed_help(&self) -> bool {
-        self.trial.is_some_and(|trial| trial.helps > 0)
-    }
-}
-
-/// A newer plan that is in charge of a consumer's next tokens, and has yet to show that.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct TrialReport {
-    pub epoch: Epoch,
-    /// How often the old plan has made what this one was late with.
-    pub helps: u32,
 }

@@ -36,7 +36,7 @@ pub enum RequestError {
     /// A node could not build the kernels of the new plan.
     #[error("{0}")]
     Unbuildable(String),
-    /// The new plan failed its trial.
+    /// The new plan failed its rehearsal.
     #[error("the switch was called off, because {0}")]
     CalledOff(String),
 }

@@ -88,14 +88,12 @@ pub enum Fault {
     Memory(usize, u64),
     /// A source or consumer reports positions far beyond the stream.
     LieAboutPosition(Target, Duration),
-    /// A consumer reports that every new plan keeps being late.
-    LieAboutTrials(Target, Duration),
-    /// The same, and that none ever passes.
-    NeverPassTrials(Target, Duration),
-    /// The same, but it complains only while there is one old plan.
+    /// A consumer reports that no shadow ever keeps up.
+    FailAllRehearsals(Target, Duration),
+    /// The same, and that no plan but the oldest ever answers it.
     ClingToOldestPlan(Target, Duration),
-    /// A consumer reports that every new plan has passed at once.
-    PassAllTrials(Target, Duration),
+    /// A consumer reports that every shadow has kept up, at once.
+    PassAllRehearsals(Target, Duration),
     /// The machines read a clock that should never step, but a virtual machine's can.
     StepClock {
         target: Target,
@@ -217,7 +215,7 @@ pub struct Mischief {
     /// Until when each node is slow to prepare, and each client lies.
     unprepared: BTreeMap<usize, Time>,
     lying: BTreeMap<Pid, Time>,
-    lying_about_trials: BTreeMap<Pid, (Fault, Time)>,
+    lying_about_plans: BTreeMap<Pid, (Fault, Time)>,
     /// The machine of each node that has moved.
     moved: BTreeMap<usize, usize>,
     trusting: Option<usize>,
@@ -381,12 +379,11 @@ impl World {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
                 self.mischief.lying.insert(pid, until);
             }
-            Fault::LieAboutTrials(target, duration)
-            | Fault::NeverPassTrials(target, duration)
+            Fault::FailAllRehearsals(target, duration)
             | Fault::ClingToOldestPlan(target, duration)
-            | Fault::PassAllTrials(target, duration) => {
+            | Fault::PassAllRehearsals(target, duration) => {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
-                self.mischief.lying_about_trials.insert(pid, (fault, until));
+                self.mischief.lying_about_plans.insert(pid, (fault, until));
             }
             Fault::StepClock { target, is_forward, by } => {
                 let (pid, now) = (self.find(target)?, self.now());

@@ -1,5 +1,6 @@
 //! A node whose disk holds nothing and whose workers compute nothing. Both only take time.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use retune_protocol::report::Meters;
 const ARITHMETIC: f64 = 2.2e-9;
 /// Processor seconds that any task takes, however small.
 const TASK_OVERHEAD: f64 = 30e-6;
+/// Real workers leave a shadow for any other task. Here it runs for this long at a time.
+const SHADOW_SLICE: Duration = Duration::from_millis(4);
 const PROBE: Duration = Duration::from_millis(20);
 
 /// Memory that is never written is all one page, so it costs nothing to keep and little to sum.
@@ -26,6 +29,8 @@ pub struct Workers {
     cores: u32,
     /// Each with whether it has been abandoned.
     waiting: Vec<(Assignment, bool)>,
+    /// The processor time that the shadows among them still need and need in all, by ticket, once they have begun.
+    left: BTreeMap<u64, (Duration, Duration)>,
     wants_probe: bool,
     running: Option<Running>,
     meters: Meters,
@@ -43,6 +48,7 @@ impl Workers {
         Workers {
             cores: cores as u32,
             waiting: Vec::new(),
+            left: BTreeMap::new(),
             wants_probe: false,
             running: None,
             meters: Meters::default(),
@@ -62,7 +68,12 @@ impl Workers {
     }
 
     pub fn abandon(&mut self, ticket: u64) {
-        self.waiting.iter_mut().for_each(|(work, is_abandoned)| *is_abandoned |= work.ticket == ticket);
+        let running =
+            self.running.as_mut().and_then(|it| it.task.as_mut()).filter(|it| it.0.priority.is_shadow());
+        self.waiting
+            .iter_mut()
+            .chain(running)
+            .for_each(|(work, is_abandoned)| *is_abandoned |= work.ticket == ticket);
     }
 
     /// Starts a task or a probe, if nothing is running. Returns how long it takes at full speed.
@@ -74,7 +85,14 @@ impl Workers {
         let task = (0..self.waiting.len()).min_by_key(urgency).map(|index| self.waiting.swap_remove(index));
         let processor = match (&task, std::mem::take(&mut self.wants_probe)) {
             (Some((work, false)), _) => {
-                Duration::from_secs_f64(TASK_OVERHEAD + positions(work) * bytes_per_position * ARITHMETIC)
+                let whole = Duration::from_secs_f64(
+                    TASK_OVERHEAD + positions(work) * bytes_per_position * ARITHMETIC,
+                );
+                let (left, _) = self.left.entry(work.ticket).or_insert((whole, whole));
+                let slice =
+                    if work.priority.is_shadow() { (SHADOW_SLICE * self.cores).min(*left) } else { *left };
+                *left -= slice;
+                slice
             }
             (Some((_, true)), _) => Duration::from_secs_f64(TASK_OVERHEAD),
             (None, true) => PROBE,
@@ -84,17 +102,23 @@ impl Workers {
         Some(processor / self.cores)
     }
 
-    /// Returns what to tell the node, unless it was a probe.
+    /// Returns what to tell the node, unless it was a probe or the task has more to do.
     pub fn finish(&mut self, now: Time) -> Option<Event> {
         let Running { task, started, processor } = self.running.take().expect("something was started");
         self.meters.processor += processor;
         self.meters.workers.granted += processor;
         self.meters.workers.elapsed += (now - started) * self.cores;
-        let Some((Assignment { ticket, plan, task, .. }, is_abandoned)) = task else {
+        let Some((work, is_abandoned)) = task else {
             self.meters.workers.probing += processor;
             return None;
         };
         self.meters.workers.processor += processor;
+        if !is_abandoned && !self.left[&work.ticket].0.is_zero() {
+            self.waiting.push((work, false));
+            return None;
+        }
+        let Assignment { ticket, plan, task, .. } = work;
+        let processor = self.left.remove(&ticket).map_or(processor, |(left, whole)| whole - left);
         let part = |name: &Name| Part { name: name.clone(), bytes: zeros(plan.graph.bytes(name)) };
         let outcome = match is_abandoned {
             true => Outcome::Abandoned,

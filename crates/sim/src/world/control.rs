@@ -190,6 +190,8 @@ impl World {
             self.tally.retired_out_of_turn = self.tally.retired_out_of_turn.max(outlived);
             if last > was_last {
                 self.tally.held_switches += u64::from(plans.log.last().is_some_and(|entry| entry.held));
+                self.tally.promotions +=
+                    u64::from(old.rehearsed().map(|it| it.cut) == plans.log.last().map(|it| it.cut));
                 self.tally.most_left_out = self.tally.most_left_out.max(left_out);
                 (self.tally.switches, self.tally.last_switch) = (self.tally.switches + 1, self.agenda.now);
             }

@@ -6,6 +6,12 @@ use crate::model::route::Origin;
 use crate::{Urgency, Via};
 
 impl<T: Copy + Ord> Puller<T> {
+    /// How many of the requests are shadows.
+    pub fn shadows(&self) -> usize {
+        let queues = self.queues.iter().filter(|&(&(.., is_shadow), _)| is_shadow);
+        queues.map(|(_, queue)| queue.order.len()).sum()
+    }
+
     /// Whether any shadow's answer has been offered and has yet to come, and whether a more urgent one has.
     pub fn shadow_transfers(&self) -> (bool, bool) {
         (

@@ -25,13 +25,18 @@ impl Assembly {
         self.parts = self.parts.split_off(&end);
     }
 
-    /// Drops all before token `first`, and returns the tokens from there on that are whole, if any are.
-    pub fn next(&mut self, stream: StreamId, region: &Region, first: u64) -> Option<Delivery> {
+    /// Forgets the answers that lie wholly before token `first`.
+    pub fn discard_delivered(&mut self, first: u64) {
         let used = self.parts.extract_if(..=first, |_, parts| {
             parts.retain(|(part, _)| part.name.tokens.end > first);
             parts.is_empty()
         });
         used.for_each(drop);
+    }
+
+    /// Drops all before token `first`, and returns the tokens from there on that are whole, if any are.
+    pub fn next(&mut self, stream: StreamId, region: &Region, first: u64) -> Option<Delivery> {
+        self.discard_delivered(first);
         let here = || self.parts.range(..=first).flat_map(|(_, parts)| parts);
         if here().map(|(part, _)| part.name.region.elements()).sum::<usize>() < region.elements() {
             return None;

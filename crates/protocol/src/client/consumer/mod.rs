@@ -1,19 +1,23 @@
 //! Delivery: asks the producing nodes for a window of outputs, and hands them on in order, each once.
 
 mod assembly;
-mod cutover;
+mod bridge;
+mod pacing;
+mod race;
+mod reading;
 mod scouts;
+mod shadow;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::{NodeId, Plan};
-use retune_graph::{Graph, Name, Part, Position, Region, Slice, StreamId};
+use retune_graph::{Graph, Name, Part, Position, Slice, StreamId};
 
 use self::assembly::Assembly;
-use self::cutover::Cutover;
+use self::bridge::Bridge;
+use self::reading::Reading;
 use self::scouts::{Scouts, split_axes};
 use crate::agent::keep_alive::{KeepAlive, readers_nodes};
 use crate::agent::pull::{Answered, Puller};
@@ -28,7 +32,7 @@ use crate::model::route::Origin;
 use crate::model::view::{GuestEnd, RunId, View};
 use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::{Reply, Request};
-use crate::{Epoch, Message, Time};
+use crate::{Epoch, Message};
 
 const MAX_ASKS: usize = 32768;
 /// After a stage has failed, outputs from before the failure get this long to stop coming.
@@ -78,36 +82,11 @@ enum Tag {
     /// The tokens of one unit, from `first` on, from the plan that is in charge of them.
     Planned { first: u64 },
     /// Tokens that a new plan is late with, from the old one.
-    Fallback,
+    Bridge,
+    /// The tokens of one unit, from the plan that is being rehearsed.
+    Shadow { first: u64 },
     /// The tokens of one unit across all sources, to learn that they exist.
     Scout { first: u64 },
-}
-
-/// `taken <= delivered <= asked`, all in tokens.
-struct Reading {
-    output: usize,
-    stream: StreamId,
-    region: Region,
-    /// How many tokens the caller lets us buffer.
-    fits: u64,
-    start: u64,
-    taken: u64,
-    delivered: u64,
-    asked: u64,
-    answered: u64,
-    confirmed: u64,
-    /// The requests that make `confirmed` durable, with what each covers.
-    commits: Vec<(u64, u64)>,
-    committed: u64,
-    /// Once all has been taken, how the output ended. The run may forget that.
-    finished: Option<Option<GuestEnd>>,
-    /// The planned requests that reach beyond `delivered`.
-    requests: VecDeque<Range<u64>>,
-    planned: Assembly,
-    cutover: Cutover,
-    scouts: Scouts,
-    ready: VecDeque<Delivery>,
-    progressed: Time,
 }
 
 impl Consumer {
@@ -307,7 +286,7 @@ impl Consumer {
         let is_held = sure < running.length(stream) && split_axes(graph, view, &self.slice).next().is_some();
         let sure = if is_held { sure.max(reading.scouts.reached()) } else { u64::MAX };
         let plan = plan.clone();
-        while reading.asked < until && self.puller.len() < self.max_asks {
+        while reading.asked < until && self.puller.len() - self.puller.shadows() < self.max_asks {
             let end = unit_end(&plan.graph, &plan.plan, stream, reading.asked);
             if end > sure {
                 break;
@@ -321,8 +300,11 @@ impl Consumer {
             reading.requests.push_back(reading.asked..end);
             reading.asked = end;
         }
+        if self.subscription.is_some() {
+            reading.rehearse(&mut self.agent, &mut self.puller, self.max_asks.div_ceil(2));
+        }
         self.scout(&plan.graph, &plan.plan, if is_held { until } else { 0 });
-        self.fall_back(None);
+        self.bridge(None);
         Ok(())
     }
 
@@ -349,59 +331,31 @@ impl Consumer {
         }
     }
 
-    /// Asks the last plan that passed its trial for the next tokens too, if a newer plan is late with them.
-    /// [`Cutover::poll`] explains `committed`.
-    fn fall_back(&mut self, committed: Option<Epoch>) {
+    /// Asks the last plan that has answered for the next tokens too, if a newer plan is late with them.
+    /// [`Bridge::poll`] explains `committed`.
+    fn bridge(&mut self, committed: Option<Epoch>) {
         let (Some(reading), Some(run)) = (&mut self.reading, &self.agent.resolved.run) else { return };
         let awaited = reading.name(reading.delivered..reading.asked);
-        let Some((origin, name)) = reading.cutover.poll(&self.agent, run, awaited, committed) else { return };
-        self.puller.request(&mut self.agent, Tag::Fallback, origin, &name);
+        let Some((origin, name)) = reading.bridge.poll(&self.agent, run, awaited, committed) else { return };
+        self.puller.request(&mut self.agent, Tag::Bridge, origin, &name);
     }
 
     /// Takes in an answer, and delivers all that is then whole.
     fn accept(&mut self, tag: Tag, part: Part, epoch: Epoch) {
         let Some(reading) = &mut self.reading else { return };
-        reading.answered = reading.answered.max(part.name.tokens.end);
+        if !matches!(tag, Tag::Shadow { .. }) {
+            reading.answered = reading.answered.max(part.name.tokens.end);
+        }
+        // Results are found by name, so a live request may get what a plan has made that is not in force.
+        let in_force = self.agent.view().plans.log.iter().rfind(|entry| entry.epoch <= epoch);
+        let epoch = in_force.map_or(epoch, |entry| entry.epoch);
         match tag {
+            Tag::Shadow { .. } => return reading.shadow.as_mut().map_or((), |shadow| shadow.insert(part)),
             Tag::Scout { first } => return reading.scouts.answered(first, part.bytes.len()),
             Tag::Planned { .. } => reading.planned.insert(part, epoch),
-            Tag::Fallback => reading.cutover.insert(part, epoch),
+            Tag::Bridge => reading.bridge.insert(part, epoch),
         }
-        let Some(run) = &self.agent.resolved.run else { return };
-        let evidence = reading.cutover.evidence(self.agent.view(), run, reading.stream, reading.delivered);
-        let mut has_fallen_back = false;
-        loop {
-            let (stream, first) = (reading.stream, reading.delivered);
-            let delivery = if let Some(delivery) = reading.planned.next(stream, &reading.region, first) {
-                reading.cutover.plan_delivered(self.agent.now, &delivery, evidence);
-                self.puller.cancel(&mut self.agent, Tag::Fallback);
-                delivery
-            } else if let Some(delivery) = reading.cutover.next(stream, &reading.region, first, evidence) {
-                has_fallen_back = true;
-                delivery
-            } else {
-                break;
-            };
-            reading.delivered += delivery.count;
-            reading.progressed = self.agent.now;
-            reading.ready.push_back(delivery);
-            while let Some(done) = reading.requests.pop_front_if(|tokens| tokens.end <= reading.delivered) {
-                self.puller.cancel(&mut self.agent, Tag::Planned { first: done.start });
-            }
-        }
-        // What the old plan has delivered may be confirmed and released, so no request may reach back into it.
-        let first = reading.delivered;
-        if let Some(tokens) = reading.requests.front_mut().filter(|it| has_fallen_back && it.start < first) {
-            let (old, end) = (std::mem::replace(&mut tokens.start, first), tokens.end);
-            reading.planned.discard_before(end);
-            self.puller.request(
-                &mut self.agent,
-                Tag::Planned { first },
-                Origin::Output,
-                &reading.name(first..end),
-            );
-            self.puller.cancel(&mut self.agent, Tag::Planned { first: old });
-        }
+        reading.deliver(&mut self.agent, &mut self.puller);
     }
 
     fn subscribe(&mut self, run: RunId) -> Result<Option<Reading>, Failure> {
@@ -438,7 +392,8 @@ impl Consumer {
             finished: None,
             requests: VecDeque::new(),
             planned: Assembly::default(),
-            cutover: Cutover::default(),
+            shadow: None,
+            bridge: Bridge::default(),
             scouts: Scouts::default(),
             ready: VecDeque::new(),
             progressed: self.agent.now,
@@ -477,8 +432,8 @@ impl Consumer {
             confirmed: reading.confirmed,
             delivered: reading.delivered,
             answered: run.graph.position_of(reading.stream, reading.answered),
-            epoch: reading.cutover.passed(),
-            trial: reading.cutover.report(),
+            epoch: reading.bridge.served_by(),
+            kept_up: reading.shadow.as_ref().and_then(|shadow| shadow.kept_up(self.agent.now)),
             waiting: self.puller.waiting(&self.agent),
         })
     }
@@ -495,17 +450,6 @@ fn unit_end(graph: &Graph, plan: &Plan, stream: StreamId, token: u64) -> u64 {
     let span = plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
     let end = Position((graph.position_of(stream, token).0 / span + 1) * span);
     graph.written(&graph.front(end, &graph.open_ends()), stream)
-}
-
-impl Reading {
-    fn name(&self, tokens: Range<u64>) -> Name {
-        Name { stream: self.stream, tokens, region: self.region.clone() }
-    }
-
-    fn skip_to(&mut self, token: u64) {
-        (self.requests, self.planned, self.cutover, self.scouts, self.ready) = Default::default();
-        (self.taken, self.delivered, self.asked) = (token, token, token);
-    }
 }
 
 impl Client for Consumer {
@@ -539,7 +483,10 @@ impl Client for Consumer {
             if matches!(&news, News::View(old) if newest(old) != newest(self.agent.view()))
                 && self.failure.is_none()
             {
-                self.fall_back(newest(self.agent.view()));
+                self.bridge(newest(self.agent.view()));
+            }
+            if let (News::View(_), Some(reading), None) = (&news, &mut self.reading, &self.failure) {
+                reading.follow_rehearsal(&mut self.agent, &mut self.puller);
             }
             self.puller.hear(&mut self.agent, &news);
         }

@@ -33,7 +33,8 @@ impl Source {
         // The limit follows the floor, which may never pass the end.
         let (end, entry) = (agent.resolved.input_end(input), &agent.view().sources[source]);
         let is_cut_short = is_at_limit && (end..writer.cursor).contains(&writer.replicated);
-        if is_cut_short && entry.acknowledged >= end {
+        // The limit may have risen since it began to part, and its caller's own mark is gone by then.
+        if (is_cut_short || matches!(self.mark, Mark::Parting)) && entry.acknowledged >= end {
             return Err(Failure::Ended { end });
         }
         let is_acknowledged =

@@ -177,7 +177,7 @@ impl Switcher {
         // On a stream at rest no reader passes a cut, so no plan retires. The oldest must then be pushed out.
         let is_at_rest = !seen.flow().is_moving() && seen.now > self.switched + REST_TIMEOUT;
         let has_room = plans > 0 && (plans < MAX_PLANS || is_at_rest);
-        self.switching.is_none() && !self.is_on_trial(seen) && has_lost_none(seen) && has_room
+        self.switching.is_none() && has_lost_none(seen) && has_room
     }
 
     /// Records what is to enter the view with the amendment that is being proposed.

@@ -19,6 +19,8 @@ const PLACEMENT_LEAD: Duration = ms(250);
 const CUT_LEAD: Duration = ms(500);
 /// With state, a cut leaves the quickest shard this much work. That is several leads, since its pace may change.
 const STATE_LEAD: Duration = ms(3000);
+/// A shadow may begin this much before the usual cut, since no reader waits if it has missed its start.
+const SHADOW_HEAD_START: Duration = ms(250);
 /// In a large cluster news takes longer, and the first units of a plan need links that have never been used.
 const LEAD_PER_NODE: Duration = ms(2);
 
@@ -35,6 +37,16 @@ pub fn usual_cut(seen: Observed) -> Position {
 pub fn earliest_cut(seen: Observed) -> Position {
     let reach = reach_of_state(seen).unwrap_or_default().min(seen.view().marks.ingested);
     cut_past_the_work(seen).max(reach)
+}
+
+/// Where a shadow that began now would start. It is not zero, which would say that it has yet to begin.
+///
+/// It does not wait out the [`STATE_LEAD`], or a switch behind a backlog would do so twice.
+pub fn rehearsal_cut(seen: Observed) -> Position {
+    let Flow { state, delivery, .. } = seen.flow();
+    let early = usual_cut(seen).0.saturating_sub(delivery.over(SHADOW_HEAD_START));
+    let past_state = state.position().0.saturating_add(state.at_pace(scaled_lead(seen, CUT_LEAD)));
+    Position(early.min(cut_past_the_work(seen).0.max(past_state)).max(1).next_multiple_of(cut_grid(seen)))
 }
 
 /// No work can have begun beyond this by the time that a commit is known.

@@ -1,24 +1,25 @@
 //! Makes plans, and switches the running program from one to the next.
 //!
 //! An operator, the tuner, a guest or a change of nodes may call for a new plan. A background job makes it. It is then
-//! proposed, prepared by the nodes, committed at a cut and tried by the readers, and at last the old plan is retired.
+//! proposed, prepared by the nodes, rehearsed as a shadow and committed at a cut, and at last the old plan is retired.
 //! [`Switcher`] remembers how far that has got, starts the jobs, and decides what comes next. `steps/plans.rs` and
 //! `steps/amending.rs` write its decisions into the view.
 
 pub mod amending;
 pub mod cut;
 mod link_tests;
+mod measurements;
 mod old_plans;
 pub mod orders;
 pub mod panics;
 pub mod planner;
 pub mod planning;
 mod preparation;
+mod refusals;
+pub mod rehearsal;
 pub mod replacing;
 mod retirement;
-mod stalls;
 pub mod switch;
-pub mod trial;
 pub mod tuning;
 
 use std::cell::Cell;
@@ -31,7 +32,6 @@ use self::link_tests::LinkTests;
 use self::preparation::Unprepared;
 use self::retirement::Retirement;
 use self::switch::{SwitchRequest, Switching};
-use self::trial::Trials;
 use self::tuning::Deliberation;
 use crate::Time;
 
@@ -44,7 +44,6 @@ pub struct Switcher {
     order: Option<SwitchRequest>,
     /// When the last plan was committed, or else when this term began.
     switched: Time,
-    trials: Trials,
     unprepared: Option<Unprepared>,
     retirement: Retirement,
     /// The plan that ran until the last one that stopped the world.
@@ -58,8 +57,6 @@ pub struct Switcher {
     tuner: Option<Tuner>,
     deliberation: Option<Deliberation>,
     link_tests: LinkTests,
-    /// When the stream first moved with a reader, since the tuner started.
-    read_since: Option<Time>,
 }
 
 impl Switcher {
@@ -69,8 +66,8 @@ impl Switcher {
 
     /// Forgets what belongs to the run that has been stopped. A deliberation stays until its background job returns.
     pub fn end_run(&mut self) {
-        (self.switching, self.order, self.trials, self.unprepared) = Default::default();
-        (self.retirement, self.tuner, self.read_since) = Default::default();
+        (self.switching, self.order, self.unprepared) = Default::default();
+        (self.retirement, self.tuner) = Default::default();
     }
 
     /// Whether a switch is under way that somebody has asked for.

@@ -11,11 +11,13 @@ use crate::Epoch;
 use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Reader;
 use crate::machine::ms;
-use crate::model::view::PlanEntry;
+use crate::model::view::{PlanEntry, State};
 
 /// A plan without state goes after this long even if no consumer has passed the cut: the one that set the cut may
 /// have left, or lied.
 const OVERLAP_TIMEOUT: Duration = ms(7000);
+/// A reader that says that it is still being bridged holds up a drain or another switch for no longer than this.
+const BRIDGE_TIMEOUT: Duration = ms(20_000);
 
 impl Switcher {
     /// The epoch of an old plan that may leave the view now.
@@ -27,7 +29,7 @@ impl Switcher {
     }
 
     /// Whether the view is full, and somebody has wanted another plan since it became so.
-    pub(super) fn needs_place(&self, seen: Observed) -> bool {
+    fn needs_place(&self, seen: Observed) -> bool {
         seen.view().plans.log.len() >= MAX_PLANS && self.last_planned.get() > self.switched
     }
 
@@ -35,6 +37,14 @@ impl Switcher {
     pub(super) fn is_oldest_plan_needed(&self, seen: Observed) -> bool {
         let is_full = seen.view().plans.log.len() >= MAX_PLANS;
         is_full && seen.flow().delivery.rate() > 0.0 && self.usage(seen, 0).progress.is_some()
+    }
+
+    /// Whether a reader beyond the cut can no longer keep an old plan by saying that it needs it. A liar could otherwise
+    /// put off a drain for ever, or keep the view too full for another plan.
+    fn must_clear_old_plans(&self, seen: Observed) -> bool {
+        let view = seen.view();
+        let is_draining = || view.roster.iter().any(|(_, member)| member.state == State::Draining);
+        seen.now > self.switched + BRIDGE_TIMEOUT && (self.needs_place(seen) || is_draining())
     }
 
     /// Of the plan at this place in the log, which is not the last.
@@ -54,9 +64,8 @@ impl Switcher {
             reader.epoch == entry.epoch && is_beyond && !self.must_clear_old_plans(seen)
         };
         // One that lives on a still older plan may never pass a newer one, but has no more use for this.
-        let has_gone_by = |reader: Reader| {
-            reader.0.epoch < entry.epoch && reader.0.has_needed_help() && position(reader) > next.cut
-        };
+        let has_gone_by =
+            |reader: Reader| (Epoch(1)..entry.epoch).contains(&reader.0.epoch) && position(reader) > next.cut;
         let is_done = |reader: Reader| match is_in_the_way {
             false if is_bridged(reader) => false,
             _ if has_saved => true,
@@ -76,7 +85,6 @@ impl Switcher {
         let stages = |entry: &PlanEntry| run.plans.get(&entry.epoch).map(|plan| plan.graph.stages.len());
         Usage {
             is_superseded: is_overdue || has_saved || seen.consumers().any(is_done),
-            is_standing_by: self.stands_by(seen, entry),
             progress: users.map(|(reader, _)| reader.delivered).reduce(u64::wrapping_add),
             has_unsaved_state,
             has_lost_nodes: owners

@@ -32,7 +32,7 @@ impl Switcher {
         // One plan too many would push out the oldest before its work is done.
         let plans = seen.view().plans.log.len();
         let has_room = plans < MAX_PLANS || seen.now > self.switched + FLOWING_TAKEOVER_TIMEOUT;
-        self.switching.is_none() && plans > 0 && has_room && !self.is_on_trial(seen)
+        self.switching.is_none() && plans > 0 && has_room
     }
 
     /// Has the plan made that a request has asked for from `since` on, and returns it to be proposed. `None` until its
@@ -67,11 +67,8 @@ impl Switcher {
         Ok(None)
     }
 
-    /// The reply to a request whose plan was proposed with `epoch`, once that has taken over or been called off.
+    /// The reply to a request whose plan was proposed with `epoch`, once that has taken over.
     pub fn await_takeover(&self, seen: Observed, epoch: Epoch, pending: &mut Pending) -> Outcome {
-        if let Some(why) = self.trials.why_called_off(epoch) {
-            return Err(RequestError::CalledOff(why.into()));
-        }
         let plans = &seen.view().plans;
         let Some(entry) = plans.log.iter().find(|entry| entry.epoch >= epoch && plans.last_ordered >= epoch)
         else {
@@ -87,8 +84,7 @@ impl Switcher {
         let has_taken_over = seen.consumers().next().is_none()
             || seen.consumers().any(|reader| is_served_by(seen, entry, reader))
             || seen.now > self.switched + patience;
-        Ok((has_taken_over && !self.is_on_trial(seen))
-            .then_some(Reply::Switched { epoch: entry.epoch, cut: entry.cut }))
+        Ok(has_taken_over.then_some(Reply::Switched { epoch: entry.epoch, cut: entry.cut }))
     }
 }
 

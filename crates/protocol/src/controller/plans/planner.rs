@@ -3,7 +3,6 @@
 //! Either can take seconds on a large graph or cluster. So a [`Planner`] owns a copy of what the controller knew at one
 //! moment, and works in a background job.
 
-use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -13,9 +12,8 @@ use retune_compiler::{
 };
 use retune_graph::Position;
 
-use super::stalls::{MIN_SHARE_OF_PRESENT, Traffic};
+use super::refusals::{MIN_SHARE_OF_PRESENT, Traffic};
 use super::switch::Overlap;
-use super::trial::Failed;
 use crate::Epoch;
 use crate::controller::ingest::disks::check_disks;
 use crate::model::frames::span_to_hold;
@@ -43,10 +41,6 @@ pub(in crate::controller) struct Planner {
     pub measured: Machines,
     /// The same for the nodes of the present plan, once any work has been timed.
     pub measured_basis: Option<Machines>,
-    /// The seconds that an output takes through the present plan. A search compares many plans with it.
-    pub present_transit: OnceCell<f64>,
-    /// A plan that has just failed its trial.
-    pub banned: Option<Failed>,
 }
 
 /// A plan that has passed every check. [`Planner::approve`] makes it, and nothing else can be proposed.
@@ -180,14 +174,17 @@ impl Planner {
         }
         check_plan(proposal.plan())?;
         self.check_units_fit(&proposal.compiled)?;
-        if let Some(why) = self.shortfall(&proposal.compiled).filter(|_| !switch.force) {
+        // Any other is timed in its rehearsal.
+        if let Some(why) =
+            self.shortfall(&proposal.compiled).filter(|_| switch.stop_the_world && !switch.force)
+        {
             return Err(why.into());
         }
         let overlap = if switch.stop_the_world { Overlap::Never } else { Overlap::Required };
         self.approve_or_refuse(proposal, overlap, reason)
     }
 
-    /// [`Planner::approve`], for those who can wait. State catches up, old plans retire and work is timed, but the
+    /// [`Planner::approve`], for those who can wait. State catches up and old plans retire, but the
     /// present plan stays as large and as quick as it is.
     fn approve_or_refuse(
         &self,
@@ -195,9 +192,7 @@ impl Planner {
         overlap: Overlap,
         reason: String,
     ) -> Result<Approved, Refusal> {
-        let is_temporary = self.view.plans.log.len() > 1
-            || self.traffic.awaits_timings
-            || self.lagging_state(&new.compiled).is_some();
+        let is_temporary = self.view.plans.log.len() > 1 || self.lagging_state(&new.compiled).is_some();
         self.approve(new, overlap, reason).map_err(|why| Refusal { why, is_temporary })
     }
 
@@ -379,8 +374,6 @@ impl Planner {
             .or_else(|| self.lagging_state(&new.compiled))
             .or_else(|| self.long_units(&new.compiled))
             .or_else(|| self.crowded_node(new))
-            .or_else(|| self.failed_trial(&new.compiled))
-            .or_else(|| self.long_transit(&new.compiled))
     }
 
     /// A unit needs all its input on the disks at once. Those that are no longer than the present ones make nothing worse.

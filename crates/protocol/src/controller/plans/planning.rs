@@ -7,7 +7,7 @@ use retune_compiler::{Machine, Machines, NodeId};
 
 use super::Switcher;
 use super::planner::Planner;
-use super::stalls::Traffic;
+use super::refusals::Traffic;
 use super::switch::needed_overlap;
 use crate::Time;
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
@@ -60,8 +60,6 @@ pub fn first_planner(view: View, run: ResolvedRun, nodes: Vec<NodeId>) -> Planne
         measured: machines.clone(),
         machines,
         measured_basis: None,
-        present_transit: Default::default(),
-        banned: None,
     }
 }
 
@@ -106,7 +104,6 @@ impl Switcher {
             frontier: seen.flow().frontier.clone(),
             consumers: seen.connected_consumers().map(|(consumer, _)| consumer.clone()).collect(),
             has_delivered: seen.consumers().any(|(consumer, _)| consumer.delivered > 0),
-            awaits_timings: self.awaits_timings(seen),
             is_oldest_plan_needed: self.is_oldest_plan_needed(seen),
         };
         self.last_planned.set(seen.now);
@@ -116,8 +113,6 @@ impl Switcher {
             machines: if view.plans.tune { measured.clone() } else { known_machines(seen, &nodes) },
             measured,
             measured_basis: self.has_timings().then(|| self.measured_machines(seen, &view.plans.basis)),
-            present_transit: Default::default(),
-            banned: self.trials.banned(seen.now),
             view,
             nodes,
         }

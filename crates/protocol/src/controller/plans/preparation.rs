@@ -30,6 +30,11 @@ pub(in crate::controller) struct Unprepared {
 }
 
 impl Unprepared {
+    /// Whether a switch that begins now is likely to be its next attempt.
+    pub fn is_recent(&self, now: Time) -> bool {
+        now < self.at + MIN_TIMEOUT
+    }
+
     /// A switch that was dropped is begun again. This ends that for a request that was made at `since`, if its own
     /// attempts have been timing out. One that has only waited behind them may need none of those nodes.
     pub fn check(&self, last_attempt: Option<Epoch>, since: Time) -> Result<(), RequestError> {
@@ -57,7 +62,8 @@ pub(in crate::controller) enum Step {
 }
 
 pub(in crate::controller) struct Preparation {
-    is_first_plan: bool,
+    /// Whether stragglers get all the time that there is: for the first plan, and once an attempt has failed without them.
+    needs_all: bool,
     round: u32,
     proposed_at: Time,
     half_ready: Option<Time>,
@@ -67,9 +73,9 @@ pub(in crate::controller) struct Preparation {
 
 impl Preparation {
     /// `earlier` is that of the proposal which this one replaces, if it replaces one.
-    pub fn new(now: Time, is_first_plan: bool, earlier: Option<&Preparation>) -> Preparation {
+    pub fn new(now: Time, needs_all: bool, earlier: Option<&Preparation>) -> Preparation {
         let round = earlier.map_or(1, |earlier| earlier.round + 1);
-        Preparation { is_first_plan, round, proposed_at: now, half_ready: None, next_placing: now }
+        Preparation { needs_all, round, proposed_at: now, half_ready: None, next_placing: now }
     }
 
     pub fn proposed_at(&self) -> Time {
@@ -108,7 +114,7 @@ impl Preparation {
 
     fn patience(&self, half_ready: Time) -> Duration {
         let scaled = (half_ready - self.proposed_at) * BUSY_BUILD_FACTOR;
-        if self.is_first_plan { MAX_TIMEOUT } else { scaled.clamp(MIN_TIMEOUT, MAX_TIMEOUT) }
+        if self.needs_all { MAX_TIMEOUT } else { scaled.clamp(MIN_TIMEOUT, MAX_TIMEOUT) }
     }
 }
 

@@ -14,8 +14,6 @@ use crate::{Epoch, Time};
 pub(in crate::controller) struct Usage {
     /// Whether a newer plan is answering, or has had its time to.
     pub is_superseded: bool,
-    /// Whether a reader that is trying a newer plan falls back on this one.
-    pub is_standing_by: bool,
     /// A number that changes whenever a reader that depends on the plan advances. `None` if no reader does.
     pub progress: Option<u64>,
     /// Whether it has state that no snapshot has yet.
@@ -58,7 +56,7 @@ impl Retirement {
                         && !usage.has_new_guest
                 }
             };
-            due = due.or((is_due && !usage.is_standing_by).then_some(epoch));
+            due = due.or(is_due.then_some(epoch));
         }
         due
     }
@@ -83,7 +81,6 @@ mod tests {
 
     const LEFT: Usage = Usage {
         is_superseded: true,
-        is_standing_by: false,
         progress: None,
         has_unsaved_state: false,
         has_lost_nodes: false,
@@ -108,12 +105,6 @@ mod tests {
             first_retirement(|second| vec![(Epoch(1), if second < 9 { serving } else { LEFT })]),
             Some((9, 1))
         );
-    }
-
-    #[test]
-    fn a_plan_stays_until_every_reader_has_tried_the_new_one() {
-        let tried = |second| Usage { is_standing_by: second < 9, progress: Some(0), ..LEFT };
-        assert_eq!(first_retirement(|second| vec![(Epoch(1), tried(second))]), Some((9, 1)));
     }
 
     #[test]

@@ -1,6 +1,8 @@
-//! A switch: propose, wait for nodes to prepare, and commit at a cut.
+//! A switch: propose, wait for nodes to prepare, rehearse, and commit at a cut.
 //!
 //! No step holds up the stream, and none needs every node. Whoever has not heard goes on with the old plan.
+
+use std::fmt::Display;
 
 use retune_compiler::NodeId;
 use retune_graph::Position;
@@ -8,9 +10,10 @@ use retune_graph::Position;
 use super::Switcher;
 use super::amending::{Baggage, awaits_clients};
 use super::cut::has_lost_none;
+use super::measurements::Measurements;
 use super::planner::Approved;
 use super::preparation::{Preparation, Readiness, Step, Unprepared};
-use super::trial::Failed;
+use super::rehearsal::{Flaw, Rehearsal, Verdict, has_kept_up, has_readers, is_flowing, stall};
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
 use crate::controller::observed::Observed;
 use crate::controller::requests::Pending;
@@ -38,8 +41,6 @@ pub struct SwitchRequest {
     pub target: Target,
     pub baggage: Option<Baggage>,
     pub asker: Option<Asker>,
-    /// The plan that has failed its trial, if this is the way back from it.
-    pub undoes: Option<Failed>,
 }
 
 /// The request for which a switch is being prepared.
@@ -52,7 +53,7 @@ pub struct Asker {
 
 impl SwitchRequest {
     pub fn new(without: Vec<NodeId>, target: Target) -> SwitchRequest {
-        SwitchRequest { without, target, baggage: None, asker: None, undoes: None }
+        SwitchRequest { without, target, baggage: None, asker: None }
     }
 }
 
@@ -62,12 +63,21 @@ pub struct Switching {
     preparation: Preparation,
     /// The epoch of its first proposal. It gets another whenever stragglers are left out.
     attempt: Epoch,
+    has_left_out_stragglers: bool,
+    /// `None` for a switch that follows a guest, a drain, or nodes that have come or gone.
+    rehearsal: Option<Rehearsal>,
 }
 
 /// What becomes of a proposed plan at this tick.
 pub enum Advance {
     Wait,
+    /// It is to be given a cut, from which it runs as a shadow.
+    Rehearse,
+    /// At a cut beyond the work in flight.
     Commit,
+    /// It is committed at the cut of its rehearsal, so that its shadow goes on as live work.
+    Promote,
+    Withdraw(Flaw),
     Drop(String),
 }
 
@@ -77,11 +87,14 @@ pub enum Placed {
     Propose(Approved),
     /// It does not fit the other nodes, for this reason, so the stragglers get more time.
     Wait(RequestError),
-    Drop {
-        why: RequestError,
-        /// The reason to give any drains, if this was their last attempt.
-        refuses_drains: Option<RequestError>,
-    },
+    Drop(FailedAttempt),
+}
+
+/// Why a switch that could not do without its stragglers is dropped.
+pub struct FailedAttempt {
+    pub why: RequestError,
+    /// The reason to give any drains, if this was their last attempt.
+    pub refuses_drains: Option<RequestError>,
 }
 
 /// A plan that has been given its cut.
@@ -95,9 +108,25 @@ impl Switcher {
     /// Begins to wait for `nodes` to prepare the plan that has just been proposed.
     pub fn begin_preparation(&mut self, seen: Observed, epoch: Epoch, nodes: Vec<NodeId>, reason: String) {
         let earlier = self.switching.as_ref().map(|switching| &switching.preparation);
-        let preparation = Preparation::new(seen.now, seen.view().plans.log.is_empty(), earlier);
+        let needs_all = seen.view().plans.log.is_empty()
+            || self.unprepared.as_ref().is_some_and(|it| it.is_recent(seen.now));
+        let (preparation, has_left_out_stragglers) =
+            (Preparation::new(seen.now, needs_all, earlier), earlier.is_some());
         let attempt = self.switching.as_ref().map_or(epoch, |earlier| earlier.attempt);
-        self.switching = Some(Switching { nodes, reason, preparation, attempt });
+        let rehearsal =
+            self.switching.as_ref().and_then(|earlier| earlier.rehearsal).map(Rehearsal::restarted);
+        self.switching =
+            Some(Switching { nodes, reason, preparation, attempt, has_left_out_stragglers, rehearsal });
+    }
+
+    /// Makes the commit of the plan that has just been proposed depend on its rehearsal.
+    pub fn require_rehearsal(&mut self, is_forced: bool) {
+        self.switching.iter_mut().for_each(|it| it.rehearsal = Some(Rehearsal::new(is_forced)));
+    }
+
+    /// Whether the operator or the tuner has chosen the switch that is under way.
+    pub fn is_by_choice(&self) -> bool {
+        self.switching.as_ref().is_some_and(|it| it.rehearsal.is_some())
     }
 
     /// Decides what becomes of the proposed plan, given which nodes are ready for it.
@@ -128,12 +157,42 @@ impl Switcher {
         let has_others = !ready.is_empty() || self.eligible(seen) != switching.nodes;
         let switching = self.switching.as_mut().expect("it was just seen");
         match switching.preparation.next_step(seen.now, readiness) {
-            Step::Commit if may_commit => self.commit_unless_state_lags(seen, epoch, ready),
+            Step::Commit if may_commit => match self.rehearse(seen, proposed) {
+                Advance::Commit => self.commit_unless_state_lags(seen, epoch, ready),
+                other => other,
+            },
             Step::LeaveOutStragglers if has_others && !jobs.is_running(Purpose::Membership) => {
                 let nodes = if ready.is_empty() { self.eligible(seen) } else { ready };
                 self.leave_out_stragglers(seen, epoch, nodes, jobs)
             }
             _ => Advance::Wait,
+        }
+    }
+
+    /// Decides what becomes of a plan that the nodes have prepared.
+    fn rehearse(&mut self, seen: Observed, proposed: &PlanEntry) -> Advance {
+        if needed_overlap(seen) != Overlap::Required || !has_readers(seen) {
+            return Advance::Commit;
+        }
+        let Switching { nodes, rehearsal, .. } = self.switching.as_mut().expect("a switch is under way");
+        let (measured, is_draining) = (Measurements::new(seen, proposed, nodes), !has_lost_none(seen));
+        let may_be_refused = rehearsal.is_some() || is_draining;
+        let Some(rehearsal) = rehearsal.as_mut().filter(|_| is_flowing(seen) && !is_draining) else {
+            // The nodes may have timed the same kinds of task under other plans.
+            return stall(&measured).filter(|_| may_be_refused).map_or(Advance::Commit, Advance::Withdraw);
+        };
+        let has_begun = seen.view().plans.rehearsed().is_some();
+        let is_reached = has_begun && seen.view().marks.live > proposed.cut;
+        let Some(verdict) =
+            rehearsal.judge(seen.now, &measured, is_reached, has_begun && has_kept_up(seen, proposed))
+        else {
+            return if has_begun { Advance::Wait } else { Advance::Rehearse };
+        };
+        tracing::info!(epoch = proposed.epoch.0, ?verdict, ?measured, "a rehearsal has ended");
+        match verdict {
+            Verdict::KeptUp => Advance::Promote,
+            Verdict::Fits => Advance::Commit,
+            Verdict::Withdrawn(flaw) => Advance::Withdraw(flaw),
         }
     }
 
@@ -181,23 +240,32 @@ impl Switcher {
         match approved {
             // One that names no nodes comes out the same, and nobody need prepare for it again.
             Ok(Approved { plan, nodes, held: false, .. }) if plan.plan == proposed.plan => {
-                self.switching.as_mut().expect("it was just seen").nodes = nodes;
+                let switching = self.switching.as_mut().expect("it was just seen");
+                (switching.nodes, switching.has_left_out_stragglers) = (nodes, true);
                 Placed::Unchanged
             }
             Ok(approved) => Placed::Propose(approved),
             Err(why) if all_serve && !has_timed_out => Placed::Wait(why),
-            Err(why) => {
-                let why =
-                    RequestError::Unprepared(format!("some nodes never got ready, and without them {why}"));
-                let (is_ordered, attempt) = (self.order.is_some(), switching.attempt);
-                // Without a node that has gone, the next attempt is for another plan.
-                if all_serve {
-                    self.unprepared = Some(Unprepared { attempt, at: seen.now, why: why.clone() });
-                }
-                let last_failure = self.check_attempts(Some(attempt), seen.membership.drain_began()).err();
-                Placed::Drop { why, refuses_drains: last_failure.filter(|_| !is_ordered) }
-            }
+            Err(why) => Placed::Drop(self.fail_attempt(seen, why)),
         }
+    }
+
+    /// Whether the proposed plan does without nodes that were slow to prepare.
+    pub fn has_left_out_stragglers(&self) -> bool {
+        self.switching.as_ref().is_some_and(|it| it.has_left_out_stragglers)
+    }
+
+    /// Takes note that the switch under way cannot do without its stragglers, for this reason.
+    pub fn fail_attempt(&mut self, seen: Observed, why: impl Display) -> FailedAttempt {
+        let switching = self.switching.as_ref().expect("a switch is under way");
+        let why = RequestError::Unprepared(format!("some nodes never got ready, and without them {why}"));
+        let (is_ordered, attempt) = (self.order.is_some(), switching.attempt);
+        // Without a node that has gone, the next attempt is for another plan.
+        if switching.nodes.iter().all(|&node| seen.view().roster.serves(node)) {
+            self.unprepared = Some(Unprepared { attempt, at: seen.now, why: why.clone() });
+        }
+        let last_failure = self.check_attempts(Some(attempt), seen.membership.drain_began()).err();
+        FailedAttempt { why, refuses_drains: last_failure.filter(|_| !is_ordered) }
     }
 
     /// Whether the lease of the request for the switch under way has ended.
@@ -224,22 +292,14 @@ impl Switcher {
         (self.switching, self.order) = (None, None);
     }
 
-    /// Moves the proposed plan into the log of `plans`, and begins its trial.
+    /// Moves the proposed plan into the log of `plans`.
     pub fn commit(&mut self, now: Time, plans: &mut Plans, cut: Position, is_amending: bool) -> Committed {
         let Switching { nodes, reason, .. } = self.switching.take().expect("a switch is under way");
         let entry = PlanEntry { cut, ..plans.proposed.take().expect("a plan was proposed") };
         let epoch = entry.epoch;
-        let mut order = self.order.take();
-        let undone = order.as_mut().and_then(|order| order.undoes.take());
-        if undone.is_none() {
-            self.trials.begin(epoch, plans);
-        }
-        if let Some(SwitchRequest { without, target, .. }) = order {
+        if let Some(SwitchRequest { without, target, .. }) = self.order.take() {
             (plans.without, plans.target) = (without, target);
             plans.last_ordered = if is_amending { plans.last_ordered } else { epoch };
-        }
-        if let Some(failed) = undone {
-            self.trials.call_off(now, failed, plans);
         }
         plans.log.retain(|old| old.cut < cut);
         plans.log.push(entry);

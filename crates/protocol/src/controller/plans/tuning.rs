@@ -1,7 +1,6 @@
 //! Tells the tuner what nodes report, and carries out what it decides.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use retune_compiler::NodeId;
 use retune_tuner::{Action, Decision, Estimate, Situation, Slowness, Tuner, Usage};
@@ -14,15 +13,11 @@ use super::switch::Overlap;
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
 use crate::controller::decisions::MAX_DECISIONS;
 use crate::controller::observed::Observed;
-use crate::machine::ms;
 use crate::model::view::Standing;
 use crate::wire::report::NodeReport;
 use crate::wire::status;
 use crate::wire::status::DecisionKind;
 use crate::{Epoch, Link, Time};
-
-/// A switch waits for the first timings of work for this long after the stream has begun to move. Perhaps none is done.
-const TIMINGS_TIMEOUT: Duration = ms(8000);
 
 /// A copy of the tuner is deciding, on another thread.
 pub struct Deliberation {
@@ -67,7 +62,6 @@ impl Switcher {
     /// A tuner for the run in the view, if there is one.
     pub fn start_tuner(&mut self, seen: Observed) {
         self.tuner = seen.log.draft.run.as_ref().map(|run| Tuner::new(&run.graph));
-        self.read_since = None;
         self.overrule_tuner();
     }
 
@@ -95,11 +89,6 @@ impl Switcher {
 
     pub fn estimate(&self, seen: Observed) -> Option<Estimate> {
         self.tuner.as_ref()?.estimate(seen.view().plans.log.last()?.epoch)
-    }
-
-    /// Whether there is work to time, and it is too early for the timings to be in.
-    pub(super) fn awaits_timings(&self, seen: Observed) -> bool {
-        !self.has_timings() && self.read_since.is_some_and(|since| seen.now < since + TIMINGS_TIMEOUT)
     }
 
     /// An entry of `retune why` for each node that is slow now, with when it became so.
@@ -133,9 +122,6 @@ impl Switcher {
 
     /// Sends a copy of the tuner off to decide, when that is due.
     pub fn tune(&mut self, seen: Observed, jobs: &mut BackgroundJobs) {
-        if self.read_since.is_none() && seen.flow().is_moving() && seen.consumers().next().is_some() {
-            self.read_since = Some(seen.now);
-        }
         let Some(tuner) =
             self.tuner.as_ref().filter(|it| it.is_due(seen.now) && !jobs.is_running(Purpose::Tuning))
         else {

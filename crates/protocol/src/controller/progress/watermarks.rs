@@ -104,13 +104,18 @@ fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Posit
     // A guest's fault can leave no output at all. The input from there on is kept for another guest.
     let usable = run.graph.last_removal().map_or(marks.ingested, |last| last.min(marks.ingested));
     let held = view.holding_subscriptions().map(position).fold(usable, Position::min);
-    // A best-effort consumer that is a moment behind the others should miss nothing. It is lent only room that
-    // the run can spare, so it can never keep the floor from rising.
+    // A best-effort consumer that is a moment behind the others should miss nothing, and a shadow needs its input
+    // too. They are lent only room that the run can spare, so they can never keep the floor from rising.
     let spare = marks.limit.0.saturating_sub(run.least_limit(marks.floor));
     let grace = (BEST_EFFORT_WINDOWS * marks.window).min(spare / 4);
     let connected =
         view.subscriptions.iter().filter(|it| it.is_best_effort && seen.consumer_of(it).is_some());
-    connected.map(position).fold(held, Position::min).max(Position(held.0.saturating_sub(grace)))
+    let shadow = view.plans.rehearsed().map(|entry| entry.cut);
+    connected
+        .map(position)
+        .chain(shadow)
+        .fold(held, Position::min)
+        .max(Position(held.0.saturating_sub(grace)))
 }
 
 /// How far beyond the acknowledged input the quicker sources will be after one [`WINDOW`].

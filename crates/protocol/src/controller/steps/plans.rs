@@ -10,12 +10,12 @@ use crate::controller::Controller;
 use crate::controller::background_jobs::Purpose;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
-use crate::controller::plans::cut::{cut_grid, placements_for, usual_cut};
+use crate::controller::plans::cut::{cut_grid, placements_for, rehearsal_cut, usual_cut};
 use crate::controller::plans::orders::{STALL_TIMEOUT, is_too_early_to_judge};
 use crate::controller::plans::panics::failure_to_build;
 use crate::controller::plans::planner::{Approved, Refusal, Replan, Replanned};
-use crate::controller::plans::switch::{Advance, Committed, Overlap, Placed, needed_overlap};
-use crate::controller::plans::trial::TrialVerdict;
+use crate::controller::plans::rehearsal::Flaw;
+use crate::controller::plans::switch::{Advance, Committed, FailedAttempt, Overlap, Placed, needed_overlap};
 use crate::controller::plans::tuning::Verdict;
 use crate::controller::requests::{Outcome, Pending};
 use crate::model::view::{Amendment, PlanEntry};
@@ -35,10 +35,14 @@ impl Controller {
         let since = *pending.since.get_or_insert(self.now);
         self.switcher.check_attempts(pending.last_attempt, since)?;
         if !is_too_early_to_judge(self.observed(), &switch.to, since) {
+            let is_forced = switch.force;
             let approved =
                 self.switcher.plan_switch(observed!(self), switch, pending, since, &mut self.jobs)?;
             pending.epoch = approved.map(|approved| self.propose(approved));
-            pending.last_attempt = pending.epoch.or(pending.last_attempt);
+            if pending.epoch.is_some() {
+                pending.last_attempt = pending.epoch;
+                self.switcher.require_rehearsal(is_forced);
+            }
             self.switcher.hold_tuner(observed!(self));
         }
         Ok(None)
@@ -66,7 +70,7 @@ impl Controller {
         self.log.draft.refresh();
         if held {
             self.switcher.note_plan_before_stop(observed!(self));
-            self.commit_plan();
+            self.commit_plan(usual_cut(self.observed()));
         }
         epoch
     }
@@ -75,7 +79,18 @@ impl Controller {
         self.retire();
         match self.switcher.advance(observed!(self), &mut self.jobs) {
             Advance::Wait => {}
-            Advance::Commit => self.commit_plan(),
+            Advance::Rehearse => {
+                let cut = rehearsal_cut(self.observed());
+                edit!(self, plans).proposed.iter_mut().for_each(|entry| entry.cut = cut);
+            }
+            Advance::Commit => self.commit_plan(usual_cut(self.observed())),
+            Advance::Promote => self.commit_plan(self.view().plans.rehearsed().expect("it has kept up").cut),
+            Advance::Withdraw(flaw) if self.switcher.has_left_out_stragglers() => {
+                let why = flaw.text(self.observed());
+                let failed = self.switcher.fail_attempt(observed!(self), why);
+                self.drop_attempt(failed);
+            }
+            Advance::Withdraw(flaw) => self.call_off(flaw),
             Advance::Drop(why) => self.drop_switch(why),
         }
     }
@@ -87,11 +102,13 @@ impl Controller {
             Placed::Wait(why) => {
                 self.decide(None, format!("a switch waits for slow nodes; without them, {why}"))
             }
-            Placed::Drop { why, refuses_drains } => {
-                self.drop_switch(why);
-                refuses_drains.inspect(|why| self.obstruct_drains(why, false));
-            }
+            Placed::Drop(failed) => self.drop_attempt(failed),
         }
+    }
+
+    fn drop_attempt(&mut self, FailedAttempt { why, refuses_drains }: FailedAttempt) {
+        self.drop_switch(why);
+        refuses_drains.inspect(|why| self.obstruct_drains(why, false));
     }
 
     pub(in crate::controller) fn withdraw_proposal(&mut self) {
@@ -109,14 +126,10 @@ impl Controller {
         self.decide(None, format!("a switch was dropped, because {why}"));
     }
 
-    fn commit_plan(&mut self) {
-        let (usual, grid, is_amending) = (
-            usual_cut(self.observed()),
-            cut_grid(self.observed()),
-            self.view().amendments.proposed.is_some(),
-        );
+    fn commit_plan(&mut self, cut: Position) {
+        let (grid, is_amending) = (cut_grid(self.observed()), self.view().amendments.proposed.is_some());
         let cut = match self.commit_amendment() {
-            Ok(latest) => usual.min(Position(latest.0 - latest.0 % grid)),
+            Ok(latest) => cut.min(Position(latest.0 - latest.0 % grid)),
             Err(why) => return self.drop_switch(why),
         };
         let Committed { epoch, nodes, reason } =
@@ -155,12 +168,20 @@ impl Controller {
         }
     }
 
-    pub(in crate::controller) fn judge_trial(&mut self) {
-        match self.switcher.review_trial(observed!(self)) {
-            Some(TrialVerdict::CallOff(way_back)) => _ = self.propose(way_back),
-            Some(TrialVerdict::KeepOldPlan(reason)) => self.decide(None, reason),
-            None => {}
+    /// Withdraws a plan that has failed its rehearsal, and tells whoever asked for it.
+    fn call_off(&mut self, flaw: Flaw) {
+        let (why, plans) = (flaw.text(self.observed()), &self.view().plans);
+        let (is_ordered, epoch, last_ordered) =
+            (self.switcher.is_ordered(), plans.last_epoch, plans.last_ordered);
+        self.callers.refuse(&RequestError::CalledOff(why.clone()), |pending| {
+            is_ordered && pending.epoch.is_some_and(|epoch| epoch > last_ordered)
+        });
+        if !self.switcher.is_by_choice() {
+            self.refuse_drains(&RequestError::CalledOff(why.clone()));
         }
+        self.switcher.tell_tuner_of_withdrawal(self.now);
+        self.withdraw_proposal();
+        self.decide(None, format!("epoch {epoch} is called off, because {why}"));
     }
 
     pub(in crate::controller) fn finish_first_plan(&mut self, approved: Result<Approved, RequestError>) {
@@ -222,14 +243,6 @@ impl Controller {
             None => {}
             Some(Verdict::Stay(reason)) => self.decisions.note(self.now, DecisionKind::Stay, None, reason),
             Some(Verdict::SwitchSeen(reason)) => self.decide(None, reason),
-            Some(Verdict::Switch(Approved { reason, .. })) if self.switcher.is_on_trial(self.observed()) => {
-                self.decisions.note(
-                    self.now,
-                    DecisionKind::Stay,
-                    None,
-                    format!("{reason}; but the last switch is still on trial"),
-                )
-            }
             Some(Verdict::Abandon(mut approved, slow)) => {
                 // They are spared the tasks of every plan so far. They rejoin the next like any node that has come.
                 let last = self.view().plans.log.last().expect("a plan is in force").since;
@@ -237,7 +250,10 @@ impl Controller {
                 approved.nodes.retain(|node| !slow.contains(node));
                 self.heed_switch(approved);
             }
-            Some(Verdict::Switch(approved)) => self.heed_switch(approved),
+            Some(Verdict::Switch(approved)) => {
+                self.heed_switch(approved);
+                self.switcher.require_rehearsal(false);
+            }
         }
     }
 

@@ -120,7 +120,14 @@ impl Work {
         if class == Class::Watch {
             return most_bytes / WATCHERS_FRACTION / watched.max(1);
         }
-        let lanes = self.lanes.len() - watched;
+        // Shadows get half of the room that the others leave, and shrink no share by more than they have taken.
+        let shadows = || self.lanes.iter().filter(|&(&(_, _, class, _), _)| class == Class::Shadow);
+        let lent: usize = shadows().map(|(_, lane)| lane.bytes + lane.carry_bytes).sum();
+        if class == Class::Shadow {
+            return most_bytes.saturating_sub(self.bytes() - lent) / 2 / shadows().count().max(1);
+        }
+        let (lanes, most_bytes) =
+            (self.lanes.len() - watched - shadows().count(), most_bytes.saturating_sub(lent));
         let even = most_bytes / lanes.max(1);
         if class > Class::Live || self.has_older_plan(epoch) {
             return even;
@@ -128,7 +135,7 @@ impl Work {
         let newer = || {
             self.lanes
                 .range((epoch.next(), 0, Class::Overdue, Track::Main)..)
-                .filter(|&(&(_, _, class, _), _)| class != Class::Watch)
+                .filter(|&(&(_, _, class, _), _)| !class.yields())
                 .map(|(_, lane)| lane)
         };
         let taken: usize = newer().map(|lane| lane.bytes + lane.carry_bytes).sum();

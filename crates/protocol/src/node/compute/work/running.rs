@@ -296,7 +296,7 @@ impl Work {
         let running = running.map(|started| self.cost(started.job)).reduce(|a, b| a + b);
         let ready = self.ready.iter().take_while(|&&(other, _)| is_ahead(other));
         let ready = ready.filter(|(_, job)| self.entries[job].speculation.is_none());
-        let left = running.map_or(0.0, |cost| self.processor.left_of(cost));
+        let left = running.map_or(0.0, |cost| self.processor.left_of(cost + self.shadows_progress()));
         left + ready.map(|&(_, job)| self.cost(job)).sum::<f64>()
     }
 
@@ -355,6 +355,7 @@ impl Work {
     }
 
     fn run(&mut self, agent: &mut Agent, job: Job, priority: Priority, tables: &Tables) {
+        self.note_start();
         self.next_ticket += 1;
         let ticket = self.next_ticket;
         self.enter(agent, job, Phase::Running { ticket });
@@ -391,7 +392,8 @@ impl Work {
         self.running.values_mut().for_each(|other| other.precedence.ran_beside(&precedence, taken));
         let entry = self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket });
         let done =
-            entry.filter(|_| matches!(outcome, Outcome::Made(_))).map(|entry| (entry.kind, entry.work));
+            entry.filter(|it| matches!(outcome, Outcome::Made(_)) && !self.would_skew_costs(agent, it));
+        let done = done.map(|entry| (entry.kind, entry.work));
         let delivered = agent.view().marks.delivered;
         let is_ahead =
             priority.position >= delivered || entry.is_some_and(|it| it.task.positions.end > delivered);

@@ -5,35 +5,41 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Compiled, Crew, NodeId};
+use retune_compiler::{Compiled, Crew, NodeId, Team};
 
 use super::{Class, Entry, Phase, Priority, Tag, Work, share_of_piece};
 use crate::agent::Agent;
 use crate::estimate::Average;
 use crate::machine::ms;
-use crate::model::view::View;
+use crate::model::view::{PlanEntry, View};
 use crate::node::service::{Kind, Processor};
 use crate::wire::report::{FrameTime, RehearsalReport};
 use crate::{Epoch, Job, Time, Urgency, ViewVersion};
 
 /// Shares of the time are averaged over this long.
 const SHARE_MEMORY: Duration = ms(700);
-/// A plan must be timed even on a node that is never idle. Until it has been, each time that its tasks have waited
-/// for `MAX_STARVATION`, no other task starts for the length of a `TURN`.
+/// A plan must be timed even behind a backlog, where no node is ever idle. Until it has been, each time that its
+/// tasks have waited for `MAX_STARVATION`, no other task starts for a part of that wait.
 const MAX_STARVATION: Duration = ms(150);
-const TURN: Duration = ms(50);
+const TURN_SHARE: f64 = 0.25;
+const MAX_TURN: Duration = ms(100);
+/// With no backlog, turns would add to the delay, so a shadow first waits this long for idle moments.
+const IDLE_TIMING_TIMEOUT: Duration = ms(3000);
 
 /// What a node has seen of the rehearsal that is under way.
 #[derive(Default)]
 pub(super) struct Shadows {
     /// The version in which a rehearsed plan was last committed. A shadow request from before it has since become live.
     promoted: ViewVersion,
+    began: Option<Time>,
     sampled: Option<Time>,
     /// The shares of the time in which shadow work waited for other work, and for nothing but the link.
     crowded_out: Average,
     link_bound: Average,
     starved_since: Option<Time>,
     turn_end: Time,
+    /// The seconds of a core that the running shadows had had when other tasks took their cores.
+    progress: f64,
 }
 
 impl Entry {
@@ -48,14 +54,15 @@ impl Work {
         routing >= self.shadows.promoted
     }
 
-    /// Call with each new view. Promotes all shadow tasks if the plan that `old` rehearsed has been committed,
-    /// and returns whether it has.
+    /// Call with each new view. Promotes all shadow tasks if the plan that `old` rehearsed has been committed at
+    /// the same cut, and returns whether it has.
     pub fn follow_rehearsal(&mut self, agent: &mut Agent, old: &View) -> bool {
-        let (plans, rehearsed) = (agent.view().plans.clone(), old.plans.rehearsed().map(|entry| entry.epoch));
-        if rehearsed != plans.rehearsed().map(|entry| entry.epoch) {
+        let term = |entry: &PlanEntry| (entry.epoch, entry.cut);
+        let (plans, rehearsed) = (agent.view().plans.clone(), old.plans.rehearsed().map(term));
+        if rehearsed != plans.rehearsed().map(term) {
             self.shadows = Shadows { promoted: self.shadows.promoted, ..Shadows::default() };
         }
-        let is_committed = plans.log.iter().any(|entry| Some(entry.epoch) == rehearsed);
+        let is_committed = plans.log.iter().any(|entry| Some(term(entry)) == rehearsed);
         if is_committed {
             self.shadows.promoted = plans.changed;
             let shadows = self
@@ -101,28 +108,62 @@ impl Work {
         began_as_shadows.any(|it| !it.priority.is_shadow() && it.priority < priority)
     }
 
-    /// Whether only shadow tasks may start now. See [`TURN`].
+    /// Whether only shadow tasks may start now. See [`MAX_STARVATION`].
     pub(super) fn is_shadows_turn(&mut self, agent: &Agent) -> bool {
-        let is_starved = self.shadows.starved_since.is_some_and(|since| agent.now >= since + MAX_STARVATION);
-        if is_starved && self.busy_cores() < self.cores {
-            self.shadows.starved_since = None;
-            let time = agent.view().plans.rehearsed().and_then(|entry| self.frame_time(agent, entry.epoch));
-            if time.is_some_and(|time| time.shards.is_none() || time.held.is_none()) {
-                self.shadows.turn_end = agent.now + TURN;
-            }
+        let marks = &agent.view().marks;
+        let has_backlog = marks.ingested.0 > marks.live.0 + marks.window / 2;
+        let is_overdue = self.shadows.began.is_some_and(|began| agent.now >= began + IDLE_TIMING_TIMEOUT);
+        let has_room = self.busy_cores() < self.cores;
+        let starved =
+            self.shadows.starved_since.take_if(|since| has_room && agent.now >= *since + MAX_STARVATION);
+        if let Some(since) = starved.filter(|_| (has_backlog || is_overdue) && self.is_timing()) {
+            self.shadows.turn_end = agent.now + (agent.now - since).mul_f64(TURN_SHARE).min(MAX_TURN);
         }
         agent.now < self.shadows.turn_end && self.has_runnable_shadow()
+    }
+
+    /// Call just before a task starts.
+    pub(super) fn note_start(&mut self) {
+        if self.busy_cores() == 0 {
+            self.shadows.progress = self.processor.progress();
+        }
+    }
+
+    /// The part of the processor's progress that is not that of the other tasks. Counted as theirs, it would have this
+    /// node bid too well, and be dealt a frame for which it has no time.
+    pub(super) fn shadows_progress(&self) -> f64 {
+        if self.running.values().any(|started| started.priority.is_shadow()) {
+            self.shadows.progress
+        } else {
+            0.0
+        }
+    }
+
+    /// Whether this is a shadow of a kind that live tasks have too. In another slice it has another cost, by which
+    /// the dealer would give this node too many frames or too few.
+    pub(super) fn would_skew_costs(&self, agent: &Agent, entry: &Entry) -> bool {
+        let mut pieces = agent.view().plans.log.iter().flat_map(|it| &it.plan.pieces);
+        entry.is_shadow()
+            && self.processor.cost(entry.kind, entry.work).is_some()
+            && pieces.any(|piece| piece.crew == Crew::Holders && Kind::of(piece) == entry.kind)
     }
 
     fn busy_cores(&self) -> usize {
         self.running.values().filter(|started| !started.priority.class.yields()).count()
     }
 
+    fn runnable_shadows(&self) -> impl Iterator<Item = Job> {
+        let running = self.running.values().map(|started| (started.priority, started.job));
+        running.chain(self.ready.iter().rev().copied()).filter(|it| it.0.is_shadow()).map(|(_, job)| job)
+    }
+
     fn has_runnable_shadow(&self) -> bool {
-        let running = self.running.values().map(|started| &started.priority);
-        running
-            .chain(self.ready.iter().rev().map(|(priority, _)| priority))
-            .any(|it| it.class == Class::Shadow)
+        self.runnable_shadows().next().is_some()
+    }
+
+    fn is_timing(&self) -> bool {
+        let mut entries = self.runnable_shadows().filter_map(|job| self.entries.get(&job));
+        entries.any(|entry| self.processor.cost(entry.kind, entry.work).is_none())
     }
 
     /// Notes what shadow work is waiting for. Call with every tick.
@@ -130,6 +171,7 @@ impl Work {
         if agent.view().plans.rehearsed().is_none() {
             return;
         }
+        self.shadows.began.get_or_insert(agent.now);
         let lacks_a_core = self.busy_cores() > 0 && self.has_runnable_shadow();
         let (is_receiving, shares_the_link) = self.puller.shadow_transfers();
         let Shadows { sampled, crowded_out, link_bound, starved_since, .. } = &mut self.shadows;
@@ -156,6 +198,7 @@ impl Work {
             epoch,
             proposed: self.frame_time(agent, epoch)?,
             present: self.frame_time(agent, present)?,
+            is_timing: self.is_timing(),
             lag: lag(Class::Shadow),
             live_lag: lag(Class::Live),
             crowded_out: self.shadows.crowded_out.get().unwrap_or(0.0),
@@ -170,19 +213,22 @@ impl Work {
 
 /// How long this node takes for its part of one frame under `plan`, going by the tasks that it has run.
 fn frame_time(processor: &Processor, plan: &Compiled, me: NodeId) -> FrameTime {
-    let time = |piece, share: f64| {
-        let cost = processor.cost(Kind::of(piece), share * plan.graph.frame as f64);
-        if share > 0.0 { cost.map(|cost| processor.time_for(cost)) } else { Some(Duration::ZERO) }
-    };
-    let shards = plan.plan.pieces.iter().map(|piece| {
-        let teams = piece.crew.teams();
-        let turns: f64 = teams.iter().map(|team| f64::from(team.share)).sum();
-        let shares = teams.iter().flat_map(|team| {
+    let (mut sum, mut is_any_untimed) = (FrameTime::default(), false);
+    for piece in &plan.plan.pieces {
+        let teams = piece.crew.teams().iter().filter(|team| team.share > 0);
+        let share_in = |team: &Team| {
             let ours = team.shards.iter().filter(|shard| shard.nodes.first() == Some(&me));
-            ours.map(|shard| share_of_piece(plan, piece, &shard.slice) * f64::from(team.share) / turns)
-        });
-        time(piece, shares.sum())
-    });
-    let held = plan.plan.pieces.iter().filter(|piece| piece.crew == Crew::Holders);
-    FrameTime { shards: shards.sum(), held: held.map(|piece| time(piece, 1.0)).sum() }
+            ours.map(|shard| share_of_piece(plan, piece, &shard.slice)).fold(0.0, |sum, share| sum + share)
+        };
+        let (in_turn, is_held) =
+            (teams.clone().map(share_in).fold(0.0, f64::max), piece.crew == Crew::Holders);
+        let cost = processor.cost(Kind::of(piece), plan.graph.frame as f64);
+        is_any_untimed |= cost.is_none() && (is_held || in_turn > 0.0);
+        let time = |share: f64| processor.time_with_stops(cost.unwrap_or(0.0) * share);
+        let turns: f64 = teams.clone().map(|team| f64::from(team.share)).sum();
+        sum.shards += time(teams.map(|team| share_in(team) * f64::from(team.share) / turns).sum());
+        sum.shards_in_turn += time(in_turn);
+        sum.held += time(is_held.into());
+    }
+    FrameTime { is_whole: !is_any_untimed && sum.shards + sum.held > Duration::ZERO, ..sum }
 }

@@ -1,9 +1,10 @@
-//! Some plans would hold output up however smoothly they took over. The controller does not make
-//! those switches, since it has promised that none stalls.
+//! Plans that are refused before they are proposed, because their shape alone would hold output up.
+//!
+//! Whether a plan is quick enough is left to its rehearsal. Only those that have none are judged by a forecast.
 
 use std::time::Duration;
 
-use retune_compiler::{Compiled, Machines, bytes_text, predict, transit};
+use retune_compiler::{Compiled, Machines, bytes_text, predict};
 use retune_graph::{Position, Slice, StageId};
 
 use super::planner::Planner;
@@ -17,15 +18,11 @@ use crate::settings::MAX_STALL;
 use crate::wire::report::ConsumerReport;
 
 /// What a new plan may add to the wait for an output. The rest of the promise's 500 ms is for the work itself.
-const BEARABLE: Duration = MAX_STALL.saturating_sub(SLACK);
+pub(super) const BEARABLE: Duration = MAX_STALL.saturating_sub(SLACK);
 /// Frames are dealt one by one, so a node may get two longer units in a row, and output then waits for both.
 const MAX_TASK_TIME: Duration = MAX_STALL.checked_div(2).unwrap();
-/// What a new plan's transit may add to a gap. The rest of the promise is for the error of the forecast.
-const MAX_ADDED_TRANSIT: Duration = MAX_STALL.saturating_sub(Duration::from_millis(100));
-/// Transits that are closer than this factor count as equal.
-const SAME_TRANSIT: f64 = 1.1;
 /// A plan is taken to carry a load if its forecast reaches this share of it, since forecasts err.
-const MIN_SHARE_OF_LOAD: f64 = 0.9;
+pub(super) const MIN_SHARE_OF_LOAD: f64 = 0.9;
 /// If even the present plan can hardly carry the load, a new one need reach only this share of its rate.
 pub(in crate::controller) const MIN_SHARE_OF_PRESENT: f64 = 0.5;
 
@@ -38,8 +35,6 @@ pub(in crate::controller) struct Traffic {
     pub consumers: Vec<ConsumerReport>,
     /// Whether a consumer that the stream has reached has had any output.
     pub has_delivered: bool,
-    /// Whether work is being done, and its first timings are about to come.
-    pub awaits_timings: bool,
     /// Whether one more plan would push out one that a reader lives on.
     pub is_oldest_plan_needed: bool,
 }
@@ -153,42 +148,6 @@ impl Planner {
             && (is_slow_to_fill()
                 || self.is_slow_to_fill_from_a_backlog(new)
                 || longest_task(new, &self.measured) > MAX_TASK_TIME)
-    }
-
-    pub(in crate::controller) fn failed_trial(&self, new: &Compiled) -> Option<String> {
-        let has_failed = self.banned.as_ref().is_some_and(|failed| failed.resembles(new, &self.nodes));
-        has_failed.then(|| "that plan was tried a moment ago, and kept being late with its outputs".into())
-    }
-
-    /// Why `new` must not be chosen, if one output could take too long to get through it. `--force` does not override this.
-    pub(in crate::controller) fn long_transit(&self, new: &Compiled) -> Option<String> {
-        let present = self.present_plan().filter(|_| !self.traffic.consumers.is_empty())?;
-        if self.traffic.awaits_timings {
-            return Some("no work has been timed yet, so it is not known whether output would stall".into());
-        }
-        let basis = self.measured_basis.as_ref()?;
-        let before = *self.present_transit.get_or_init(|| transit(present, basis));
-        let (after, bearable) = (transit(new, &self.measured), MAX_ADDED_TRANSIT.as_secs_f64());
-        if before.max(after) <= bearable {
-            return None;
-        }
-        // An output's input comes one spacing after the last one's, which then had a whole transit ahead of it.
-        let pace = self.traffic.ingress.rate();
-        let head_start = before.min(new.graph.frame as f64 / pace);
-        // There must be a way out of a plan that is as slow to answer. Gaps are then no longer than its own.
-        let is_prompt = after - head_start <= bearable || after <= before * SAME_TRANSIT;
-        // Neither holds for a plan that falls behind, and an old plan that is slow to answer cannot stand in for it.
-        let carried = predict(present, basis).positions_per_second.min(pace);
-        let keeps_up = predict(new, &self.measured).positions_per_second >= MIN_SHARE_OF_LOAD * carried;
-        (!is_prompt || !keeps_up).then(|| {
-            format!(
-                "an output would take {:.0} ms to get through the new plan{}, and takes {:.0} ms now, so output \
-                 could stall: split each frame among more nodes, or switch with --stop-the-world",
-                1000.0 * after,
-                if keeps_up { "" } else { ", which would not keep up" },
-                1000.0 * before
-            )
-        })
     }
 
     /// Behind a backlog, units fill only as fast as the plan itself can go, however fast the input comes.

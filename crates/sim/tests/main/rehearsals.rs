@@ -1,0 +1,133 @@
+//! A plan runs as a shadow before it takes over. A bad one is withdrawn unnoticed, and no sound one is refused.
+
+use std::time::Duration;
+
+use retune_compiler::Layout;
+use retune_graph::{Graph, Stage};
+use retune_sim::scale::{Cluster, Setup};
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Return, Scenario, Target};
+
+use crate::holds;
+use crate::switches::steady;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// Whether four nodes can share every stage evenly, so that any layout is sound.
+fn divides_by_four(graph: &Graph) -> bool {
+    let divides = |stage: &Stage, axis: &String| {
+        let shape = &graph[stage.writes[0].stream].shape;
+        stage.independent.contains(axis)
+            && shape.axis(axis).is_some_and(|it| shape.axes[it].len.is_multiple_of(4))
+    };
+    let axes = graph.stages[0].independent.iter();
+    graph.outputs.len() == 1 && { axes }.any(|axis| graph.stages.iter().all(|stage| divides(stage, axis)))
+}
+
+/// Whether `unfused` differs from `dealt`. With state, a corner turn often does not.
+fn has_several_pieces(graph: &Graph) -> bool {
+    graph.stages.iter().filter(|stage| !stage.is_sequential()).count() >= 2
+}
+
+/// Four nodes, loaded to this percentage, are asked for a switch every three seconds. Odd programs have state.
+fn in_a_row(index: u64, load: u64, switches: u64) -> Scenario {
+    let suits: [fn(&Graph) -> bool; 2] = [
+        |graph| divides_by_four(graph) && !graph.is_sequential(),
+        |graph| divides_by_four(graph) && graph.is_sequential() && has_several_pieces(graph),
+    ];
+    let mut scenario = steady(index, 4, suits[index as usize % 2], 3 * switches + 15, ms(75));
+    let workload = &mut scenario.programs[0];
+    (workload.cost, workload.forces_switches) = (ms(3 * load), false);
+    workload.layouts = vec![[Layout::CornerTurn, Layout::Unfused][index as usize % 2], Layout::Dealt];
+    workload.switches = Vec::from_iter((1..=switches).map(|count| ms(3000 * count)));
+    scenario
+}
+
+#[test]
+fn a_shadow_that_has_room_takes_over_as_it_is() {
+    let tally = holds(0..12, |index| in_a_row(index, 25, 6));
+    assert_eq!((tally.switches, tally.called_off), (72, 0));
+    assert!(tally.promotions >= 60 && tally.smoothness.stall <= ms(150), "{tally:?}");
+}
+
+#[test]
+fn two_hundred_switches_at_seventy_percent_load_are_all_made_and_none_stalls() {
+    let tally = holds(0..2, |index| in_a_row(index, 70, 200));
+    assert_eq!((tally.switches, tally.called_off), (400, 0));
+    assert!(tally.promotions < 200, "the shadows had room");
+}
+
+#[test]
+fn two_hundred_switches_behind_a_backlog_are_all_made_and_none_stalls() {
+    let tally = holds(0..2, |index| in_a_row(index, 115, 200));
+    assert_eq!((tally.switches, tally.called_off), (400, 0));
+    assert!(tally.worst_delay > ms(10_000), "there was no backlog");
+}
+
+#[test]
+fn no_program_stalls_or_is_refused_at_any_load() {
+    let tally = holds(2..26, |index| in_a_row(index, [50, 70, 115][index as usize % 3], 6));
+    assert_eq!((tally.switches, tally.called_off), (144, 0));
+}
+
+#[test]
+fn a_new_leader_withdraws_a_shadow_and_the_switch_is_begun_again() {
+    let crash =
+        Fault::Crash { target: Target::Leader, has_power: true, disk: Return::Intact, duration: ms(1000) };
+    for has_state in [false, true] {
+        let tally = holds(0..8, |index| Scenario {
+            faults: vec![(When::After(ms(3500 + 50 * index)), crash)],
+            is_calm: false,
+            ..in_a_row(2 * index + u64::from(has_state), 25, 1)
+        });
+        assert!(tally.elections_in_a_switch >= 6 && tally.promotions > 0, "{tally:?}");
+        assert!(tally.switches + tally.called_off >= 8, "{tally:?}");
+        // On this network's uneven delays, an unfused chain of many pieces can truly be too late.
+        assert!(has_state || tally.called_off == 0, "{tally:?}");
+    }
+}
+
+/// Asks 24 nodes with frames of 64 MiB to leave `dealt`. Returns whether they did, and the longest gap in the output.
+fn modelled(layout: &str, link_rate: f64) -> (bool, Duration) {
+    let defines = [("antennas", "512"), ("channels", "1024"), ("beams", "256")];
+    let loaded = retune_stages::load(
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../programs/kestrel.toml"),
+        defines.map(|(name, value)| (name.into(), value.into())),
+    );
+    let mut cluster = Cluster::start(Setup {
+        program: loaded.unwrap_or_else(|error| panic!("{}", error.render())).program,
+        layout: "dealt".into(),
+        frames_per_second: 38.0,
+        nodes: 24,
+        cores_per_node: 1,
+        shared_cores: None,
+        sources: 32,
+        has_homes: false,
+        consumers: 2,
+        link_rate,
+        seed: 1,
+    });
+    cluster.run(ms(3000));
+    cluster.switch_to(layout);
+    let figures = cluster.run(ms(8000));
+    let run = cluster.status().run.expect("it is running");
+    println!("{layout}: a gap of {:?}", figures.longest_gap);
+    assert!(figures.plans == 1 && run.preparing.is_none(), "there was no verdict");
+    (run.plans.last().is_some_and(|plan| plan.epoch.0 > 1), figures.longest_gap)
+}
+
+#[test]
+fn a_plan_that_the_links_cannot_carry_is_withdrawn_unnoticed() {
+    for (layout, link_rate) in [("fetched", 280e6), ("corner-turn", 280e6), ("fetched", 600e6)] {
+        let (is_committed, gap) = modelled(layout, link_rate);
+        assert!(!is_committed && gap <= ms(300), "{layout} on {link_rate}");
+    }
+}
+
+#[test]
+fn control_one_that_they_can_carry_is_committed() {
+    let (is_committed, gap) = modelled("held-turn", 1250e6);
+    assert!(is_committed && gap <= ms(300));
+}
