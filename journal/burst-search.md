@@ -60,3 +60,13 @@ never confirmed an open cluster's scores, so on disks that hold less than a swee
 
 The dashboard runs the same finder on a viewer of the scores. That needs no message and no stored list, but a page shows only what passes while it is open.
 Dumps are off unless a folder is named, since the longest sweep of the whole array is 70 GB.
+
+## Outages
+
+After an outage, `whiten` divides by a mean that is too low, and every trial scores. A small array with one burst and five outages gave 19 candidates.
+The stage's arithmetic is part of its interface, and the scores carry no flags, so the finder had to tell from the scores alone. Such an excess gives trial 0 as much as any other, in every beam.
+Where most beams show that, a hit now counts only by what it has over trial 0. The same input gives one candidate, the burst.
+
+This costs sensitivity for some blocks. A burst of over 10 standard deviations was missed 600 spectra after an outage of 100, and found 1,100 spectra after one.
+
+A killed trigger left the drafts of its dumps behind. They are now opened with `O_TMPFILE`, and get a name when they are whole.

@@ -45,7 +45,21 @@ Both new records are variants at the end of `Amendment`, so older stores need no
 
 Tests found two mistakes in readers. One that had been paused until its output was forgotten saw an ordinary end, since the placeholder has no tokens. One that had read up to a guest's fault failed later, when the guest was forgotten.
 
+## Figures
+
+The standard chain at full size and 100 MB/s replaced itself twice, on three nodes that shared three cores of a very busy machine. It was one run of the development build.
+Outputs were 671 ms apart, and each cost is the nodes' processor time over 20 s.
+
+| | `replace` took | Longest gap until the old program had retired | The same among the 15 outputs before | Core-seconds for a GB |
+|---|---|---|---|---|
+| submitted | | | | 3.45 |
+| replaced | 3.5 s | 826 ms | 781 ms | 4.00 |
+| replaced again | 2.5 s | 928 ms | 832 ms | 4.24 |
+
+The simulator caught both planted bugs: an old output that goes on, in 16 of 16 seeds, and numbers that are used again, in 8 of 8.
+
 ## Not done
 
+- The tap copies the whole input, which is the likely cause of the higher cost. The first kernel could read the input in place, with the tap's offset.
 - Only the last 256 names stay taken. If a name comes again after that, a saved history of the tables lists only its last guest.
-- No stream at rest forgets anything, because no old plan retires then.
+- A stream at rest may forget nothing until it moves again, because its old plans stay.

@@ -94,6 +94,8 @@ def change_many_times(site, count, change):
             observe(cluster, source, scan)
         reader = run_until_forgotten(site, source, count, count - REMEMBERED - 1)
     assert len(site.mark("outputs")) == REMEMBERED + 2 and len(site.retune("status").splitlines()) < 50
+    tables = site.retune("tables")
+    assert f"scan{count}." in tables and f"scan{count - REMEMBERED - 1}." not in tables
 
     site.retune("down --dir cluster")
     site.up()
@@ -106,7 +108,7 @@ def change_many_times(site, count, change):
     assert np.array_equal(site.load("last.npy")[-FRAME:], samples_of(0) * np.float32(count + 1))
 
 
-def test_a_program_is_replaced_more_often_than_the_log_or_the_tables_have_room_for(site):
+def test_a_program_is_replaced_more_often_than_the_log_has_room_for(site):
     change_many_times(
         site, 240, lambda cluster, scan: cluster.replace(program(scan), f"scan{scan}", at=scan * FRAME)
     )
@@ -114,7 +116,7 @@ def test_a_program_is_replaced_more_often_than_the_log_or_the_tables_have_room_f
 
 def test_guests_take_turns_at_a_stage_whose_own_output_has_long_gone(site):
     def change(cluster, scan):
-        cluster.add(program(scan, tables=32), f"scan{scan}", inputs={"x": "fir"}, at=scan * FRAME)
+        cluster.add(program(scan, tables=16), f"scan{scan}", inputs={"x": "fir"}, at=scan * FRAME)
         cluster.remove(output_of(scan - 1), at=scan * FRAME)
 
     change_many_times(site, 40, change)
@@ -124,15 +126,20 @@ def test_a_saved_history_keeps_forgotten_guests_and_a_reader_that_slept_through_
     cluster = start(site)
     follower, source = site.start("tables --save history --follow"), cluster.source("x")
     wait_for("the follower", lambda: site.mark("history_subscriptions"))
+    # The first scan is far longer than what a reader asks for ahead, so the sleeper cannot wake up to all of it.
+    extra = 200 * FRAME
     for scan in range(1, QUEUED + 1):
-        cluster.replace(program(scan), f"scan{scan}", at=scan * FRAME)
+        cluster.replace(program(scan), f"scan{scan}", at=scan * FRAME + (extra if scan > 1 else 0))
     sleeper = site.start("read scan1.y --to - --subscription sleeper --best-effort")
     wait_for(
         "the sleeper",
         lambda: any(it["name"] == "sleeper" and it["connected"] for it in site.mark("subscriptions")),
     )
     sleeper.send_signal(signal.SIGSTOP)
-    for scan in range(QUEUED):
+    observe(cluster, source, 0)
+    source.send(np.zeros((FRAME + extra, LANES), np.float32))
+    assert len(cluster.read(output_of(1)).all()) == FRAME + extra
+    for scan in range(2, QUEUED):
         observe(cluster, source, scan)
     reader = run_until_forgotten(site, source, QUEUED, 1)
     source.close()
