@@ -20,20 +20,26 @@ import absences  # noqa: F401 (it adds its scenes)
 import homes  # noqa: F401 (it adds its scenes)
 import laggards  # noqa: F401 (it adds its scenes)
 import record
+import rehearsals  # noqa: F401 (it adds its scenes)
 import restarts  # noqa: F401 (it adds its scenes)
 import spoil
+import upgrades  # noqa: F401 (it adds its scenes)
 import upkeep  # noqa: F401 (it adds its scenes)
 import waivers  # noqa: F401 (it adds its scenes)
 from gateways import ARRAY_SCENES, ArrayJudge, ArrayTrial
 from judge import Judge
+from machine import NEXT
 from racks import CHAIN_SCENES, ChainJudge, ChainTrial
+from scans import SCAN_SCENES, ScanJudge, ScanTrial
 from scenes import SCENES, draw
 from trial import Trial
 
 HERE = Path(__file__).absolute().parent
-ROTA = [*SCENES, "storm", "storm"]
+ROTA = [name for name in [*SCENES, "storm", "storm"] if NEXT or name != "upgrade"]
 TRIALS = dict.fromkeys(ARRAY_SCENES, ArrayTrial) | dict.fromkeys(CHAIN_SCENES, ChainTrial)
+TRIALS |= dict.fromkeys(SCAN_SCENES, ScanTrial)
 JUDGES = dict.fromkeys(ARRAY_SCENES, ArrayJudge) | dict.fromkeys(CHAIN_SCENES, ChainJudge)
+JUDGES |= dict.fromkeys(SCAN_SCENES, ScanJudge)
 
 
 def play(folder, settings):

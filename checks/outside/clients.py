@@ -109,6 +109,30 @@ def reader(output, best_effort=False):
         board[slot] = opened.position * per_token
 
 
+def follower():
+    """Reads its output of one scan after another, and resumes at its own index. See scans.py."""
+    per_token, path = 1 if name == "who" else model.OVER, folder / f"{name}.place"
+    place = np.memmap(path, np.int64, "r+" if path.exists() else "w+", shape=1)  # One word, which no kill can tear.
+    while True:
+        number, position = divmod(int(place[0]), 2**32)
+        is_last, scans = board["go"], json.loads((folder / "scans.json").read_text())
+        if number == len(scans):
+            if is_last:
+                return
+            time.sleep(0.01)
+            continue
+        prefix, start = scans[number]
+        opened = patiently(lambda cluster: cluster.read(prefix + name, subscription=name, start=position))
+        for tokens in opened:
+            first, rows = opened.position - len(tokens), np.arange(len(tokens))
+            if name == "who":
+                first, rows = start + first, np.flatnonzero(np.r_[True, (tokens[1:] != tokens[:-1]).any(1)])
+            log("got", output=name, scan=prefix, first=first, end=first + len(tokens), rows=rows, data=tokens[rows])
+            place[0], board[name] = number * 2**32 + opened.position, start + opened.position * per_token
+        log("ended", output=prefix + name, position=opened.position)
+        place[0] = (number + 1) * 2**32
+
+
 def latecomer(request):
     """Connects, and makes one request when it is told to go. Its link is cut by then."""
     cluster = patiently(lambda cluster: cluster.status() and cluster)

@@ -403,8 +403,8 @@ class Judge:
         """From a switch's request until 2 s after it has returned, in runs with no fault, unless the sleeper lost a tenth of it."""
         switches = [
             e
-            for e in self.events["switch"] + self.events["add"]
-            if e.ok and not self.faults and not self.events["exit"]
+            for e in self.events["switch"] + self.events["add"] + self.events["replace"]
+            if (e.ok or "called off" in e.said) and not self.faults and not self.events["exit"]
         ]
         for name in ("who", "plain", "loop"):
             times = np.array([e.time for e in self.events["got"] if e.name == name] or [0])
@@ -430,7 +430,7 @@ class Judge:
             for e in switches * (len(times) > 1):
                 stall = gaps[(times[1:] > e.began) & (times[:-1] < e.time + 2)].max(initial=0)
                 self.rule(
-                    [4] + [64] * (e.verb == "add"),
+                    [4] + [64] * (e.verb == "add") + [139] * (e.verb == "replace") + [141] * (not e.ok),
                     stall <= 0.5,
                     f"{name} stalled for {stall:.2f} s: {e.said.strip()}",
                     e,
@@ -463,6 +463,8 @@ class Judge:
         )
         for e in self.events["raised"]:
             if e.name.startswith("source") and any(each.time < e.time for each in self.events["refusable"]):
+                continue
+            if "cannot be undone" in e.error and any(each.process == e.name for each in self.events["left behind"]):
                 continue
             if "rolled back" in e.error and any(each.began < e.time < each.time for each in self.events["gone back"]):
                 continue

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import time
+from types import SimpleNamespace
 
 from scenes import scene
 from trial import Trial, background, eventually
@@ -38,7 +39,7 @@ def mishap(t: Trial, owner: str, heirs: list[str]) -> tuple:
     return t.dice.choice(faults)
 
 
-def place_state(t: Trial, owners: list[str]) -> bool:
+def place_state(t: Trial, owners: list[str], force: bool = True) -> SimpleNamespace:
     """Switches to a plan that shares the loop unevenly among `owners`, and leaves all else to the holders."""
     numbers = {node["name"]: number for number, node in enumerate(t.latest["nodes"])}
     width = t.settings.lanes // len(owners)
@@ -48,19 +49,22 @@ def place_state(t: Trial, owners: list[str]) -> bool:
         t.settings.lanes,
     ]
     shards = [
-        {"nodes": [numbers[owner], numbers[owners[at - 1]]], "slice": {"lane": edges[at : at + 2]}}
+        {
+            "nodes": [numbers[owner], numbers[owners[at - 1]]][: len(owners)],
+            "slice": {"lane": edges[at : at + 2]},
+        }
         for at, owner in enumerate(owners)
     ]
     loop = {"stages": ["mix", "back", "loop"], "tile": 1024, "teams": [{"share": 1, "shards": shards}]}
     plan = {"pieces": [{"stages": ["keyed", "who", "plain"]}, loop]}
     (path := t.folder / "plan.json").write_text(json.dumps(plan))
-    return t.order("switch", "--plan", path, "--force").ok
+    return t.order("switch", "--plan", path, *["--force"] * force)
 
 
 def new_owner(t: Trial) -> str:
     """Gives the loop to two or three nodes, and returns one of them."""
     owners = t.dice.sample(t.nodes, t.dice.choice([2, 3]))
-    is_placed = eventually(lambda: t.are_all_up() and place_state(t, owners), 40)
+    is_placed = eventually(lambda: t.are_all_up() and place_state(t, owners).ok, 40)
     t.expect([34, 37], is_placed, "state can be given to sound nodes within 40 s")
     return owners[0]
 

@@ -19,6 +19,7 @@ from collections import defaultdict
 from pathlib import Path
 
 RETUNE = os.environ.get("RETUNE", "retune")
+NEXT = os.environ.get("RETUNE_NEXT")  # See upgrades.py.
 SHIM = Path(__file__).absolute().parents[2] / "tests/kit/shims/faulty_disk.c"
 CLOCK = Path(__file__).absolute().with_name("stepped_clock.c")
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
@@ -53,7 +54,7 @@ class Machine:
         )
         self.folder, self.data, self.log = folder, folder / "data", log
         self.ids, self.commands, self.processes, self.links, self.peaks = {}, {}, {}, {}, {}
-        self.lock = threading.RLock()
+        self.lock, self.upgraded = threading.RLock(), set()
         self.nodes = [f"node{index}" for index in range(nodes)]
         self.hosts = {name: f"host{index % (hosts or nodes)}" for index, name in enumerate(self.nodes)}
         # Nodes of one host are a rack if each has an address of its own, and otherwise one machine.
@@ -145,6 +146,9 @@ class Machine:
             ],
         )
 
+    def binary(self, name):
+        return f"{NEXT}/retune" if name in self.upgraded else RETUNE
+
     def start(self, name, command=None):
         is_shimmed = name in self.nodes or self.clocks and name.startswith(("controller", "gateway"))
         shim = {
@@ -153,10 +157,11 @@ class Machine:
             "SHIM_HITS": "/dev/null",
         }
         environment = os.environ | {"NO_COLOR": "1", "RUST_BACKTRACE": "0"} | (shim if is_shimmed else {})
+        environment |= {"PYTHONPATH": f"{NEXT}/python"} if name in self.upgraded else {}
         with self.lock, open(self.folder / f"{name}.log", "a") as log:
             self.commands[name] = command or self.commands[name]
             self.processes[name] = subprocess.Popen(
-                self.commands[name],
+                [self.binary(name) if word == RETUNE else word for word in self.commands[name]],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -129,14 +129,15 @@ def keyer(owners, versions, lanes, turns, **_):
     return keyed
 
 
-def outputs(owners, versions, lanes, turns, toil, **_):
+def outputs(owners, versions, lanes, turns, toil, start=0, **_):
+    """Those of a program that reads the input from `start` on."""
     keyed = keyer(owners, versions, lanes, turns)
-    length, step = len(owners) // OVER * OVER, DELAY // OVER * OVER
+    length, step = max(len(owners) - start, 0) // OVER * OVER, DELAY // OVER * OVER
     plain, loop = np.zeros((2, length // OVER, lanes), np.uint32)
     back = np.zeros((DELAY, lanes), np.uint32)
     for first in range(0, length, step):
         end = min(first + step, length)
-        tokens = keyed(first, end)
+        tokens = keyed(start + first, start + end)
         plain[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)
         tokens += back[: end - first]
         loop[first // OVER : end // OVER] = tokens.reshape(-1, OVER, lanes).sum(1, np.uint32)

@@ -16,7 +16,7 @@ from types import SimpleNamespace
 import model
 import numpy as np
 import record
-from machine import RETUNE, Machine
+from machine import Machine
 
 NEVER = 2**60
 
@@ -144,7 +144,7 @@ class Trial:
         """Runs a command as a new client, which first tries the controller `through`. One that is cut short is unknown."""
         began, command = (
             time.monotonic(),
-            [RETUNE, "-c", self.folder / f"cluster{through}.toml", verb, *map(str, words)],
+            [self.machine.binary("operator"), "-c", self.folder / f"cluster{through}.toml", verb, *map(str, words)],
         )
         if verb != "status":
             self.log("asked", verb=verb, **notes)

@@ -1,0 +1,84 @@
+"""Scenes of rehearsals: plans that must be withdrawn unnoticed, and faults while a shadow runs."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from laggards import HEAVY_STATE, catches_up, crawl, mishap, new_owner, place_state, worst_delay
+from scenes import scene
+from trial import Trial, background, eventually
+
+
+def propose_in_vain(t: Trial, owners: list[str], force: bool) -> None:
+    catches_up(t)
+    epoch, usual, delay = eventually(t.status, 15)["epoch"], worst_delay(t, 3), 0.0
+    with ThreadPoolExecutor() as pool:
+        switch = pool.submit(place_state, t, owners, force)
+        while not switch.done():
+            delay = max(delay, worst_delay(t, 0.3))
+    delay, answer = max(delay, worst_delay(t, 2)), switch.result()
+    stays = not (answer.ok or answer.unknown) and eventually(t.status, 15)["epoch"] == epoch
+    t.expect([33, 141], stays, f"a plan that is too slow does not take over: {answer.said.strip()}")
+    t.expect([141], delay < usual + 0.5, f"nobody notices it; delay went from {usual:.2f} to {delay:.2f} s")
+
+
+@scene(**HEAVY_STATE | {"toil": 2200}, tune=False, etcd=False)
+def heavy_plan(t: Trial) -> None:
+    """With no fault, plans are proposed that give one core more state than it can carry."""
+    t.log("at stake", promises=[141])
+    assert place_state(t, t.nodes).ok, "the state could not be spread"
+    t.operate("updates")
+    for node in t.dice.sample(t.nodes, 3):
+        propose_in_vain(t, [node], force=False)
+    t.finish([7, 141])
+
+
+@scene(**HEAVY_STATE | {"toil": 100}, tune=False, etcd=False, sliced=False)
+def narrow_plan(t: Trial) -> None:
+    """Plans are forced that put state behind a link which cannot carry its input."""
+    t.log("at stake", promises=[141])
+    narrow, other = t.dice.sample(t.nodes, 2)
+    assert t.order("switch", "--without", narrow, "--force").ok, "the node could not be left out"
+    time.sleep(5)
+    t.operate("updates")
+    with t.fault(*crawl(t, narrow, "link")):
+        for owners in [narrow], [narrow, other], [other, narrow]:
+            propose_in_vain(t, owners, force=True)
+    t.finish([39, 141])
+
+
+@scene(
+    **HEAVY_STATE | {"toil": [0, 300], "readers": ["who,plain,loop,casual", "who,plain,loop,trailing"]},
+    trails="loop",
+    trail=2,
+    lead=[0.5, 2],
+    homes=[0, 2],
+    flushes=True,
+)
+def rehearsal(t: Trial) -> None:
+    """State is moved again and again. At some moment of each switch a fault strikes, or the input pauses."""
+    t.log("at stake", promises=[8, 142])
+    t.operate("updates")
+    until, owner, aimed = time.monotonic() + 70, new_owner(t), 0
+    while time.monotonic() < until:
+        eventually(t.are_all_up, 20)
+        heirs = t.dice.sample([name for name in t.nodes if name != owner], t.dice.choice([1, 2, 3]))
+        switch = background(place_state, t, heirs)
+        time.sleep(t.dice.uniform(0.1, 1.3))
+        aimed += switch.is_alive()
+        everybody = t.nodes + t.controllers
+        others = [("killed", t.sources), ("paused", t.sources[:1], True), ("killed", everybody), None]
+        fault = mishap(t, owner, heirs) if t.dice.random() < 0.75 else t.dice.choice(others)
+        t.pace = 1 if fault else 0
+        with t.fault(*fault) if fault else contextlib.nullcontext():
+            time.sleep(t.dice.choice([0.1, 0.5, 2, 4]))
+        t.pace, owner = 1, heirs[0]
+        switch.join(30)
+        t.expect([57, 142], not switch.is_alive(), "the switch ends within 30 s of the fault")
+        due = int(t.board["due"])
+        if not t.expect(
+            [37, 142], eventually(lambda at=due: t.output() > at, 30), "output goes on within 30 s"
+        ):
+            break
+    t.count("faults in rehearsed switches", aimed)
+    t.finish([8, 142])
