@@ -173,7 +173,9 @@ def evicted(t: Trial) -> set[str]:
     return {output["name"] for output in t.latest["run"]["outputs"] if output["evicted"]}
 
 
-@scene(nodes=3, lanes=32, rate=10, disk=256, readers="who,plain,loop", troubled=[False, True, True])
+@scene(
+    nodes=3, lanes=32, rate=10, disk=256, readers="who,plain,loop", sliced=False, troubled=[False, True, True]
+)
 def slow_guest(t: Trial) -> None:
     """Of three best-effort guests with state, one keeps up, one cannot, and one reads the slow one."""
     t.log("at stake", promises=[67, 127])

@@ -22,7 +22,8 @@ def propose_in_vain(t: Trial, owners: list[str], force: bool) -> None:
     t.expect([141], delay < usual + 0.5, f"nobody notices it; delay went from {usual:.2f} to {delay:.2f} s")
 
 
-@scene(**HEAVY_STATE | {"toil": 2200}, tune=False, etcd=False)
+# The loop takes two to three cores.
+@scene(**HEAVY_STATE | {"toil": 2500, "lanes": 128, "nodes": 6}, tune=False, etcd=False)
 def heavy_plan(t: Trial) -> None:
     """With no fault, plans are proposed that give one core more state than it can carry."""
     t.log("at stake", promises=[141])

@@ -114,7 +114,7 @@ def build_next_release(folder: Path) -> None:
         (folder / PROTOCOL / name).write_text(text)
     subprocess.run(["cargo", "build", "--workspace", "--exclude=xtask"], cwd=folder, check=True)
     shutil.copy(folder / "target/debug/retune", folder)
-    shutil.copy(folder / "target/debug/libretune_flink_kernels.so", folder / "python/retune/_native.abi3.so")
+    shutil.copy(folder / "target/debug/libretune_native.so", folder / "python/retune/_native.abi3.so")
 
 
 if __name__ == "__main__":
