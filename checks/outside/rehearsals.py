@@ -22,29 +22,17 @@ def propose_in_vain(t: Trial, owners: list[str], force: bool) -> None:
     t.expect([141], delay < usual + 0.5, f"nobody notices it; delay went from {usual:.2f} to {delay:.2f} s")
 
 
-# The loop takes two to three cores.
-@scene(**HEAVY_STATE | {"toil": 2500, "lanes": 128, "nodes": 6}, tune=False, etcd=False)
-def heavy_plan(t: Trial) -> None:
-    """With no fault, plans are proposed that give one core more state than it can carry."""
+@scene(**HEAVY_STATE, tune=False, etcd=False, sliced=False, how=["processor", "link"])
+def bad_plan(t: Trial) -> None:
+    """Plans give state to a node that stutters, or whose link cannot carry it. The latter are forced."""
     t.log("at stake", promises=[141])
-    assert place_state(t, t.nodes).ok, "the state could not be spread"
-    t.operate("updates")
-    for node in t.dice.sample(t.nodes, 3):
-        propose_in_vain(t, [node], force=False)
-    t.finish([7, 141])
-
-
-@scene(**HEAVY_STATE | {"toil": 100}, tune=False, etcd=False, sliced=False)
-def narrow_plan(t: Trial) -> None:
-    """Plans are forced that put state behind a link which cannot carry its input."""
-    t.log("at stake", promises=[141])
-    narrow, other = t.dice.sample(t.nodes, 2)
-    assert t.order("switch", "--without", narrow, "--force").ok, "the node could not be left out"
+    slow, other = t.dice.sample(t.nodes, 2)
+    assert t.order("switch", "--without", slow, "--force").ok, "the node could not be left out"
     time.sleep(5)
     t.operate("updates")
-    with t.fault(*crawl(t, narrow, "link")):
-        for owners in [narrow], [narrow, other], [other, narrow]:
-            propose_in_vain(t, owners, force=True)
+    with t.fault(*crawl(t, slow, t.settings.how)):
+        for owners in [slow], [slow, other], [other, slow]:
+            propose_in_vain(t, owners, force=t.settings.how == "link")
     t.finish([39, 141])
 
 
