@@ -59,7 +59,7 @@ class ScanTrial(Trial):
             model.write_programs(folder, **vars(self.settings) | {"turns": turns})
             ahead, queued = int(self.board["due"]) + dice.randrange(4 * second), self.scans[-1][1]
             at = dice.choice([None] * 4 + [ahead, ahead, queued, queued + dice.randrange(200), 1])
-            flags = [f"--subscription={it}={it}" for it in self.readers] + ["--at", at] * bool(at)
+            flags = [f"--subscription={it}={it}" for it in self.readers] + ["--at", at] * (at is not None)
             flags += ["--name", name, f"-Dkey={self.save_key(key)}", "--force"]
             self.switching.set()
             answer = self.order("replace", folder / "host.toml", *flags, scan=name, at=at, seconds=100)
