@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import time
 from types import SimpleNamespace
 
@@ -39,9 +40,18 @@ def mishap(t: Trial, owner: str, heirs: list[str]) -> tuple:
     return t.dice.choice(faults)
 
 
+def node_numbers(t: Trial) -> dict[str, int]:
+    """A plan numbers the nodes in the order in which they first joined."""
+    lines = sorted(
+        line for name in t.controllers for line in (t.folder / f"{name}.log").read_text().split("\n")
+    )
+    names = dict.fromkeys(re.findall(r'joined node="(\w+)"', "".join(lines)))
+    return {name: number for number, name in enumerate(names)}
+
+
 def place_state(t: Trial, owners: list[str], force: bool = True) -> SimpleNamespace:
     """Switches to a plan that shares the loop unevenly among `owners`, and leaves all else to the holders."""
-    numbers = {node["name"]: number for number, node in enumerate(t.latest["nodes"])}
+    numbers = node_numbers(t)
     width = t.settings.lanes // len(owners)
     edges = [
         0,

@@ -157,24 +157,30 @@ class ScanJudge(Judge):
             versions[table][position] = version
         return versions
 
-    def expected(self) -> dict[str, np.ndarray]:
-        """Every output in full. A scan has the tokens whose turn is before the start of any later one."""
-        owners, versions, expected, scans = self.content(), self.versions(), {}, self.events["scan"]
+    def expected(self) -> tuple[dict[str, np.ndarray], dict[str, int]]:
+        """Every output, and how many tokens it has: those whose turn is before the start of any later scan.
+
+        The arrays go on beyond that, since a reader that is out of touch may too (K28).
+        """
+        owners, versions, scans = self.content(), self.versions(), self.events["scan"]
+        expected, lengths, beyond = {}, {}, 20 * self.settings.rate * model.FRAME
         for at, e in enumerate(scans):
             span = max(min((later.start for later in scans[at + 1 :]), default=len(owners)) - e.start, 0)
-            needed = owners[: e.start + span + -span % model.OVER]
+            needed = owners[: e.start + span + beyond]
             settings = vars(self.settings) | {"turns": e.turns, "start": e.start}
             sums = model.outputs(needed, {0: e.key} | versions[f"{e.prefix}key"], **settings)
-            sums["who"] = owners[e.start :][:span]
-            expected |= {e.prefix + name: tokens for name, tokens in sums.items()}
+            for name, tokens in (sums | {"who": needed[e.start :]}).items():
+                expected[e.prefix + name] = tokens
+                lengths[e.prefix + name] = min(len(tokens), span if name == "who" else -(-span // model.OVER))
             self.counts["scans cancelled"] = self.counts.get("scans cancelled", 0) + (not span)
         for e in (e for e in self.events["add"] if e.ok):
             first = number(r"from token (\d+)", e.said)
             expected[f"{e.guest}.out"] = model.GUESTS["accumulate"][1](expected[e.reads][first:])
-        return expected
+            lengths[f"{e.guest}.out"] = max(lengths[e.reads] - first, 0)
+        return expected, lengths
 
     def outputs(self) -> None:
-        expected, reached = self.expected(), defaultdict(int)
+        (expected, lengths), reached = self.expected(), defaultdict(int)
         starts = {f"{e.prefix}who": e.start for e in self.events["scan"]}
         for e in self.events["got"]:
             name = getattr(e, "scan", "") + e.output
@@ -188,5 +194,9 @@ class ScanJudge(Judge):
                 self.rule([2, 59, 136, *self.under_faults], is_exact, f"{name} is wrong in {first}..{end}", e)
                 self.counts["tokens compared"] = self.counts.get("tokens compared", 0) + end - first
         for e in (e for e in self.events["ended"] if e.output in expected):
-            got, due = reached[e.output], len(expected[e.output])
-            self.rule([29, 137], got == due, f"{e.output} ended at {got} in place of {due}", e)
+            got, due = reached[e.output], lengths[e.output]
+            holds = got == due or bool(self.faults) and got > due
+            self.counts["outputs read beyond their end"] = self.counts.get(
+                "outputs read beyond their end", 0
+            ) + (got > due)
+            self.rule([29, 137], holds, f"{e.output} ended at {got} in place of {due}", e)
