@@ -174,4 +174,4 @@ try:
     globals()[role](*arguments)
 except (retune.Error, ValueError) as error:
     log("raised", error=f"{type(error).__name__}: {error}")
-    sys.exit(1)
+    sys.exit(str(error))
