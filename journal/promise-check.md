@@ -836,3 +836,51 @@ These were read, and not run. Of the unit tests, only removals were looked for.
 | `the_slices_of_a_slow_owner…`, in 1a69857a | **Weaker** in its count of mirrored tasks, from over 100 to as many as there are seeds. Stricter in its delay. The count of over 100 has since been restored. |
 | `input_below_the_floor_is_freed_only_after_a_memo…` | Removed with that mechanism. `no_free_outlives_the_memo_that_was_set_before_it` and a second case in `test_rolled_back.py` take its place. |
 | Those of C25, C67, C68, E11, F20, F30, F31 and G8 | Stricter: a mark has gone, or excuses less. |
+
+## After replacements, rehearsals and rolling upgrades
+
+2027-01-08, by an independent tester, who added P136 to P145 and sixteen scenes. These were debug builds, on a machine of 32 cores under a load of 130 to 280 from other work.
+
+The check now measures how *starved* a run is: the largest share of each second for which one of its threads was ready to run and had no core, from the kernel's `schedstat`.
+The sleeper had missed that, since a process that sleeps is served first. The figure excuses nothing. Each run also has its own `/dev/shm`.
+
+### The new scenes, before the whole pass
+
+| commit | seeds | scenes | broken |
+|---|---|---|---|
+| 79924479 | 699774 to 699783; 762784 to 762791; 216738 to 216743 | drafts of ten scenes | See the mistakes below |
+| | 464402 to 464433 | `waiver` six times, and twice each `rehoused drained_host rack rack_feed salvage machine hosts lost_home home_machine home_gateway bad_home moving full_home` | **464406 (`salvage`): P88, P105** ([F32](bugs/F32-full-buffer-doubts-late-packets.md), since fixed) |
+| | 13198 to 13209 | `mirrors crawler rescue slow_guest` | none |
+| | 235837 to 235856 | `mirrors slow_guest waiver gone_back rectangles dark_antenna drained_host crawler` | **235839 (`crawler`): P128** ([F34](bugs/F34-slow-link-costs-more-than-silence.md)). 235851 gave no verdict |
+| | 585884 to 585892 | `crawler`, with `how=link` | **585886, 585888: P128** (F34) |
+| debbeb6f | 178811 to 178819 | the same, slow only inwards | **178814 to 178817: P128** (F34) |
+| | 173772 to 173791 | `salvage array pooling skewed members deposed rack_feed rescue mirrors` | **173779 (`mirrors`): P125** (F34) |
+| a draft of `replace` | 204388 to 204391; 953848 to 953863 | `scans scan_storm scan_blackout` | none, but see 953857 below |
+| a draft of rehearsals | 654971 to 654974; 466828 to 466839 | `rehearsal`, drafts of `bad_plan`, `storm mirrors tight away_storm spill` | none, apart from a mistake |
+| | 506337 to 506342 | `bad_plan` | **506341: P33, P141** |
+| drafts of upgrades | 586838 to 586849 | `upgrade` | none, apart from a mistake |
+
+- **The rule that counts hosts held.** In the second row alone, 15 hosts were wiped as soon as `status` allowed it, and 26 were lost before that. The sources restarted with other bytes each time.
+- **Mirrors.** In the fourth row, 29 faults fell between a switch's commit and the cut of a slow owner. Nothing outside shows whether the heir or the owner answered.
+  With a sliced reader, such a switch is mostly refused, as the manual says, so the scene has a whole one.
+- **953857.** While the leader was cut off from all clients, a `replace --at 307956` waited for 2.3 s. It was then accepted, although readers had reached position 335,872.
+  They had right tokens beyond their end, and the new program had all of its own. That is K28. The judge first called those tokens wrong, and now compares them too.
+- **506341.** A plan took over that gave half of the state to a node which was stopped for nine tenths of the time. Output then ran at 28% of its rate.
+
+**Mistakes of the drafts.** None of these was a fault of retune.
+
+- `gone_back` blamed clients for refusing a store that had gone back, which is what they should do.
+- The first state of `mirrors` needed more processor time than the crowded nodes had, so output never caught up. Two drafts of `bad_plan` were too light and too heavy, and it now uses a slow node.
+- A plan numbers the nodes in the order in which they first joined, but `status` sorts them by name. Until the fifth row, some runs therefore slowed a node that had no state. So did 506338.
+- 953853 left out `--at 0`. 235851 did not expect a guest to be refused beside a sliced reader. Four runs of `upgrade` sought a client's error in the wrong file, and the record had it.
+- Four earlier runs of `upgrade` mixed two drafts that stored different formats under one version. In one, output stopped, and the controllers refused the store.
+
+### Tests changed from 79924479
+
+| test | ruling |
+|---|---|
+| `test_relay.py`, from `open_bug` to `timed(anywhere=True)` | Stricter. Its limit and load are the same, and its mark had excused every failure. |
+| `a_reader_whose_true_complaint_is_contradicted…`, now `a_reader_that_vouches_for_every_plan…` | As strict, with the same seeds, gap and count. Like the old one, it needs only 4 of its 24 seeds to show its case. |
+| `the_only_reader_of_an_output…` | Stricter: the mark of D13 has gone, and it counts the switches. |
+| The unit tests of trials | Removed with that mechanism. |
+| `another_version_is_refused`; the gateway's oracle; the simulator's observer of amendments | As strict, or stricter. |
