@@ -109,7 +109,7 @@ def build_next_release(folder: Path) -> None:
     from next_release import PROTOCOL, ROOT, SOURCES, edited_files
 
     folder.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["cp", "-rp", *SOURCES, folder], cwd=ROOT, check=True)
+    subprocess.run(["cp", "-rp", "--remove-destination", *SOURCES, folder], cwd=ROOT, check=True)
     for name, text in edited_files().items():
         (folder / PROTOCOL / name).write_text(text)
     subprocess.run(["cargo", "build", "--workspace", "--exclude=xtask"], cwd=folder, check=True)
