@@ -1,5 +1,6 @@
 //! Writing a consumer's tokens to files, a pipe or the network. Nothing is confirmed until it is safe there.
 
+mod datagrams;
 mod provenance;
 mod sink;
 mod spead;

@@ -1,10 +1,12 @@
 //! Sends an output's tokens as SPEAD heaps, over UDP or TCP.
 
 use std::io::{self, BufWriter, Write};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use retune_formats::spead::Packetizer;
+
+use super::datagrams::DatagramWriter;
 
 /// How long a receiver that joins late waits for descriptors.
 const DESCRIPTOR_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,18 +42,17 @@ struct Link {
 }
 
 enum Socket {
-    Udp(UdpSocket),
+    Udp(DatagramWriter),
     Tcp(BufWriter<TcpStream>),
 }
 
 impl Sender {
     pub fn connect(packetizer: Packetizer, options: SpeadOptions) -> io::Result<Sender> {
-        let socket = match (options.transport, options.address) {
-            (Transport::Tcp, address) => {
-                Socket::Tcp(BufWriter::with_capacity(1 << 18, TcpStream::connect(address)?))
+        let socket = match options.transport {
+            Transport::Tcp => {
+                Socket::Tcp(BufWriter::with_capacity(1 << 18, TcpStream::connect(options.address)?))
             }
-            (Transport::Udp, SocketAddr::V4(_)) => Socket::Udp(UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?),
-            (Transport::Udp, SocketAddr::V6(_)) => Socket::Udp(UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?),
+            Transport::Udp => Socket::Udp(DatagramWriter::new(options.address)?),
         };
         let now = Instant::now();
         Ok(Sender { packetizer, link: Link { socket, options, clear_at: now }, descriptors_due: now })
@@ -84,17 +85,19 @@ impl Link {
         let takes = Duration::from_secs_f64(packet.len() as f64 / self.options.max_rate);
         self.clear_at = self.clear_at.max(now - MAX_BURST) + takes;
         if self.clear_at > now + MAX_BURST {
-            std::thread::sleep(self.clear_at - now);
+            // Packets that waited through the sleep would lengthen the next burst.
+            self.flush()?;
+            std::thread::sleep(self.clear_at.saturating_duration_since(Instant::now()));
         }
         match &mut self.socket {
-            Socket::Udp(socket) => socket.send_to(packet, self.options.address).map(drop),
+            Socket::Udp(writer) => writer.write(packet),
             Socket::Tcp(stream) => stream.write_all(packet),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
         match &mut self.socket {
-            Socket::Udp(_) => Ok(()),
+            Socket::Udp(writer) => writer.flush(),
             Socket::Tcp(stream) => stream.flush(),
         }
     }

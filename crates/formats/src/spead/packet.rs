@@ -163,21 +163,33 @@ pub(super) fn write_heap<E>(
 ) -> Result<(), E> {
     let pointer = |id: u64, value: u64| (id << ADDRESS_BITS) | (value % (1 << ADDRESS_BITS));
     let immediate = |(id, value): (u64, u64)| (1 << 63) | pointer(id, value);
-    let (mut pointers, mut payload) = (Vec::from_iter(immediates.iter().copied().map(immediate)), Vec::new());
+    let total: usize = items.iter().map(|(_, value)| value.len()).sum();
+    let place = [(HEAP_NUMBER, number), (HEAP_BYTES, total as u64), (PAYLOAD_OFFSET, 0), (PAYLOAD_BYTES, 0)];
+    let mut packet = vec![0x53, 4, 2, 6, 0, 0, 0, (place.len() + immediates.len() + items.len()) as u8];
+    packet.extend(place.iter().chain(immediates).flat_map(|&item| immediate(item).to_be_bytes()));
+    let mut address = 0;
     for &(id, value) in items {
-        pointers.push(pointer(id, payload.len() as u64));
-        payload.extend_from_slice(value);
+        packet.extend(pointer(id, address).to_be_bytes());
+        address += value.len() as u64;
     }
-    let count = 4 + pointers.len();
-    let (room, mut packet) = (packet_bytes - (1 + count) * size_of::<Word>(), Vec::new());
-    for (index, part) in payload.chunks(room).enumerate() {
-        let place =
-            [(HEAP_BYTES, payload.len()), (PAYLOAD_OFFSET, index * room), (PAYLOAD_BYTES, part.len())];
-        let place = [(HEAP_NUMBER, number)].into_iter().chain(place.map(|(id, value)| (id, value as u64)));
-        packet.clear();
-        packet.extend([0x53, 4, 2, 6, 0, 0, 0, count as u8]);
-        packet.extend(place.map(immediate).chain(pointers.iter().copied()).flat_map(u64::to_be_bytes));
-        packet.extend_from_slice(part);
+
+    let (header, room) = (packet.len(), packet_bytes - packet.len());
+    let (mut values, mut value) = (items.iter().map(|&(_, value)| value), &[][..]);
+    for offset in (0..total).step_by(room) {
+        let len = room.min(total - offset);
+        // Only the last two pointers of `place` differ from packet to packet.
+        let words: &mut [Word] = packet.as_chunks_mut().0;
+        words[place.len() - 1] = immediate((PAYLOAD_OFFSET, offset as u64)).to_be_bytes();
+        words[place.len()] = immediate((PAYLOAD_BYTES, len as u64)).to_be_bytes();
+        packet.truncate(header);
+        while let lacking @ 1.. = header + len - packet.len() {
+            if value.is_empty() {
+                value = values.next().expect("the values have `total` bytes");
+            }
+            let (taken, rest) = value.split_at(lacking.min(value.len()));
+            packet.extend_from_slice(taken);
+            value = rest;
+        }
         send(&packet)?;
     }
     Ok(())
