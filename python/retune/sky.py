@@ -51,7 +51,7 @@ class Sky:
         _, direction = self._observe(0, 0)
         return round((direction + 1) * beams / 2) % beams
 
-    def _observe(self, first: int, count: int) -> tuple[bytearray, float]:
+    def _observe(self, first: int, count: int) -> tuple[_native.Owned, float]:
         bursts = [(it.at, it.dm, it.direction, it.amplitude) for it in self.bursts or ()]
         given, band = None if self.bursts is None else bursts, (self.sample_rate, self.frequency)
         return _native.sky(self.seed, self.antennas, first, count, given, band)

@@ -16,12 +16,15 @@ from numpy.typing import ArrayLike
 
 from retune import _native
 from retune.errors import Blocked, ClusterError, Evicted, StageFault
-from retune.tokens import Array, as_bytes, as_stream, conform, token_of
+from retune.tokens import Array, as_bytes, as_stream, contiguous, convert, token_of
 
 STALL_SECONDS = 2.0
 """A source that has got nowhere for this long logs a warning that says why."""
 
 STATUS_TIMEOUT = timedelta(seconds=0.5)
+
+PIECE_BYTES, MIN_PIECE_TOKENS = 1 << 19, 64
+"""An array that is not contiguous is copied and sent in such pieces, which need little memory and stay in the cache."""
 
 
 class Source:
@@ -63,12 +66,18 @@ class Source:
             timeout: Raises `Blocked` if there is still no room after so many seconds. The tokens before
                 `position` have been taken, so go on from there.
         """
-        rest = conform(tokens, self.token, self._name, stream=True)
+        rest = convert(tokens, self.token, self._name, stream=True)
+        step = len(rest) if rest.flags.c_contiguous else max(MIN_PIECE_TOKENS, PIECE_BYTES // rest[:1].nbytes)
 
         def offer(patience: timedelta) -> bool:
             nonlocal rest
-            rest = rest[self._native.send(as_bytes(rest), patience) :]
-            return len(rest) == 0
+            deadline = time.monotonic() + patience.total_seconds()
+            while True:
+                taken = self._native.send(as_bytes(contiguous(rest[:step])), patience)
+                rest = rest[taken:]
+                if taken < step or len(rest) == 0:
+                    return len(rest) == 0
+                patience = timedelta(seconds=max(0, deadline - time.monotonic()))
 
         self._persist(offer, timeout, "room")
 

@@ -3,10 +3,13 @@
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+
+from retune import _native
 
 Array = NDArray[Any]
 T = TypeVar("T")
@@ -29,14 +32,14 @@ class Token:
         axes = ", ".join(f"{name}={length}" for name, length in self.axes)
         return f"{self.element}[{axes}]" if axes else self.element
 
-    @property
+    @cached_property
     def dtype(self) -> np.dtype[Any]:
         """The type of the array's elements."""
         real = self.element.removeprefix("c")
         size = int(real[1:]) // 8
         return np.dtype(f"c{2 * size}" if self.element.startswith("cf") else f"{real[0]}{size}")
 
-    @property
+    @cached_property
     def shape(self) -> tuple[int, ...]:
         """The shape of a table, or of a stream without its first axis."""
         pair = (2,) if self.element.startswith("ci") else ()
@@ -60,6 +63,11 @@ def find(known: Mapping[str, T], name: str, what: str) -> T:
 
 
 def conform(values: ArrayLike, token: Token, name: str, *, stream: bool) -> Array:
+    """Gives values the token's type, as `convert` does, and puts them in C order."""
+    return contiguous(convert(values, token, name, stream=stream))
+
+
+def convert(values: ArrayLike, token: Token, name: str, *, stream: bool) -> Array:
     """Gives values the token's type. Floats may be rounded, but nothing else is lost silently."""
     if np.ma.is_masked(values):
         raise ValueError(f"{name!r} cannot have masked values; choose what they become, as with .filled(0)")
@@ -70,6 +78,8 @@ def conform(values: ArrayLike, token: Token, name: str, *, stream: bool) -> Arra
         if array.ndim == len(token.shape) + stream and Counter(token.shape) <= Counter(array.shape):
             problem += "; if its axes are in another order, use np.transpose, since reshape would scramble it"
         raise ValueError(problem)
+    if array.dtype == token.dtype:
+        return array
     if not np.can_cast(array.dtype, token.dtype):
         if array.dtype.kind in "iu" and token.dtype.kind in "iu":
             limits = np.iinfo(token.dtype)
@@ -79,15 +89,21 @@ def conform(values: ArrayLike, token: Token, name: str, *, stream: bool) -> Arra
             raise TypeError(f"{name!r} is {token}, so its array holds {token.dtype}, not {array.dtype}")
     try:
         with np.errstate(over="raise"):
-            return np.asarray(array, token.dtype, order="C")
+            return np.asarray(array, token.dtype)
     except FloatingPointError:
         most = np.finfo(token.dtype).max
         raise ValueError(f"{name!r} is {token}, which holds no finite number beyond {most:.3g}") from None
+
+
+def contiguous(array: Array) -> Array:
+    if array.flags.c_contiguous or (data := _native.in_c_order(array)) is None:
+        return np.asarray(array, order="C")
+    return np.frombuffer(memoryview(data), array.dtype).reshape(array.shape)
 
 
 def as_bytes(array: Array) -> NDArray[np.uint8]:
     return array.reshape(-1).view(np.uint8)
 
 
-def as_stream(data: bytearray, token: Token) -> Array:
-    return np.frombuffer(data, token.dtype).reshape(-1, *token.shape)
+def as_stream(data: _native.Owned | bytearray, token: Token) -> Array:
+    return np.frombuffer(memoryview(data), token.dtype).reshape(-1, *token.shape)

@@ -39,7 +39,7 @@ impl Consumer {
         }
         let end = self.consumer.position();
         let last = self.last.as_ref();
-        Ok((last.map_or(end, |last| last.first), end, last.map(|last| Owned(last.bytes.clone()))))
+        Ok((last.map_or(end, |last| last.first), end, last.map(|last| Owned::copy_of(&last.bytes))))
     }
 
     fn is_at_end(&self) -> bool {

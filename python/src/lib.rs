@@ -37,7 +37,7 @@ mod _native {
     }
 
     #[pymodule_export]
-    use crate::labels::frequencies;
+    use crate::{arrays::Owned, arrays::in_c_order, labels::frequencies};
 
     /// The samples, and the direction of the pulse. `band` is the sample rate and the middle frequency.
     #[pyfunction]
@@ -67,6 +67,6 @@ mod _native {
                 sky.fill(first, 0..antennas, bytes);
             }
         })?;
-        Ok((crate::arrays::Owned(bytes.into()), sky.pulse_direction))
+        Ok((crate::arrays::Owned(bytes), sky.pulse_direction))
     }
 }

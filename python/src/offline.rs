@@ -8,7 +8,9 @@ use retune_exec::{Local, LocalError, Stopped, Stretch};
 use retune_graph::{Fault, Graph, Name, Part, Position, TableVersion};
 use retune_reference::Interpreter;
 
-type Outputs = Result<Vec<Vec<u8>>, Fault>;
+use crate::arrays::Owned;
+
+type Outputs = Result<Vec<Owned>, Fault>;
 
 pub fn interpreted(
     graph: &Graph,
@@ -28,7 +30,7 @@ pub fn interpreted(
         }
         interpreter.run_unless(&abandoned)?;
         if abandoned() || rest.iter().all(Bytes::is_empty) {
-            return Ok((0..graph.outputs.len()).map(|output| interpreter.take(output)).collect());
+            return Ok((0..graph.outputs.len()).map(|output| Owned(interpreter.take(output))).collect());
         }
     }
 }
@@ -52,9 +54,11 @@ pub fn compiled(
     let parts: Vec<Part> = parts.collect();
     let stretch = Stretch::whole(graph, parts.iter().map(|part| part.name.tokens.end).collect());
     let read = |name: &Name| parts.iter().find(|part| part.name.stream == name.stream).cloned().ok_or(());
-    let mut outputs = vec![vec![]; graph.outputs.len()];
+    let end = graph.front(stretch.positions.end, &stretch.ends);
+    let bytes = |stream| (graph.written(&end, stream) as usize).saturating_mul(graph[stream].shape.bytes());
+    let mut outputs = Vec::from_iter(graph.outputs.iter().map(|it| Owned::with_room(bytes(it.stream))));
     let write = |output: usize, part: Part| {
-        outputs[output].extend_from_slice(&part.bytes);
+        outputs[output].0.extend_from_slice(&part.bytes);
         Ok(())
     };
     match Local::for_whole(Arc::new(graph.clone()), threads, &stretch)

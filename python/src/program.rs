@@ -73,7 +73,7 @@ impl Loaded {
     }
 
     fn table(&self, py: Python<'_>, table: usize) -> PyResult<Owned> {
-        py.detach(|| self.0.table(TableId(table))).map(Owned).map_err(errors::program)
+        py.detach(|| self.0.table(TableId(table)).map(|it| Owned::copy_of(&it))).map_err(errors::program)
     }
 
     fn table_file(&self, table: usize) -> Option<PathBuf> {
@@ -92,6 +92,6 @@ impl Loaded {
             0 => offline::interpreted(graph, &tables, &inputs, unwanted),
             _ => offline::compiled(graph, &tables, &inputs, threads, unwanted),
         });
-        Ok(outputs?.map_err(errors::fault)?.into_iter().map(|bytes| Owned(bytes.into())).collect())
+        outputs?.map_err(errors::fault)
     }
 }

@@ -140,3 +140,10 @@ def test_errors_and_the_end_of_a_block(tmp_path):
     assert not any(os.path.exists(f"/proc/{pid}/exe") for pid in processes.values())
     with pytest.raises(OSError, match="nowhere.toml"):
         retune.Cluster(tmp_path / "nowhere.toml")
+
+
+def test_a_transposed_array_of_several_pieces_is_sent_whole(cluster):
+    x = np.random.default_rng(0).integers(1, 1000, (40, 10_000), np.int32).T
+    cluster.submit(alone(share, "i32[channel=40]"))
+    cluster.feed("x", x, close=True)
+    np.testing.assert_array_equal(cluster.read("y").all(), 1000 // x)
