@@ -21,6 +21,14 @@ pub type Inputs<S> = [Points<S>; RUN + 1];
 
 /// From this many channels on, a run's input has left the core's caches by the time that it is read.
 const MANY_CHANNELS: usize = 4096;
+pub static FAR: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("FAR").map_or(0, |it| it.parse().unwrap())); // EXP
+
+/// Whether a run's input lies row by row, so that each is read in order. Rows are then a vector further apart than they
+/// are long, in the same memory that [`Inputs`] would take.
+pub fn is_by_rows(channels: usize) -> bool {
+    channels >= MANY_CHANNELS && *FAR > 0 // EXP
+}
 
 /// In one pass. Their points overflow 16 registers, but that costs less than another pass.
 const MOST_ROUNDS: u32 = 3;
@@ -186,6 +194,9 @@ impl<S: Simd> Fft<S> {
         prefetch: &mut Prefetch,
     ) {
         match self.first.len {
+            _ if is_by_rows(self.places.len()) => {
+                self.first_pass_by_rows(input.as_flattened(), first, points)
+            }
             1 => self.first_pass::<1>(input, first, points),
             2 => self.first_pass::<2>(input, first, points),
             4 => self.first_pass::<4>(input, first, points),
@@ -230,6 +241,29 @@ impl<S: Simd> Fft<S> {
                         rounds::<S, N, true>(simd, &mut x, twiddles);
                         *block = x;
                     }
+                }
+            },
+        )
+    }
+
+    /// The same for one long row. It reads in order, and scatters its writes, which stay in the cache.
+    fn first_pass_by_rows(&self, input: &[Points<S>], row: usize, points: &mut [Points<S>]) {
+        const N: usize = 1 << MOST_ROUNDS;
+        let (simd, starts, input) = (self.simd, &self.starts[..], &input[row * (points.len() + 1)..]);
+        let (blocks, twiddles) = (points.as_chunks_mut::<N>().0, &self.first.twiddles.as_chunks().0[0]);
+        simd.enter(
+            #[inline(always)]
+            move || {
+                // Reversing bits is its own inverse.
+                for (start, &block) in starts.iter().enumerate() {
+                    let mut x = [[simd.splat(0.0); 2]; N];
+                    for (index, x) in x.iter_mut().enumerate() {
+                        let from = &input[reversed(index, N) * starts.len() + start];
+                        crate::chain::kernels::prefetch::draw_in_later(std::slice::from_ref(from), 4);
+                        *x = *from;
+                    }
+                    rounds::<S, N, true>(simd, &mut x, twiddles);
+                    blocks[block] = x;
                 }
             },
         )

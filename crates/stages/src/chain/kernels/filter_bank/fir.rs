@@ -6,7 +6,7 @@
 use bytemuck::{Zeroable, cast, cast_slice, cast_slice_mut};
 
 use super::Points;
-use super::fft::{Inputs, is_few, run_len, vectors};
+use super::fft::{Inputs, is_by_rows, is_few, run_len, vectors};
 use crate::chain::Complex;
 use crate::chain::channelize::Channelize;
 use crate::chain::encoding::Encoding;
@@ -97,7 +97,9 @@ impl<'a, S: Simd> Fir<'a, S> {
         simd.enter(
             #[inline(always)]
             move || {
-                for (block, filtered) in filtered.chunks_mut(BLOCK / S::LANES).enumerate() {
+                let (mut column, by_rows) = (Inputs::<S>::zeroed(), is_by_rows(channels));
+                let far = *super::fft::FAR; // EXP
+                for block in 0..channels / BLOCK {
                     let start = block * BLOCK * pair_bytes;
                     let (mut from, mut pitch) = (&series[start..], channels * pair_bytes);
                     if !stretches.is_empty() {
@@ -112,20 +114,37 @@ impl<'a, S: Simd> Fir<'a, S> {
                     }
                     let rows = (0..spectra + taps - 1).map(|row| &from[row * pitch..]);
                     decode(simd, pair_bytes, rows, decoded, [height, 1]);
-                    for (vector, filtered) in filtered.iter_mut().enumerate() {
-                        let filter = &filter[(block * (BLOCK / S::LANES) + vector) * taps..][..taps];
+                    for (index, rows) in decoded.chunks_exact(height).take(BLOCK / S::LANES).enumerate() {
+                        let vector = block * (BLOCK / S::LANES) + index;
+                        let filter = &filter[vector * taps..][..taps];
+                        let sums = if by_rows { &mut column } else { &mut filtered[vector] };
                         if !stretches.is_empty() {
-                            // The taps and the sums of such long rows do not stay in the core's caches either.
-                            draw_in_later(filtered, 2);
+                            // The taps of such long rows do not stay in the core's caches either.
+                            if far == 0 {
+                                draw_in_later(sums, 2);
+                            } // EXP
                             draw_in_later(filter, 4);
                         }
-                        let rows = &decoded[vector * height..];
                         match S::MANY_REGISTERS {
-                            true => sum::<S, 8>(simd, filter, rows, spectra, filtered),
-                            false => sum::<S, 4>(simd, filter, rows, spectra, filtered),
+                            true => sum::<S, 8>(simd, filter, rows, spectra, sums),
+                            false => sum::<S, 4>(simd, filter, rows, spectra, sums),
+                        }
+                        for (row, sums) in column[..if by_rows { spectra } else { 0 }].iter().enumerate() {
+                            let to =
+                                &mut filtered.as_flattened_mut()[row * (channels / S::LANES + 1) + vector];
+                            if far == 2 {
+                                // EXP
+                                let to: &mut [S::Words] = cast_slice_mut(to); // EXP
+                                simd.stream(&mut to[0], cast(sums[0]));
+                                simd.stream(&mut to[1], cast(sums[1]));
+                                continue; // EXP
+                            } // EXP
+                            draw_in_later(to, 3);
+                            *to = *sums;
                         }
                     }
                 }
+                simd.end_streaming(); // EXP
             },
         )
     }
