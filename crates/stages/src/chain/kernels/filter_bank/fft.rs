@@ -12,7 +12,7 @@ use super::{POINTS_TOGETHER, Points};
 use crate::chain::Complex;
 use crate::chain::channelize::{Channelize, reversed};
 use crate::chain::kernels::pipeline::SWEEP;
-use crate::chain::kernels::prefetch::{Prefetch, draw_near};
+use crate::chain::kernels::prefetch::{Prefetch, draw_in_later, draw_near};
 use crate::chain::kernels::simd::Simd;
 use crate::chain::kernels::voltages::RUN;
 
@@ -21,13 +21,11 @@ pub type Inputs<S> = [Points<S>; RUN + 1];
 
 /// From this many channels on, a run's input has left the core's caches by the time that it is read.
 const MANY_CHANNELS: usize = 4096;
-pub static FAR: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("FAR").map_or(0, |it| it.parse().unwrap())); // EXP
 
 /// Whether a run's input lies row by row, so that each is read in order. Rows are then a vector further apart than they
 /// are long, in the same memory that [`Inputs`] would take.
 pub fn is_by_rows(channels: usize) -> bool {
-    channels >= MANY_CHANNELS && *FAR > 0 // EXP
+    channels >= 4 * MANY_CHANNELS
 }
 
 /// In one pass. Their points overflow 16 registers, but that costs less than another pass.
@@ -249,6 +247,7 @@ impl<S: Simd> Fft<S> {
     /// The same for one long row. It reads in order, and scatters its writes, which stay in the cache.
     fn first_pass_by_rows(&self, input: &[Points<S>], row: usize, points: &mut [Points<S>]) {
         const N: usize = 1 << MOST_ROUNDS;
+        assert_eq!(self.first.len, N);
         let (simd, starts, input) = (self.simd, &self.starts[..], &input[row * (points.len() + 1)..]);
         let (blocks, twiddles) = (points.as_chunks_mut::<N>().0, &self.first.twiddles.as_chunks().0[0]);
         simd.enter(
@@ -259,7 +258,7 @@ impl<S: Simd> Fft<S> {
                     let mut x = [[simd.splat(0.0); 2]; N];
                     for (index, x) in x.iter_mut().enumerate() {
                         let from = &input[reversed(index, N) * starts.len() + start];
-                        crate::chain::kernels::prefetch::draw_in_later(std::slice::from_ref(from), 4);
+                        draw_in_later(std::slice::from_ref(from), 4);
                         *x = *from;
                     }
                     rounds::<S, N, true>(simd, &mut x, twiddles);

@@ -98,7 +98,6 @@ impl<'a, S: Simd> Fir<'a, S> {
             #[inline(always)]
             move || {
                 let (mut column, by_rows) = (Inputs::<S>::zeroed(), is_by_rows(channels));
-                let far = *super::fft::FAR; // EXP
                 for block in 0..channels / BLOCK {
                     let start = block * BLOCK * pair_bytes;
                     let (mut from, mut pitch) = (&series[start..], channels * pair_bytes);
@@ -119,10 +118,10 @@ impl<'a, S: Simd> Fir<'a, S> {
                         let filter = &filter[vector * taps..][..taps];
                         let sums = if by_rows { &mut column } else { &mut filtered[vector] };
                         if !stretches.is_empty() {
-                            // The taps of such long rows do not stay in the core's caches either.
-                            if far == 0 {
+                            // The taps and the sums of such long rows do not stay in the core's caches either.
+                            if !by_rows {
                                 draw_in_later(sums, 2);
-                            } // EXP
+                            }
                             draw_in_later(filter, 4);
                         }
                         match S::MANY_REGISTERS {
@@ -132,19 +131,11 @@ impl<'a, S: Simd> Fir<'a, S> {
                         for (row, sums) in column[..if by_rows { spectra } else { 0 }].iter().enumerate() {
                             let to =
                                 &mut filtered.as_flattened_mut()[row * (channels / S::LANES + 1) + vector];
-                            if far == 2 {
-                                // EXP
-                                let to: &mut [S::Words] = cast_slice_mut(to); // EXP
-                                simd.stream(&mut to[0], cast(sums[0]));
-                                simd.stream(&mut to[1], cast(sums[1]));
-                                continue; // EXP
-                            } // EXP
                             draw_in_later(to, 3);
                             *to = *sums;
                         }
                     }
                 }
-                simd.end_streaming(); // EXP
             },
         )
     }
