@@ -16,6 +16,7 @@ pub struct KernelCosts {
     /// Antennas are padded to a multiple of this, and beams to a multiple of `beam_width`.
     pub(super) lanes: usize,
     pub(super) beam_width: usize,
+    pub(super) has_vnni: bool,
     /// See [`Simd::FLOAT_COST`] and [`Simd::DOT_COST`].
     pub(super) float: f64,
     pub(super) dot: f64,
@@ -23,7 +24,13 @@ pub struct KernelCosts {
 
 impl KernelCosts {
     pub(super) fn of<S: Simd>() -> KernelCosts {
-        KernelCosts { lanes: S::LANES, beam_width: width::<S>(), float: S::FLOAT_COST, dot: S::DOT_COST }
+        KernelCosts {
+            lanes: S::LANES,
+            beam_width: width::<S>(),
+            has_vnni: S::HAS_VNNI,
+            float: S::FLOAT_COST,
+            dot: S::DOT_COST,
+        }
     }
 
     /// Those of every instruction set, the fastest first, under the names that `RETUNE_KERNELS` takes.

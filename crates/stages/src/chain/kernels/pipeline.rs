@@ -10,10 +10,12 @@ use retune_graph::{Arrangement, Batch, Fault, Kernel, Op, Recipe, Window};
 use super::beamformer::{BeamSink, Beamformer, TILE_CHANNELS};
 use super::beams::{BeamWriter, Detection, Detector, Power, Powers, Sum};
 use super::costs::KernelCosts;
+use super::covariance::Covariance;
 use super::filter_bank::{
     Corrector, Filter, FilterBank, GROUP, Gains, SpectraSink, SpectraWriter, without_byte_axis,
 };
 use super::intake::{Intake, Layout};
+use super::method::Method;
 use super::multipliers::Multiplies;
 use super::scratch::Scratch;
 use super::simd::QUAD;
@@ -106,7 +108,12 @@ impl<S: Multiplies> Pipeline<S> {
         let back = beams
             * (0.0093 * self.costs.dot * voltages
                 + after_beams * (self.pols.max(self.products.count()) * self.channels) as f64);
-        [front * voltages * 1e-9, back * 1e-9]
+        let share = match self.method_with(self.costs) {
+            (Method::Covariance, share) => share,
+            // With few beams, the first phase takes most of the time either way.
+            (Method::Panels | Method::SmallArray, _) => 1.0,
+        };
+        [front * voltages * 1e-9, share * back * 1e-9]
     }
 
     fn cores(&self, firings: u64, cores_for: impl Fn(f64) -> usize) -> usize {
@@ -132,13 +139,24 @@ impl<S: Multiplies> Pipeline<S> {
         Some(Beamformer::new(self.simd, self.geometry()?, rows, holds, scratch))
     }
 
-    fn is_small_array(&self) -> bool {
-        let suits = |beams| SmallArray::<S>::suits(self.antennas, beams);
-        self.pols == 1 && self.detection.is_some() && self.beams.is_some_and(suits)
+    fn method(&self) -> Method {
+        self.method_with(KernelCosts::of::<S>()).0
+    }
+
+    /// See [`Method::choose`]. A pipeline may claim the costs of another instruction set than its own.
+    fn method_with(&self, costs: KernelCosts) -> (Method, f64) {
+        let Some((beams, detection)) = self.beams.zip(self.detection) else { return (Method::Panels, 1.0) };
+        Method::choose(costs, [self.antennas, self.pols, beams], detection.parts(), self.products)
+    }
+
+    fn covariance<'a>(&self, spectra: usize, scratch: &mut Scratch<'a>) -> Option<Covariance<'a, S>> {
+        let (lengths, sums) = ([self.antennas, self.pols, self.beams?], self.detection?.most_sums(spectra));
+        (self.method() == Method::Covariance)
+            .then(|| Covariance::new(self.simd, lengths, self.products, sums, scratch))
     }
 
     fn small_array<'a>(&self, scratch: &mut Scratch<'a>) -> Option<SmallArray<'a, S>> {
-        self.is_small_array().then(|| SmallArray::new(self.simd, self.antennas, scratch))
+        (self.method() == Method::SmallArray).then(|| SmallArray::new(self.simd, self.antennas, scratch))
     }
 
     fn weights(&self, rows: impl Iterator<Item = Bytes>) -> Option<Arc<Weights<S, S::Appraisal>>> {
@@ -183,6 +201,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
         let phases = [
             Scratch::measure(|scratch| self.filter_bank(scratch)),
             Scratch::measure(|scratch| self.small_array(scratch)),
+            Scratch::measure(|scratch| self.covariance(self.sweep(firings), scratch)),
             Scratch::measure(|scratch| {
                 Some(Intake::<S>::room(self.layout.as_ref()?, self.lengths(), scratch))
             }),
@@ -402,7 +421,18 @@ impl<S: Multiplies> Built<S> {
         let products = self.pipeline.products;
         let sinks = bands.map(|(tokens, unfinished)| Detector { beams, products, sums, unfinished, tokens });
         let spectra = sums.iter().map(Sum::spectra).sum();
-        if !self.pipeline.is_small_array() {
+        if self.pipeline.method() == Method::Covariance {
+            return sharers.share(sinks.enumerate(), |sinks, scratch, poll| {
+                let parts = self.pipeline.covariance(spectra, scratch).zip(self.weights.as_ref());
+                let (mut covariance, weights) = parts.expect("this pipeline forms beams");
+                for (tile, mut detector) in sinks {
+                    poll.check()?;
+                    covariance.run(weights, voltages, spectra, tile, &mut detector);
+                }
+                Ok(())
+            });
+        }
+        if self.pipeline.method() == Method::Panels {
             return self.beamform(voltages, spectra, sinks, sharers);
         }
         sharers.share(sinks.enumerate(), |sinks, scratch, poll| {

@@ -12,7 +12,7 @@ use super::product::width;
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd};
 use super::voltages::{RUN, Voltages};
-use super::weights::{Appraisal, Geometry, Plane, Weights};
+use super::weights::{Appraisal, Plane, Weights};
 use crate::chain::Complex;
 
 /// The vectors of spectra that share each load of a weight.
@@ -31,13 +31,6 @@ impl<'a, S: Simd> SmallArray<'a, S> {
     /// The words that [`Simd::dot`] needs for a quad.
     const STEPS: usize = if S::HAS_VNNI { 1 } else { 2 };
     const BLOCK: usize = VECTORS * S::LANES;
-
-    /// Whether this is clearly faster than panels, by a count of operations for each spectrum.
-    pub fn suits(antennas: usize, beams: usize) -> bool {
-        let Geometry { quads, panels } = Geometry::new::<S>(antennas, beams);
-        let ours = beams * (antennas.div_ceil(QUAD) * 4 * Self::STEPS + 6);
-        ours < panels * width::<S>() * (quads * 3 + 8) * 3 / 4
-    }
 
     pub fn new(simd: S, antennas: usize, scratch: &mut Scratch<'a>) -> Self {
         let quads = antennas.div_ceil(QUAD);
@@ -81,8 +74,8 @@ impl<'a, S: Simd> SmallArray<'a, S> {
         let (bias, low_bytes) = (simd.splat_word(cast([128u8; QUAD])), simd.splat_word(0x00ff_00ff));
         for run in 0..spectra.div_ceil(RUN) {
             for quad in 0..self.quads {
-                draw_near(voltages.record(run, quad, (channel + 1).min(voltages.channels() - 1)));
-                for (part, line) in voltages.record(run, quad, channel).chunks(1).enumerate() {
+                draw_near(voltages.record(run, quad, 0, (channel + 1).min(voltages.channels() - 1)));
+                for (part, line) in voltages.record(run, quad, 0, channel).chunks(1).enumerate() {
                     for (index, &words) in cast_slice::<_, S::Words>(line).iter().enumerate() {
                         let (vector, words) = (run * RUN / S::LANES + index, simd.xor(words, bias));
                         let to = &mut self.voltages[vector / VECTORS * steps + quad * Self::STEPS..]

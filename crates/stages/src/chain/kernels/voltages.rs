@@ -65,10 +65,9 @@ impl<'a> Voltages<'a> {
         self.slots.get(channel).copied().unwrap_or(channel)
     }
 
-    /// Of the first polarisation.
     #[inline(always)]
-    pub fn record(&self, run: usize, quad: usize, channel: usize) -> &Record {
-        &self.records[self.start(run, quad, 0) + self.slot(channel)]
+    pub fn record(&self, run: usize, quad: usize, pol: usize, channel: usize) -> &Record {
+        &self.records[self.start(run, quad, pol) + self.slot(channel)]
     }
 
     /// Where the first slot is.

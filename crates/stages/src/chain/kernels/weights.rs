@@ -58,10 +58,15 @@ pub struct Channel<'a, S: Simd> {
 impl<'a, S: Simd> Channel<'a, S> {
     #[inline(always)]
     pub fn panel(self, panel: usize) -> Complex<Plane<'a, S>> {
-        [0, 1].map(|part| {
-            let plane = &self.planes[(2 * panel + part) * self.geometry.plane_len()..];
-            Plane { quads: &plane[..self.geometry.quads], unbias: plane[self.geometry.quads] }
-        })
+        let ([re, im], quads) = (self.stored_panel(panel), self.geometry.quads);
+        [Plane { quads: &re[..quads], unbias: re[quads] }, Plane { quads: &im[..quads], unbias: im[quads] }]
+    }
+
+    /// Each plane's quads, followed by its `unbias`.
+    #[inline(always)]
+    pub fn stored_panel(self, panel: usize) -> Complex<&'a [Wide<S>]> {
+        let len = self.geometry.plane_len();
+        self.planes[2 * panel * len..][..2 * len].split_at(len).into()
     }
 }
 

@@ -88,3 +88,28 @@ fn large_ffts() {
         check(&Case::of(graph(&text), 0..1, 62..67, [Level::Usual; 2], true, rng), rng, &text);
     }
 }
+
+/// Their powers come from the antennas' covariance.
+#[test]
+fn few_antennas_with_many_beams() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    for (pol, stokes) in [("", ""), ("pol=2, ", ", stokes = 'I'"), ("pol=2, ", ", stokes = 'IQUV'")] {
+        for (antennas, level) in
+            [1, 2, 3, 4, 5, 9, 14, 25, 40].into_iter().flat_map(|it| LEVELS.map(|level| (it, level)))
+        {
+            let (channels, beams) = (*[1, 7, 16, 18].choose(rng).unwrap(), rng.random_range(60..=130));
+            let (integrate, frame) =
+                *[(32, 32), (64, 64), (64, 64), (150, 150), (5000, 100)].choose(rng).unwrap();
+            let text = format!(
+                "frame = {frame}
+                 inputs.x = 'ci8[antenna={antennas}, {pol}channel={channels}]'
+                 stages.beamform = {{ from = 'x', beams = {beams} }}
+                 stages.detect = {{ from = 'beamform', integrate = {integrate}{stokes} }}
+                 outputs.y = 'detect'"
+            );
+            for weights in [level, *LEVELS.choose(rng).unwrap()] {
+                check(&Case::of(graph(&text), 0..2, 1..3, [level, weights], true, rng), rng, &text);
+            }
+        }
+    }
+}

@@ -111,6 +111,12 @@ impl<const VNNI: bool> Simd for Bits256<VNNI> {
     }
 
     #[inline(always)]
+    fn dot_halves(self, sums: __m256i, a: __m256i, b: __m256i) -> __m256i {
+        // SAFETY: as above.
+        unsafe { if VNNI { _mm256_dpwssd_avx_epi32(sums, a, b) } else { self.dot(sums, a, b) } }
+    }
+
+    #[inline(always)]
     fn byte_up(self, words: __m256i) -> __m256i {
         // SAFETY: as above.
         unsafe { _mm256_slli_epi32::<8>(words) }

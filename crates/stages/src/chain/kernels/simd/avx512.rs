@@ -58,6 +58,7 @@ impl Simd for Avx512 {
         sub_words(a: __m512i, b: __m512i) -> __m512i = _mm512_sub_epi32;
         xor(a: __m512i, b: __m512i) -> __m512i = _mm512_xor_si512;
         dot(sums: __m512i, v: __m512i, w: __m512i) -> __m512i = _mm512_dpbusd_epi32;
+        dot_halves(sums: __m512i, a: __m512i, b: __m512i) -> __m512i = _mm512_dpwssd_epi32;
         and(a: __m512i, b: __m512i) -> __m512i = _mm512_and_si512;
         end_streaming() -> () = _mm_sfence;
     }

@@ -99,6 +99,8 @@ pub trait Simd: Copy + Send + Sync + 'static {
     /// Adds to each word of `sums` the dot product of the pieces of a word of `v` and a word of `w`.
     /// With VNNI the pieces are bytes, unsigned in `v` and signed in `w`. Otherwise they are signed halves.
     fn dot(self, sums: Self::Words, v: Self::Words, w: Self::Words) -> Self::Words;
+    /// The same with signed halves, always.
+    fn dot_halves(self, sums: Self::Words, a: Self::Words, b: Self::Words) -> Self::Words;
     /// Adds the products of the even words to the 64-bit lanes of `sums[0]`, and of the odd ones to `sums[1]`.
     fn add_products(self, sums: [Self::Words; 2], a: Self::Words, b: Self::Words) -> [Self::Words; 2];
 

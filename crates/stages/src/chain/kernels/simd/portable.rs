@@ -178,6 +178,11 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn dot_halves(self, sums: Words, a: Words, b: Words) -> Words {
+        self.dot(sums, a, b)
+    }
+
+    #[inline(always)]
     fn byte_up(self, words: Words) -> Words {
         words << 8
     }
