@@ -19,7 +19,7 @@ pub struct Segment {
 }
 
 /// The fewest positions in a tile with which every kernel reaches its speed, and something fires.
-pub(crate) fn least_tile(graph: &Graph, segments: &[Segment]) -> u64 {
+pub fn least_tile(graph: &Graph, segments: &[Segment]) -> u64 {
     let for_kernels = segments.iter().filter_map(|segment| {
         // A kernel that is content with one firing can just as well fire in one tile of several.
         let batch = Some(segment.recipe.as_ref()?.best_batch()).filter(|&batch| batch > 1)?;

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
-use retune_compiler::{Bounds, Compiled, Layout, Machines, Proposal, Style};
-use retune_graph::{Graph, Name, Part, Position};
+use retune_compiler::{Bounds, Compiled, Layout, Machines, Proposal, Style, least_tile, segments};
+use retune_graph::{Graph, Name, Part, Position, Slice, StageId};
 
 use crate::workshop::lock;
 use crate::{Scratch, Stopped, Tables, Workshop};
@@ -18,6 +18,8 @@ use agenda::{Agenda, Job};
 /// Several frames make one unit only up to this much input and output, and while every thread still gets some units.
 const MAX_UNIT_BYTES: f64 = (8 << 20) as f64;
 const MIN_UNITS_PER_THREAD: usize = 8;
+/// A kernel that reads a large table for each batch may ask for longer units, up to the size of the longest default frame.
+const MAX_BATCH_BYTES: f64 = (256 << 20) as f64;
 
 /// A plan with its kernels, which are kept from one call to the next.
 pub struct Local {
@@ -71,6 +73,9 @@ impl Local {
             endpoints.map(|it| it.shape.bytes() as f64 * it.rate.count as f64 / it.rate.per as f64).sum();
         let units = if threads > 1 { MIN_UNITS_PER_THREAD * threads } else { 1 };
         let span = (MAX_UNIT_BYTES / bytes).min(stretch.positions.end.0 as f64 / units as f64);
+        let batch = best_batch(&graph, &Vec::from_iter(graph.planned_stages()));
+        let batch = batch.min(stretch.positions.end.0 / threads.max(1) as u64);
+        let span = span.max((MAX_BATCH_BYTES / bytes).min(batch as f64));
         let doublings = (span / graph.frame as f64).log2().max(0.0) as i8;
         Local::with_doublings(graph, threads, doublings)
     }
@@ -83,7 +88,10 @@ impl Local {
         let mut choices = Style { doublings, ..Layout::Dealt.into() }.choices(&graph, &machines);
         if !graph.is_sequential() {
             // A style stops at the interval between snapshots, which only state needs.
-            choices.pieces.iter_mut().for_each(|piece| piece.span = graph.frame << doublings);
+            for piece in &mut choices.pieces {
+                piece.span = graph.frame << doublings;
+                piece.tile = piece.tile.max(best_batch(&graph, &piece.stages).min(piece.span));
+            }
         }
         let proposal = Proposal::new(&graph, &choices, &machines).expect("any graph can be dealt");
         Local::with_plan(proposal.compiled, threads)
@@ -179,6 +187,11 @@ impl Local {
             carry
         })
     }
+}
+
+/// The fewest positions with which all kernels of these stages reach their speed.
+fn best_batch(graph: &Graph, stages: &[StageId]) -> u64 {
+    least_tile(graph, &segments(graph, stages, &Slice::default(), &[]))
 }
 
 /// After a fault, waits for the jobs still running. One of them may be slower to meet an earlier fault.

@@ -1,13 +1,14 @@
 //! Whole programs on the threads of one process.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use rand::Rng;
 use retune_compiler::{Compiled, random_plan};
 use retune_exec::{Local, LocalError, Stretch};
-use retune_graph::{Name, Part, Position, TableVersion};
+use retune_graph::{Name, Part, Position, Program, TableVersion};
 
 use crate::chain::Telescope;
 use crate::cluster::input;
@@ -101,4 +102,16 @@ fn state_cannot_be_skipped() {
     let result =
         Local::new(search.graph.clone(), 1).run(&stretch, &search.tables, |_| Err(()), |_, _| Ok(()));
     assert!(matches!(result, Err(LocalError::Start)));
+}
+
+#[test]
+fn short_integrations_share_each_reading_of_the_weights() {
+    let text = include_str!("../../../../programs/kestrel.toml").into();
+    let defines = [("integrate".into(), "4".into())].into();
+    let graph = Arc::new(retune_stages::build(&Program { text, defines, ..Program::default() }).unwrap());
+    let spectra_in_tile = |threads, spectra: u64| {
+        let local = Local::for_whole(graph.clone(), threads, &Stretch::whole(&graph, vec![spectra * 1024]));
+        local.plan().plan.pieces[0].tile / 1024
+    };
+    assert_eq!([spectra_in_tile(1, 1000), spectra_in_tile(8, 1000), spectra_in_tile(8, 128)], [64, 64, 16]);
 }
