@@ -21,6 +21,10 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [A filter bank along time](lanes-along-time.md): one feed at a time, three products for any weights, and why packing keeps its code.
 - [Few channels, many channels and wide input](few-and-many-channels.md): a spectrum in each lane, and eight changes to the filter bank's fetching.
 - [A cheaper byte on nodes](cheaper-bytes.md): blocks in strips that the filter bank unpacks, and huge pages for a store in memory.
+- [Few antennas](beams-from-covariance.md): powers from the covariance, and writing them by vectors.
+- [Short integrations](short-integrations.md): why the frame grows with the weights, and longer spans did not help.
+- [SPEAD out](spead-out.md): many packets in each system call.
+- [Python's arrays](python-arrays.md): outputs without a copy, and transposed input in pieces.
 - [The Python package](python-package.md): flat bytes cross the boundary, and one checker serves files and scripts.
 
 ## Plans

@@ -61,3 +61,19 @@ Each change had a switch, and the settings took turns within one process. The fi
 
 With 32,768 channels, a feed's run has 4 MiB of sums and 2 MiB of taps, and the filter and the FFT's first pass are still two fifths of the time.
 For wide input, transposing a slice after each feed would hide its waits for memory behind arithmetic. That was not tried.
+
+## Later: the filter's sums by rows
+
+The FFT's first pass fetched each vector of a spectrum from another place among the run's sums. From 16,384 channels on, the sums now lie spectrum by spectrum, and the pass reads them in order.
+The builds ran at the same time on one core of a very crowded host, and each figure is the median of nine rounds. With 1,024 channels all took 1.2, at another minute.
+
+| channels | 4,096 | 8,192 | 16,384 | 32,768, twice |
+|---|--:|--:|--:|--:|
+| before | 2.45 | 1.73 | 2.43 | 2.39, 2.83 |
+| by rows | 2.46 | 1.76 | 2.17 | 2.23, 2.26 |
+| by rows, with streaming stores | 2.86 | 1.99 | 2.24 | 2.09, 2.13 |
+
+Streaming was not kept, since it forgoes the third cache, which that host's other work had already taken. The commit "Try two ways to store the filter's sums for long FFTs" has it.
+**The aim of 1.5 is still missed.**
+
+For wide input, `retune run` could cut each stretch into narrow parts as it reads them. With one beam, parts of 32 antennas took 0.61 and 0.74 against 0.76 and 0.85. Cutting would cost a copy, so it was not built.

@@ -40,14 +40,3 @@ The standard chain's code is the same, so the first row shows the noise. In the 
 
 One routine widens all three widths, with a shuffle and then a table or a multiplication. The filter bank transposes the packed bytes first, since they are fewer.
 Groups of five bytes move one by one. From a wide source that takes 2.78 core-seconds a GB in all, against 2.55 with 40 bytes to a token and 2.32 with 5,120.
-
-## Tried, and not yet kept: powers from the covariance
-
-With few antennas, a beam's summed power is cheaper as a quadratic form in its weights, which is exact in integers. With 256 beams, in single runs with equal digests, in core-seconds a GB:
-
-| antennas | 1 | 2 | 8 | 16 | 33 | 40 |
-|---|--:|--:|--:|--:|--:|--:|
-| the better of today's two ways | 64 | 33 | 8.9 | 3.4 | 4.3 | 2.7 |
-| by covariance | 5.3 | 5.5 | 3.3 | 2.5 | 4.0 | 3.9 |
-
-It is on the branch `beams-from-covariance`. The same runs showed that `SmallArray` is chosen for short integrations, where panels are up to six times as fast. That branch mends this too.
