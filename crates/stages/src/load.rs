@@ -11,6 +11,7 @@ use retune_graph::{
     TableVersion,
 };
 
+use crate::chain::frame_for_weights;
 use crate::registry::{define, written_in};
 
 #[derive(Clone)]
@@ -54,10 +55,20 @@ pub fn load_complete(program: Program) -> Result<Loaded, Diagnostic> {
     let Checked { graph, contents } = program.check(&define)?;
     Stated::check(&program)?;
     crate::check_bands(&graph, &Stated::of(&program)?, None)?;
-    Ok(Loaded { program, graph, contents, replaced: BTreeSet::new() })
+    let loaded = Loaded { program, graph, contents, replaced: BTreeSet::new() };
+    Ok(loaded.with_longer_frame().unwrap_or(loaded))
 }
 
 impl Loaded {
+    /// The same with a frame that repays reading the weights, unless the program states its own.
+    fn with_longer_frame(&self) -> Option<Loaded> {
+        let frame = Some(frame_for_weights(&self.graph)).filter(|&frame| frame > self.graph.frame)?;
+        let mut program = self.program.clone();
+        program.defines.entry(Program::DEFAULT_FRAME.into()).or_insert(frame.to_string());
+        let Checked { graph, contents } = program.check(&define).ok().filter(|it| it.graph.frame == frame)?;
+        Some(Loaded { program, graph, contents, replaced: BTreeSet::new() })
+    }
+
     /// The first contents of each of the graph's tables.
     pub fn tables(&self) -> Result<Vec<Bytes>, Diagnostic> {
         (0..self.contents.len()).map(|table| self.table(TableId(table))).collect()

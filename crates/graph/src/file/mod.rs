@@ -33,6 +33,10 @@ pub struct Checked {
 }
 
 impl Program {
+    /// A setting that replaces the default frame. No parameter can have this name. Loading a program may add it, so a
+    /// release can choose better frames for new runs while stored runs keep theirs.
+    pub const DEFAULT_FRAME: &str = "@frame";
+
     pub fn check(&self, library: &Library) -> Result<Checked, Diagnostic> {
         check(self, library).map_err(|error| self.locate(error))
     }

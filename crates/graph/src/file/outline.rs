@@ -74,7 +74,7 @@ impl Outline {
                 .help("rename one, since each gives its name to a stream"));
         }
         let outline = Outline {
-            frame: frame.transpose()?,
+            frame: frame.or_else(|| default_frame(program)).transpose()?,
             inputs: inputs
                 .entries()
                 .iter()
@@ -107,7 +107,8 @@ impl Outline {
         tables: impl Iterator<Item = &'a str>,
     ) -> Result<(), Diagnostic> {
         let known: Vec<&str> = self.parameter_names.keys().chain(tables).collect();
-        let Some(name) = program.defines.keys().find(|name| !known.contains(&name.as_str())) else {
+        let mut names = program.defines.keys().filter(|name| *name != Program::DEFAULT_FRAME);
+        let Some(name) = names.find(|name| !known.contains(&name.as_str())) else {
             return Ok(());
         };
         let message = format!("{} has no parameter or table `{name}` for -D to set", program.file);
@@ -120,6 +121,13 @@ impl ReadOutline {
     pub fn writer(&self) -> &str {
         self.stream.split('.').next().unwrap_or_default()
     }
+}
+
+fn default_frame(program: &Program) -> Option<Result<(usize, Span), Diagnostic>> {
+    let (name, setting) = program.defines.get_key_value(Program::DEFAULT_FRAME)?;
+    let refuse =
+        |_| Diagnostic::new(format!("cannot use `-D {name}={setting}`")).help("it must be a whole number");
+    Some(setting.parse().map(|positions| (positions, 0..0)).map_err(refuse))
 }
 
 fn required(file: &Section, heading: &str, example: &str, program: &Program) -> Result<Section, Diagnostic> {

@@ -120,3 +120,24 @@ fn the_default_frame_is_neither_tiny_nor_huge() {
     assert_eq!(stacked.frame, 250_001, "if it cannot be, a frame still has no more than 256 MiB");
     assert_eq!(frame("u8[a=2**29]", 1), 1);
 }
+
+#[test]
+fn large_weights_lengthen_the_frame_of_new_runs_only() {
+    let text = include_str!("../../../../../programs/kestrel.toml");
+    let frames = |first_lines: &str| {
+        let stored = program(&format!("{first_lines}\n{text}"));
+        let new = load_program(stored.clone()).unwrap();
+        assert_eq!(
+            build(&new.program).unwrap().frame,
+            new.graph.frame,
+            "nodes must agree with the submitter"
+        );
+        [build(&stored).unwrap().frame, new.graph.frame]
+    };
+    assert_eq!(frames("# -D integrate=4"), [4096, 65_536]);
+    assert_eq!(frames("# -D integrate=3"), [3072, 49_152]);
+    assert_eq!(frames("# -D integrate=1 -D beams=32"), [2048, 8192]);
+    assert_eq!(frames("# -D integrate=4 -D beams=4"), [4096; 2]);
+    assert_eq!(frames("# -D integrate=4\nframe = 4096"), [4096; 2]);
+    assert_eq!(frames("#"), [65_536; 2]);
+}
