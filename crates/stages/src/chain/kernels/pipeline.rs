@@ -350,7 +350,7 @@ impl<S: Multiplies> Built<S> {
             }
 
             match (beams, detection) {
-                (None, _) => voltages.write(&mut cast_slice_mut(output)[span(feeds)], sharers)?,
+                (None, _) => voltages.write(simd, &mut cast_slice_mut(output)[span(feeds)], sharers)?,
                 (Some(_), Some(detection)) => {
                     let sums = &detection.sums(start, first..first + count as u64);
                     let detect = match detection {

@@ -3,7 +3,9 @@
 //!
 //! The beamformer takes the two polarisations of a tile of spectra for two tiles.
 
-use bytemuck::{Pod, Zeroable, bytes_of, cast_slice, cast_slice_mut};
+use std::array::from_fn;
+
+use bytemuck::{Pod, Zeroable, cast, cast_slice, cast_slice_mut};
 use ndarray::ArrayViewMut3;
 
 use super::prefetch::Prefetch;
@@ -11,6 +13,7 @@ use super::product::Column;
 use super::scratch::Scratch;
 use super::simd::{QUAD, Simd, TILE};
 use super::tiles::{Abandoned, Band, Sharers, matrix};
+use super::transpose::transpose;
 use crate::chain::Complex;
 
 /// The spectra that the filter bank makes together. One part of a quad's voltages for them fills a cache line.
@@ -146,33 +149,42 @@ impl<'a> Voltages<'a> {
     }
 
     /// Writes a filter bank's first spectra as `correct`'s own tokens, as many as fit.
-    pub fn write(&self, tokens: &mut [Complex<u8>], sharers: &mut Sharers) -> Result<(), Abandoned> {
+    pub fn write(
+        &self,
+        simd: impl Simd,
+        tokens: &mut [Complex<u8>],
+        sharers: &mut Sharers,
+    ) -> Result<(), Abandoned> {
         let tiles = tokens.chunks_mut(TILE * self.antennas * self.pols * self.channels).enumerate();
         sharers.share(tiles, |tiles, _, poll| {
             for (tile, tokens) in tiles {
                 poll.check()?;
-                self.write_tile(tile, tokens);
+                self.write_tile(simd, tile, tokens);
             }
             Ok(())
         })
     }
 
-    fn write_tile(&self, tile: usize, tokens: &mut [Complex<u8>]) {
+    fn write_tile(&self, simd: impl Simd, tile: usize, tokens: &mut [Complex<u8>]) {
+        const BYTES: usize = size_of::<Column>();
         let Voltages { antennas, pols, channels, .. } = *self;
+        let (mut by_channel, mut by_byte) = ([[[0u8; 2]; BYTES]; STRETCH], [[[0u8; 2]; STRETCH]; BYTES]);
         for (quad, pol) in (0..self.quads() * pols).map(|at| (at / pols, at % pols)) {
             let records = &self.records[self.start(tile * TILE / RUN, quad, pol)..][..channels];
             for (stretch, slots) in self.slots.chunks(STRETCH).enumerate() {
-                let mut columns = [[Column::default(); 2]; STRETCH];
-                for (columns, &slot) in columns.iter_mut().zip(slots) {
-                    *columns = records[slot].each_ref().map(|line| line.0[tile % (RUN / TILE)]);
+                for (voltages, &slot) in by_channel.iter_mut().zip(slots) {
+                    let [re, im] = records[slot].each_ref().map(|line| line.0[tile % (RUN / TILE)]);
+                    let (re, im): ([u8; BYTES], [u8; BYTES]) = (cast(re), cast(im));
+                    let pairs: [u16; BYTES] = from_fn(|byte| u16::from(re[byte]) | u16::from(im[byte]) << 8);
+                    *voltages = cast(pairs);
                 }
+                let (from, to) = (cast_slice(&by_channel), cast_slice_mut(&mut by_byte));
+                transpose(simd, [slots.len(), BYTES, 2], (from, 2 * BYTES), (to, 2 * STRETCH));
                 for (spectrum, token) in tokens.chunks_mut(antennas * pols * channels).enumerate() {
                     for antenna in quad * QUAD..antennas.min((quad + 1) * QUAD) {
                         let voltages = &mut token[(antenna * pols + pol) * channels + stretch * STRETCH..];
                         let byte = spectrum * QUAD + antenna % QUAD;
-                        for (voltage, [re, im]) in voltages.iter_mut().zip(&columns[..slots.len()]) {
-                            *voltage = [bytes_of(re)[byte], bytes_of(im)[byte]];
-                        }
+                        voltages[..slots.len()].copy_from_slice(&by_byte[byte][..slots.len()]);
                     }
                 }
             }
