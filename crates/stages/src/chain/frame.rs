@@ -5,13 +5,14 @@
 use retune_graph::{Graph, Position};
 
 use super::beamform::Beamform;
-use super::kernels::{SWEEP, downcast};
+use super::kernels::downcast;
 
-/// With the standard chain's share, arithmetic hides the wait for the weights.
-const WEIGHT_BYTES_PER_INPUT_BYTE: u64 = 4;
+/// A longer frame than these allow would take more memory, and save no time that a cluster shows.
+const WEIGHT_BYTES_PER_INPUT_BYTE: u64 = 8;
+const MOST_SPECTRA: u64 = 32;
 
-/// The standard chain's frame, beyond which delay matters more.
-const MOST_BYTES: u64 = 64 << 20;
+/// Beyond these, delay matters more.
+const MOST_BYTES: u64 = 32 << 20;
 const MOST_POSITIONS: u64 = 1 << 16;
 
 /// The graph's frame, doubled for as long as some beamformer would wait for its weights.
@@ -29,7 +30,7 @@ pub fn frame_for_weights(graph: &Graph) -> u64 {
         let mut beamformers = graph.stages.iter().filter(|stage| downcast::<Beamform>(&*stage.op).is_some());
         beamformers.any(|stage| {
             let worthwhile = graph[stage.tables[0]].shape.bytes() as u64 / WEIGHT_BYTES_PER_INPUT_BYTE;
-            stage.rate.count_in(frame) <= SWEEP as u64 && input_bytes(frame) <= worthwhile.min(MOST_BYTES)
+            stage.rate.count_in(frame) <= MOST_SPECTRA && input_bytes(frame) <= worthwhile.min(MOST_BYTES)
         })
     };
     let mut frame = graph.frame;

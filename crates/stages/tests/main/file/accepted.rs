@@ -134,9 +134,9 @@ fn large_weights_lengthen_the_frame_of_new_runs_only() {
         );
         [build(&stored).unwrap().frame, new.graph.frame]
     };
-    assert_eq!(frames("# -D integrate=4"), [4096, 65_536]);
-    assert_eq!(frames("# -D integrate=3"), [3072, 49_152]);
-    assert_eq!(frames("# -D integrate=1 -D beams=32"), [2048, 8192]);
+    assert_eq!(frames("# -D integrate=4"), [4096, 32_768]);
+    assert_eq!(frames("# -D integrate=3"), [3072, 24_576]);
+    assert_eq!(frames("# -D integrate=1 -D beams=32"), [2048, 4096]);
     assert_eq!(frames("# -D integrate=4 -D beams=4"), [4096; 2]);
     assert_eq!(frames("# -D integrate=4\nframe = 4096"), [4096; 2]);
     assert_eq!(frames("#"), [65_536; 2]);
