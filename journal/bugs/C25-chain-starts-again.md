@@ -124,3 +124,5 @@ The guests' test still stalls in 2 or 3 of 100 seeds, for 0.63 s under one timin
 
 Later the tuner put both chains on one node in one seed, and that test ran 1,721 tasks again. The snapshot's carry was too large to spill, so every snapshot cost a replay.
 A carry of up to a quarter of the memory is now spilled, and then needs no pin. The test passes again.
+
+With [rehearsals](../rehearsal.md), none of the guests' 100 seeds stalls, and one of the next 100 does, for 2 s. The marked check therefore goes on through further seeds until one shows the bug.
