@@ -3,7 +3,7 @@
 # commands there (srun, pdsh, ansible). README.md beside this file has the settings and a whole run.
 #
 #   machine.sh up | down
-#   machine.sh trial NAME LEAD SCENARIO [FLAG...]    starts in LEAD seconds; the flags are those of `retune bench`
+#   machine.sh trial NAME LEAD SCENARIO [FLAG...]    starts LEAD seconds after submitting; flags as for `retune bench`
 #   machine.sh harm NAME kill|pause|slow WHO FROM [UNTIL]    beside a trial; times count from its start
 #   machine.sh raw NAME SECONDS    raw TCP from the sources' machines to the nodes', in MB/s
 #   machine.sh check NAME [CONDUCTOR_RECORD]
@@ -73,16 +73,18 @@ down() {
 }
 
 # Commands do not reach all machines at once, so the conductor picks the start, and leaves it in etcd.
+# Before that it runs the command that follows NAME and LEAD, if there is one.
 agree_on_start() {
-    local etcd=http://${hosts[ME % 3]}:2379/v3/kv key value='' deadline=$((SECONDS + 90))
+    local etcd=http://${hosts[ME % 3]}:2379/v3/kv key value='' deadline=$((SECONDS + 180))
     key=$(printf 'bench/%s' "$1" | base64)
     if ((ME == CONDUCTING)); then
         "${retune[@]}" stop --discard-unread >/dev/null 2>&1 || true
+        "${@:3}" >&2 || return
         curl -sf -o /dev/null "$etcd/put" -d "{\"key\":\"$key\",\"value\":\"$(echo $((EPOCHSECONDS + $2)) | base64)\"}"
     fi
-    until value=$(curl -sf -m 10 "$etcd/range" -d "{\"key\":\"$key\"}" | grep -oP '"value":"\K[^"]+'); do
+    until value=$(curl -sf -m 10 "$etcd/range" -d "{\"key\":\"$key\",\"serializable\":true}" | grep -oP '"value":"\K[^"]+'); do
         ((SECONDS < deadline)) || { echo "the conductor has named no start" >&2 && return 1; }
-        sleep 1
+        sleep $((1 + ${#hosts[@]} / 500))
     done
     base64 -d <<<"$value"
 }
@@ -96,14 +98,14 @@ conduct() {
 trial() {
     local folder=$WORK/$1 start clients role file watched=()
     mkdir "$folder"
-    start=$(agree_on_start "$1" "$2")
-    shift 2
     ulimit -n "$(ulimit -Hn)"
+    start=$(agree_on_start "$1" "$2" "${retune[@]}" bench "${@:3}" --records "$folder" --role submitter)
+    shift 2
     printf '%s\n' "$@" >"$folder/arguments"
     echo "$start" >"$folder/start"
     local bench=(bench "$@" --records "$folder" --start "$start" --role)
     local part=("${retune[@]}" "${bench[@]}")
-    if ((ME == CONDUCTING)); then launch conductor conduct "${part[@]}" conductor; fi
+    if ((ME == CONDUCTING)); then launch conductor conduct "${part[@]}" conductor --submitted; fi
     clients=$("${part[@]}" clients)
     for role in $(mine "$(grep -c source <<<"$clients")" "$FEEDING" | sed s/^/source/) \
         $(mine "$(grep -c consumer <<<"$clients")" "$READING" | sed s/^/consumer/); do

@@ -74,18 +74,21 @@ impl Part<'_> {
         }
     }
 
-    /// Submits the program, asks for the switches and notes every new plan, until the run has ended.
-    pub fn conductor(&self, cluster: &ClusterFile) -> Result<()> {
+    /// Submits the program unless it `is_submitted`, asks for the switches and notes every new plan, until the run has ended.
+    pub fn conductor(&self, cluster: &ClusterFile, is_submitted: bool) -> Result<()> {
         let advice = "pass --undisturbed, and impose them by other means";
         ensure!(self.trial.scenario.faults.is_empty(), "faults need a cluster of our own; {advice}");
         let log = self.log(CONDUCTOR)?;
         crate::runtime()?.block_on(async {
             let client = Client::connect(cluster).await?;
+            if !is_submitted {
             let began = log.clock.now();
             submit(self.trial, &client).await?;
             let took = log.clock.now() - began;
             ensure!(log.clock.now() < 0.0, "submitting took {took:.1} s; give a later --start");
             log.note(Event::Setting { cores: 0, notes: vec![format!("submitting took {took:.1} s")] });
+}
+ensure!(client.status().await?.run.is_some(), "no program is running; leave out --submitted");
             let (conductor, load) = (Conductor::new(self.trial, &client, &log), &self.trial.scenario.load);
             let agenda = async {
                 tokio::try_join!(conductor.request_switches(), conductor.request_updates())?;
@@ -148,6 +151,11 @@ impl Part<'_> {
     fn log(&self, writer: impl std::fmt::Display) -> Result<Log> {
         Log::open(self.records, writer, Clock::starting_at(self.start))
     }
+}
+
+/// Only submits the program, so that the start can be chosen once the tables have spread.
+pub fn submitter(trial: &Trial, cluster: &ClusterFile) -> Result<()> {
+    crate::runtime()?.block_on(async { submit(trial, &Client::connect(cluster).await?).await })
 }
 
 /// A run has ended with its input, but its consumers may still be reading.

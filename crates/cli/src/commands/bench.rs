@@ -120,12 +120,15 @@ struct Changes {
 #[derive(clap::Args)]
 #[command(next_help_heading = "One part at a time, against the cluster that -c names")]
 struct Apart {
-    /// conductor, source0, consumer0 and so on; meter, disturber, checker, report; or `clients`, to list those
+    /// source0, consumer0 and so on, which `clients` lists; submitter, conductor, meter, disturber, checker or report
     #[arg(long, requires_all = ["seed", "records"])]
     role: Option<Role>,
     /// When the first sample falls due, in seconds since 1970
     #[arg(long, requires = "role", value_name = "TIME")]
     start: Option<f64>,
+    /// For the conductor: a submitter has submitted the program already
+    #[arg(long, requires = "role")]
+    submitted: bool,
     /// For a source: the `--host` of the node beside it [default: this machine's name]
     #[arg(long, requires = "role", value_name = "NAME")]
     host: Option<String>,
@@ -148,6 +151,7 @@ struct Apart {
 #[derive(Clone, Copy)]
 enum Role {
     Clients,
+    Submitter,
     Conductor,
     Client(Who),
     Meter,
@@ -201,7 +205,8 @@ impl Bench {
                 clients.flat_map(|role| trial.everyone(role)).for_each(|who| say!("{who}"));
                 Ok(())
             }
-            Role::Conductor => part()?.conductor(&cluster.file()?).map_err(explain),
+            Role::Submitter => part::submitter(trial, &cluster.file()?).map_err(explain),
+            Role::Conductor => part()?.conductor(&cluster.file()?, self.apart.submitted).map_err(explain),
             Role::Client(who) => part()?
                 .client(who, &cluster.file()?, self.apart.host.as_deref(), self.apart.other_bytes)
                 .map_err(explain),
@@ -263,6 +268,7 @@ impl FromStr for Role {
     fn from_str(word: &str) -> Result<Role, Self::Err> {
         Ok(match word {
             "clients" => Role::Clients,
+            "submitter" => Role::Submitter,
             "conductor" => Role::Conductor,
             "meter" => Role::Meter,
             "disturber" => Role::Disturber,
