@@ -122,3 +122,11 @@ A block takes about 18 packets, of which six carry samples. Cost follows packets
 - That sources would be the limit at every rate. At 16 GB/s the delay was our own.
 - That four connections measure a link. A machine that sent 25 MB/s and received 117 over four later took 190 from the sources. `raw_tcp.py` now uses sixteen.
 - That grants cost more packets than they are worth here. Without them the links collapsed.
+
+## The third set: the questions, written before the machines were borrowed
+
+The model says that the mends for the slow start, late look-ahead and slow gathering bring p99 delay under 2 s. Its losses and slow paths are guessed, and it has 72 nodes.
+
+1. What is the highest rate that 200 real machines hold under drift for three minutes, with nothing refused and p99 delay under 2 s?
+2. Do switches at 70% of it, and one behind a backlog, stall for at most 500 ms?
+3. Where is the limit?
