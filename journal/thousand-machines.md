@@ -48,8 +48,3 @@ All the outputs that came matched a run in one process. A minute after the run w
 1. Give the 64 sources machines of 2 or 4 cores. One core does not carry a source, its home and a tunnel to 960 peers.
 2. Begin with `thousand.toml`, which has no state, and with a rate that rises over the first seconds.
 3. Allow 14 minutes before the first run. Starting the machines took 11, and copying the files took 3.
-
-## The second run: the questions, written before the machines were borrowed
-
-The four above are still open, and are about this size, so no smaller cluster answers them. The sources now get machines of 3 cores, the rate rises over 8 s, and light state stays on two nodes.
-One more: does state that reads from 1,000 nodes keep up with 238 frames a second?

@@ -16,8 +16,7 @@ use crate::cost::{bytes_per_position, seconds_per_position};
 use crate::segment::least_tile;
 use crate::waits::{self, MAX_LAPS_FOR_A_PIECE, ratio};
 use crate::{
-    Choices, Circuit, Machines, PieceChoice, PlanError, SNAPSHOT_FRAMES, Split, USUAL_TEAM, independent_axes,
-    segments,
+    Choices, Machines, PieceChoice, PlanError, SNAPSHOT_FRAMES, Split, USUAL_TEAM, independent_axes, segments,
 };
 
 /// What one tile may touch, to stay within a core's own cache.
@@ -281,17 +280,7 @@ fn sequential_team(graph: &Graph, stages: &[StageId], machines: &Machines, all_s
     let held: u64 = stages.iter().map(|&stage| graph.bytes_held(stage)).sum();
     let memory = machines.nodes.iter().map(|node| node.memory_bytes).min().unwrap_or(u64::MAX);
     let for_memory = held as f64 / (memory as f64 * HELD_MEMORY);
-    let for_load = own / total * cores as f64 / SEQUENTIAL_LOAD;
-    // A large cluster could make more units than any shard can take one by one. Shards that are mostly overhead would
-    // not help with that, and each must keep a link to every node.
-    let worthwhile = Circuit::of(machines.nodes.len())
-        .map_or(f64::INFINITY, |_| own * graph.frame as f64 / unit_overhead(machines));
-    (for_load.min(worthwhile).max(for_memory).ceil() as usize).min(machines.nodes.len())
-}
-
-/// The seconds that a task costs, however little it does.
-fn unit_overhead(machines: &Machines) -> f64 {
-    machines.prices.task + 2.0 * machines.prices.message
+    ((own / total * cores as f64 / SEQUENTIAL_LOAD).max(for_memory).ceil() as usize).min(machines.nodes.len())
 }
 
 /// As many positions as stay in cache, unless a kernel needs more to reach its speed or nothing would fire.
@@ -316,14 +305,14 @@ fn spread_loop(graph: &Arc<Graph>, pieces: &mut Vec<(Vec<StageId>, u64)>, index:
         stages.iter().map(|&stage| seconds_per_position(graph, &[stage], machines)).collect();
     let reads = stages.iter().flat_map(|&stage| &graph[stage].reads);
     let slack: f64 = reads.map(|read| read.delay as f64 / ratio(graph[read.stream].rate)).sum();
+    let unit_overhead = machines.prices.task + 2.0 * machines.prices.message;
     let cut = |count: usize, laps_each: u64| {
         let runs = balanced_runs(&seconds, count);
         let laps = laps_each * runs.len() as u64;
         let piece_seconds = seconds.iter().sum::<f64>() / runs.len() as f64;
         let spans = (0..=usual.trailing_zeros()).map(|halvings| usual >> halvings);
-        let is_worthwhile = |&span: &u64| {
-            span * SHORT_LOOP_SPAN >= usual || span as f64 * piece_seconds >= unit_overhead(machines)
-        };
+        let is_worthwhile =
+            |&span: &u64| span * SHORT_LOOP_SPAN >= usual || span as f64 * piece_seconds >= unit_overhead;
         spans.take_while(is_worthwhile).filter(|&span| (span * laps) as f64 <= slack).find_map(|span| {
             let mut cut = pieces.clone();
             cut.splice(index..=index, runs.iter().map(|run| (stages[run.clone()].to_vec(), span)));
