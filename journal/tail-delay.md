@@ -11,7 +11,7 @@ These are from that run's trace of 43,000 frames, which had the first version of
 
 - **Most late frames had no paused node.** Both frames were stored within 0.9 s, and the look-ahead took 1 to 3 s more. One pair of machines was often slow for several frames in a row, while each did well with others.
   The hedge should have covered that. But it left out blocks with no home, and half of the homes were beyond a node's neighbours, so their links could be closed. The trace cannot tell which of the two mattered.
-- **TCP lost packets.** Between nodes, 1.5% of the segments were sent again. The median round trip was 45 ms, and the retransmission timeout was 260 ms at the median and 650 ms at p99.
+- **TCP seemed to lose packets,** although [the rerun](#on-real-machines) did not bear that out. Between nodes, 1.5% of the segments were sent again. The median round trip was 45 ms, and the retransmission timeout was 260 ms at the median and 650 ms at p99.
   After one source's machine had trouble for a moment, its blocks came after about 1.5 or 3.2 s, which fits exponential backoff.
 - **A new connection had a receive window of 80 kB,** which is one packet there. Some that carried look-ahead were limited by it for half of their busy time.
 - **A paused worker was noticed quickly.** In 32 frames whose worker paused for over a second, another runner began after 0.21 s at the median and 0.56 s at worst. But it then took 1.15 s to gather and compute the frame.
@@ -105,8 +105,29 @@ That is all that we gained. The script's bare exchange of offer, grant, block, r
 | Ping only for blocks that are later than usual. | Not built. It would save up to two packets, but a paused worker would be noticed later, and delay is the tighter limit. |
 | More standing credit, which spares the offer and the grant. | Not built. Without grants the real links collapsed. |
 
+## On real machines
+
+[The rerun](two-hundred-machines.md) had all these changes. It was on **another set of machines,** at other rates and with one run of each, so it shows no change's own gain. The figures are from the traces, without the first ten seconds.
+
+| seconds after a frame fell due | before, 16 GB/s | after, 15 GB/s | after, 18 GB/s |
+|---|--:|--:|--:|
+| it is computed: median, p99, p99.9 | 0.79, 1.77, 3.01 | 0.47, 1.05, 1.47 | 0.66, 1.36, 1.69 |
+| of that, the wait for look-ahead after both frames were stored: p99, p99.9 | 0.83, 1.39 | 0.43, 0.62 | 0.61, 0.90 |
+| a reader has it, in order: median, p99 | 1.64, 3.25 | 0.93, 2.01 | 1.26, 2.54 |
+
+## What is left
+
+- **Two pauses at once now set p99.** In each of the three delays of over 3 s, a frame's worker and some source's home were both paused for 2.7 s or more. One block of the frame then has no holder that can answer.
+  At 15 GB/s, one such event made 298 of the 407 outputs that were over 2 s late. No hedge can mend that. It would take a third copy.
+- **A paused worker still costs over a second,** typically 1.0 to 1.5 s from the start of its pause to the result. Gathering takes 0.7 s or more of that, and the spare often begins a second gathering meanwhile, since the first runner to gather stops bidding.
+- **Some frames waited over 2 s for look-ahead during or just after a home's pause.** We did not find why.
+- **A second run on the same nodes starts badly,** at 3.5 s against 0.8. Its first 200 frames went to 50 nodes, where fresh nodes gave them to over 190, and 52 nodes got no frame in 15 s.
+  The dealer takes the frames of a stream at rest to be a second apart, which favours the quickest nodes once there are estimates. It should take them all to be due at once. We did not find which old estimate kept the 52 out.
+
 ## Wrong guesses
 
+- That the network lost many packets. In the rerun, nearly every segment sent again was a probe for a packet that was only late, and a machine had about one timeout a second.
+  So the shorter retransmission timeout probably gains little there, and the model's losses stand for stalls of the tunnels.
 - That a spare was asked only after 1.5 to 2 s because a worker that waits for input makes no bid. Those were frames whose worker was sound and waited for look-ahead, as the spare then did too.
   We did not build that bid. It could gain 0.1 s, and each lost packet would look like a pause and move a whole frame.
 - That a whole block is safe to hedge, since it is offered before it is sent. On a full link the home's offer can overtake the source's own word.
