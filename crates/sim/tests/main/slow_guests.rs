@@ -72,8 +72,10 @@ fn slow_guests_are_evicted_through_changes_of_leader_and_crashes() {
 
 #[test]
 fn a_slow_guest_is_not_evicted_while_a_reader_relies_on_it() {
-    let tally = holds(0..16, |index| {
-        let mut scenario = Scenario { is_calm: false, ..joined(index, 1, ms(300)) };
+    // Only the dearer guests hold a snapshot up for long enough to be evicted otherwise.
+    let tally = holds(0..32, |index| {
+        let cost = [ms(300), ms(1500)][index as usize / 16];
+        let mut scenario = Scenario { is_calm: false, ..joined(index % 16, 1, cost) };
         scenario.programs[0].changes.push((ms(6000), Change::Add));
         scenario
     });
