@@ -202,3 +202,14 @@ A seed now takes about 0.26 core-seconds, and the 100,000 have not been run agai
 - Memory is bounded for three overlapping plans with state only as far as the sweep shows: each may always admit its oldest task.
 - A damaged, unacknowledged block together with a node that never returns holds a restarted source until that node is
   forgotten, as above. The block's checksum is known, so a source that sends the same bytes could be let through; that is not built.
+
+## All planted bugs
+
+2027-01-08. We ran all 45 on 79924479. Each of the 21 in the protocol broke the promise that it should. So did 20 of the 24 that have tests of their own. The other four had never been run:
+
+| bug | why it was missed | what we did |
+|---|---|---|
+| An antenna's lanes change places. | The test failed, but by a panic in the oracle. | The oracle reports it, in 50 of 50 seeds. |
+| The fingerprint lacks the initial tokens. | The odd node joined after the first frames had been read. | We added readers that start late. 3 of those 12 seeds give wrong bytes. |
+| A guest that a reader relies on is evicted. | No guest was slow enough to be evicted. | We added slower ones. 1 of those 16 seeds catches it. |
+| A best-effort guest gets an ordinary turn on the cores. | It delays no host, since every guest gives way to its host. One seed panicked, which was [a real bug](bugs/C72-panic-after-a-slow-guest-left.md). | We replaced it with a grosser one, which puts the guest first. That is caught. |

@@ -193,6 +193,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C69](C69-refusals-starve-older-copies.md) | A full node's refusals kept repair from offering it older blocks |  | [a_node_that_refuses_later_frames_is_still_offered_older_ones](../../crates/protocol/src/node/storage/repair.rs) | A few more offers |
 | [C70](C70-slow-link-under-state.md) | A slow link under a node with state stopped the stream until it healed | with its test | [test_output_keeps_up_when_the_link_of_the_node_with_state_is_slow](../../tests/switches/test_slow_link_with_state.py) | Protocol; padding while output is far below forecast |
 | [C71](C71-source-hangs-beyond-the-end.md) | A source beyond the end of its input could wait for ever to close | with rehearsals | [a_new_leader_does_not_wait_for_a_source_that_was_refused_beyond_the_end](../../crates/sim/tests/main/scripted.rs) | None |
+| [C72](C72-panic-after-a-slow-guest-left.md) | A node panicked after the removal of a slow guest | with its test | [a_node_survives_the_removal_of_a_guest_whose_long_task_is_running](../../crates/sim/tests/main/slow_guests.rs) | None |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/security/test_watch_right.py) | One more copy of some answers |

@@ -17,11 +17,11 @@ pub(super) const SLOW: Subject = Subject {
             broken: "|| (is_half_full(seen, run) && needs_room))",
         },
         Bug {
-            name: "give a best-effort guest its turn on the cores",
+            name: "put a best-effort guest first on the cores",
             breaks: "HostNeverWaits",
             file: "node/compute/work/best_effort.rs",
             sound: "class: Class::BestEffort",
-            broken: "class: entry.priority.class",
+            broken: "class: Class::Overdue",
         },
     ],
 };

@@ -81,3 +81,18 @@ fn a_slow_guest_is_not_evicted_while_a_reader_relies_on_it() {
     });
     assert!(tally.guests >= 16 && tally.worst_delay > ms(10_000), "{tally:?}");
 }
+
+#[test]
+fn a_node_survives_the_removal_of_a_guest_whose_long_task_is_running() {
+    // Removals are drawn. In some other programs a guest stays, and cannot finish within the run's time.
+    let tally = holds(12..20, |index| {
+        let mut scenario = Scenario { is_calm: false, ..joined(index, 0, ms(8000)) };
+        let additions = [4000, 4200].map(|at| (ms(at), Change::Add));
+        let removals =
+            (0..16).map(|turn: u64| (ms(9000 + 200 * turn), Change::Remove { discard_unread: true }));
+        scenario.programs[0].lengthen(200, ms(100));
+        scenario.programs[0].changes = additions.into_iter().chain(removals).collect();
+        scenario
+    });
+    assert!(tally.removals >= 8, "{tally:?}");
+}

@@ -88,8 +88,12 @@ impl Work {
         let classes = wanted().map(|(job, entry)| (self.best_effort.for_a_core(job, entry).class, job));
         let yielding = classes.filter(|(class, _)| class.yields()).max_by_key(|it| it.0).map(|(_, job)| job);
         let is_one_leaving = wanted().count() < self.running.len();
-        let victim = yielding.or(self.guest_to_abandon(agent.now, job));
-        if let Some(job) = victim.filter(|job| !is_one_leaving || self.entries[job].is_watched()) {
+        // A task that is leaving may have no entry.
+        let victim = match is_one_leaving {
+            true => yielding.filter(|job| self.entries[job].is_watched()),
+            false => yielding.or_else(|| self.guest_to_abandon(agent.now, job)),
+        };
+        if let Some(job) = victim {
             self.enter(agent, job, Phase::Ready);
         }
     }
