@@ -31,6 +31,8 @@ mod error;
 mod feed;
 mod filler;
 pub mod gateway;
+#[cfg(test)]
+mod golden_wire;
 mod history;
 mod recording;
 mod retriever;

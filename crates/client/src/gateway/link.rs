@@ -56,7 +56,7 @@ enum Link {
 
 /// The head of a message.
 #[derive(Serialize, Deserialize)]
-struct Envelope {
+pub(crate) struct Envelope {
     from: u64,
     /// A gateway of another slice may have been given the port of one that has exited.
     to: u64,
@@ -66,7 +66,7 @@ struct Envelope {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Body {
+pub(crate) struct Body {
     summary: Option<Summary>,
     supplies: Vec<Supply>,
     /// Whether the supplies that it answers were of no use, as when the buffer is full.

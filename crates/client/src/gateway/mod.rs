@@ -12,7 +12,7 @@ mod active;
 mod counts;
 mod coverage;
 mod decoder;
-mod link;
+pub(crate) mod link;
 mod listener;
 mod mend;
 mod merge;
