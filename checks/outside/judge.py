@@ -33,7 +33,8 @@ class Judge:
         for away in self.events["gone back"]:  # See K24.
             self.statuses = [(e, it) for e, it in self.statuses if e.time < away.began or e.began > away.time]
         self.final = next(status["run"] for _, status in reversed(self.statuses) if status["run"])
-        self.until = {output["name"]: output["until"] for output in self.final["outputs"]}
+        runs = [status["run"] for _, status in self.statuses if status["run"] and status["confirmed"]]
+        self.until = {output["name"]: output["until"] for run in [*runs, self.final] for output in run["outputs"]}
         # A wrong or lost output breaks these too, if the run has the faults that they speak of.
         self.under_faults = [5, 9] * bool(self.faults) + [8] * any(fault.aimed for fault in self.faults)
         self.under_faults += [10] * any(fault.fault == "lost_disk" for fault in self.faults)
@@ -68,6 +69,12 @@ class Judge:
         """Also says how crowded the machine was in the five seconds before. That excuses nothing."""
         shares = [e.share for e in self.events["starved"] if event.time - 5 < e.time < event.time + 1] or [0]
         return f"at {event.time - self.settings.time:.1f} s, starved {np.mean(shares):.0%}: "
+
+    def is_accounted_for(self, name, run):
+        """A guest may leave the status only once the floor has passed its end, and while eight others that ended stay."""
+        end, ended = self.until.get(name), sum(each["until"] is not None for each in run["outputs"])
+        may_be_forgotten = end is not None and end <= run["floor"] and ended >= 8
+        return may_be_forgotten or any(each["name"] == name for each in run["outputs"])
 
     def acked_before(self, source, time):
         return max(
@@ -182,7 +189,7 @@ class Judge:
                     f"{name} starts at position {start}, but sum {first}",
                     e,
                 )
-                self.rule([65], name in self.until, f"{name} was added, and is gone", e)
+                self.rule([65], self.is_accounted_for(name, self.final), f"{name} was added, and is gone", e)
             elif not e.unknown:
                 self.rule([53], name not in self.until, f"{name} was added after: {e.said}", e)
         for e in self.events["got"]:
@@ -350,7 +357,7 @@ class Judge:
                 is_fresh = (
                     status["run"]
                     and status["epoch"] >= epoch
-                    and added <= {each["name"] for each in status["run"]["outputs"]}
+                    and all(self.is_accounted_for(name, status["run"]) for name in added)
                 )
                 self.rule(
                     [56],

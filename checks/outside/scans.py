@@ -143,7 +143,8 @@ class ScanJudge(Judge):
             elif not e.unknown:
                 self.rule([53, 138], f"{e.scan}.who" not in listed, f"{e.scan} started after: {e.said}", e)
         self.counts["scans"] = len(self.events["scan"]) - 1
-        self.counts["scans forgotten"] = sum(f"{e.prefix}who" not in self.until for e in self.events["scan"])
+        kept = {it["name"] for it in self.final["outputs"]}
+        self.counts["scans forgotten"] = sum(f"{e.prefix}who" not in kept for e in self.events["scan"])
 
     def versions(self) -> dict[str, dict[int, int]]:
         """For each table, its versions by position. Of two at one position, the later stands."""
