@@ -1,11 +1,14 @@
 """A client as a process of its own: `clients.py FOLDER NAME ROLE ARGUMENTS`. Each uses only the public package."""
 
 import json
+import os
+import queue
 import random
 import sys
 import threading
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import model
@@ -113,16 +116,23 @@ def follower():
     """Reads its output of one scan after another, and resumes at its own index. See scans.py."""
     per_token, path = 1 if name == "who" else model.OVER, folder / f"{name}.place"
     place = np.memmap(path, np.int64, "r+" if path.exists() else "w+", shape=1)  # One word, which no kill can tear.
-    while True:
-        number, position = divmod(int(place[0]), 2**32)
-        is_last, scans = board["go"], json.loads((folder / "scans.json").read_text())
-        if number == len(scans):
+    ahead = queue.Queue()
+
+    def open_ahead(number, position):
+        """Opening takes some tenths of a second, which are no gap in the cluster's output."""
+        while True:
+            is_last, scans = board["go"], json.loads((folder / "scans.json").read_text())
+            for prefix, start in scans[number:]:
+                opened = patiently(lambda cluster: cluster.read(prefix + name, subscription=name, start=position))
+                ahead.put((number, prefix, start, opened))
+                number, position = number + 1, 0
             if is_last:
                 return
             time.sleep(0.01)
-            continue
-        prefix, start = scans[number]
-        opened = patiently(lambda cluster: cluster.read(prefix + name, subscription=name, start=position))
+
+    opening = ThreadPoolExecutor().submit(open_ahead, *divmod(int(place[0]), 2**32))
+    opening.add_done_callback(lambda _: ahead.put(None))
+    for number, prefix, start, opened in iter(ahead.get, None):
         for tokens in opened:
             first, rows = opened.position - len(tokens), np.arange(len(tokens))
             if name == "who":
@@ -131,6 +141,7 @@ def follower():
             place[0], board[name] = number * 2**32 + opened.position, start + opened.position * per_token
         log("ended", output=prefix + name, position=opened.position)
         place[0] = (number + 1) * 2**32
+    opening.result()
 
 
 def latecomer(request):
@@ -174,4 +185,5 @@ try:
     globals()[role](*arguments)
 except (retune.Error, ValueError) as error:
     log("raised", error=f"{type(error).__name__}: {error}")
-    sys.exit(str(error))
+    print(error, flush=True)
+    os._exit(1)  # A follower's other thread would keep it alive.
