@@ -72,11 +72,28 @@ Refusing it unrehearsed, by the links' measured rate, was tried and taken out. I
 Two more were made together with those, and were not measured alone. A shadow of state starts 0.5 s ahead of the quickest shard, and not 3 s. And a node that is stopped for most of the time counts its stops,
 since the outside check had a plan take over that gave half of the state to such a node.
 
+## The finished switch
+
+Each row is one run. None was timed against the old switch in turn.
+
+| case | outcome |
+|---|---|
+| simulator, 200 switches in a row, with state and without, at 70% load and at 115% | All 800 were made, and none stalled for over 500 ms. |
+| the four cases of the model of 24 nodes | The three bad plans were withdrawn, and the sound one was committed. No gap was over 300 ms. |
+| the drift model, `slow-pairs.toml` with `sonar`, four seeds | The mean p99 delay at 66 MB/s is 1.15 s, where it [was 1.13](slow-nodes.md). Flat out it delivers 83.5 MB/s, where it was 86. |
+| four real nodes at 16 MB/s, `scenarios/short/switches.toml` with a switch every 2 s | Of 193 shadows 181 kept up, 10 were bridged, and 2 were withdrawn. One gap was 1.0 s, and the next longest 0.43. |
+| the same with state | Of 194 shadows 187 kept up, 6 were bridged, and 1 was withdrawn. The longest gap was 0.58 s. |
+| the planted bug, which promotes a shadow that has not kept up | It stalls 4 of 24 seeds. |
+
+The two real runs shared four cores with each other and with much other work, and their outputs come 0.13 s apart. Both were stopped early, so their outputs were not checked.
+The three plans that were withdrawn were sound, and had trailed by 0.7 to 1.5 s. Neither that nor the gap of 1.0 s was traced. The other run had a gap of 0.5 s in the same second.
+
 ## Left
 
 - A shadow that is crowded out cannot show that it would fill a link, and nothing calls a switch off after its commit. The tuner can still go back to the earlier structure.
 - On a busy cluster the bound comes from the bridge's pacing, and not by construction. [E11](bugs/E11-overload-with-state.md) stays open.
 - One part of a shadow's answer is 1 MiB, so on a link of a few MB/s it can still hold input up.
 - On a simulated network with heavy-tailed delays, an `unfused` plan of five pieces trailed by 950 ms and was withdrawn, although its cores had room.
+- A sound plan can be withdrawn on cores that other processes crowd.
 - The rounds of preparation are still there.
 - 160 crowded processes and the model of 1,000 nodes were not run.
