@@ -47,6 +47,18 @@ Tests found two mistakes in readers. One that had been paused until its output w
 
 ## Figures
 
+`CHANGES=10000 pytest -s tests/guests/test_many_changes.py -k replaced` made 10,000 replacements in 45 minutes, each with a table of its own, and checked every output.
+It was one run of the development build on three nodes, with the embedded control store. Memory is anonymous resident memory.
+
+| Changes | Controller, MiB | Largest node, MiB | Control store, KiB | `status`, bytes |
+|---|---|---|---|---|
+| 500 | 12.4 | 9.5 | 208 | 5,294 |
+| 2,000 | 18.3 | 10.6 | 472 | 4,198 |
+| 5,000 | 18.1 | 10.1 | 352 | 4,777 |
+| 10,000 | 19.1 | 10.8 | 524 | 6,061 |
+
+The controller's early growth was not traced. It ends at about 2,000 changes.
+
 The standard chain at full size and 100 MB/s replaced itself twice, on three nodes that shared three cores of a very busy machine. It was one run of the development build.
 Outputs were 671 ms apart, and each cost is the nodes' processor time over 20 s.
 
