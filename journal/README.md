@@ -127,9 +127,9 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Rehearsing the telescope](many-sources.md): 256 sources on up to 66 nodes, and two mechanisms that did not help.
 - [One slow source](slow-source.md): its home was left with all the room, and so got the frames.
 - [One crossing on 24 machines](trial-on-24-machines.md): home copies against two dealt holders, on real links.
-- [One crossing on 200 machines](two-hundred-machines.md): 22 GB/s taken but none sustained, and where the delay goes.
+- [One crossing on 200 machines](two-hundred-machines.md): 14 GB/s sustained under drift on the third set of machines, and where the delay goes.
 - [The tail of delay on 200 machines](tail-delay.md): lost packets and slow paths, and the hedges, windows and socket options that answer them.
-- [Switches on 1,000 machines](thousand-machines.md): one run on 965, whose sources had too little processor time.
+- [Switches on 1,000 machines](thousand-machines.md): a run that failed, then 2 GB/s through ten switches, moves of state and three faults.
 - [Against Apache Flink](flink.md): the same kernels and cores under another runtime.
 
 ## Bugs

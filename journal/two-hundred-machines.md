@@ -1,5 +1,7 @@
 # One crossing on 200 machines
 
+Two sets of machines sustained no rate. After the mends that they led to, [a third](#the-third-set) sustained 14 GB/s.
+
 ## The questions, written before the machines were borrowed
 
 One machine carries a twentieth of the rate, over links that never queue. On [24 machines](trial-on-24-machines.md), seven narrow sources shared each link. So these were left:
@@ -11,14 +13,14 @@ One machine carries a twentieth of the rate, over links that never queue. On [24
 
 The scripts are first tried for a few minutes on eight small machines, since they need separate hosts.
 
-## The answers
+## The answers of the first two sets
 
 1. **No.** These machines' raw TCP was only 43 and 47 GB/s in all. They took 22 GB/s for a minute, with a p99 delay of 2.44 s. At 26 and 30, sources on machines with stolen cores fell behind.
 2. **No.** Under drift, p99 delay was 3.26 s at 16 GB/s. So **no rate was sustained.** We did not try a lower one for a full minute.
 3. Not answered for full links. At 16 GB/s under drift, delay reached 3.2 s through a power cut and a slow link, and 6.3 s when a machine was lost with its source.
 4. At 11 GB/s, five switches stalled for at most 457 ms. The backlog was not tried, nor SPEAD through gateways.
 
-The second set ran a change that **is not merged yet.** It is on the branch `look-ahead`, where its own tests and those of homes and gathering pass. The rest of the simulator's suite has not been run on it.
+The second set ran a first version of hedged look-ahead. [A later entry](tail-delay.md) has what became of it.
 
 ## Method
 
@@ -110,7 +112,7 @@ A block takes about 18 packets, of which six carry samples. Cost follows packets
 
 1. A window that opens with the input that has begun to arrive (`next_window` in `progress/watermarks.rs`). Until then, let the rate rise with `load.steps`.
 2. The branch `look-ahead`, timed with and without on one set. Trace which request a late task waits for, since the present trace cannot tell.
-3. A bid from a worker that still waits for input. It makes none, so its spare was asked only after 1.5 to 2 s.
+3. A bid from a worker that still waits for input. It makes none, so its spare was asked only after 1.5 to 2 s. [That guess was wrong.](tail-delay.md#wrong-guesses)
 4. Machines ranked by stolen time as well as by raw TCP. One with 2.4 cores stolen kept three antennas through all of the second set.
 5. Fewer packets for each block, and a cheaper home.
 6. Better machines for 40 GB/s. It puts 38 GB/s on the wire, which is 81% of what the better set carried with nothing else to do.
@@ -125,8 +127,55 @@ A block takes about 18 packets, of which six carry samples. Cost follows packets
 
 ## The third set: the questions, written before the machines were borrowed
 
-The model says that the mends for the slow start, late look-ahead and slow gathering bring p99 delay under 2 s. Its losses and slow paths are guessed, and it has 72 nodes.
+The model says that the mends for the slow start, late look-ahead and slow gathering bring p99 delay under 2 s. Its losses and slow paths are guessed.
 
 1. What is the highest rate that 200 real machines hold under drift for three minutes, with nothing refused and p99 delay under 2 s?
 2. Do switches at 70% of it, and one behind a backlog, stall for at most 500 ms?
 3. Where is the limit?
+
+## The third set
+
+1. **14 GB/s.** At 15, p99 delay was over the limit by a millisecond.
+2. Five switches at 10.5 GB/s stalled for at most 459 ms. **The one behind 2 TB stalled for 4.6 s.**
+3. Under drift they kept up with 24 GB/s for 12 s, and fell behind at 26. That is half of their raw TCP. No calm run looked for the limit.
+
+The method was as above, so **the machines differ, their tunnels use their own cores, and the samples were made on them.** The build had all of [the mends](tail-delay.md), and no rehearsals. Faults and gateways were not tried.
+Raw TCP was 50.5 GB/s in all. A machine sent 142 to 470 MB/s, and the median one 232. Machines were now ranked by stolen time and by the speed of their cores too. 140 got three antennas, 46 two and 14 none.
+The warm-up was 10 s, in which `load.steps` gave 0.4, 0.6 and 0.8 of the rate until 3, 5 and 7 s. The runs shared one seed, and are listed in their order. The nodes were restarted before each, but for the third.
+
+| job | GB/s | seconds after warm-up | median, p99, worst delay | outcome |
+|---|--:|--:|--:|---|
+| drift, 2 GB/s more every 12 s | 10 to 28 | 100 | 1.50, 5.45, 6.80 s | acknowledgements took over 2 s from 26 GB/s on; stopped |
+| drift | 20 | 113 | 1.36, 2.26, 3.10 s | stopped once p99 could not be met. The judge counts 22 MB as refused, though no acknowledgement that came took over 1.6 s |
+| drift, with no restart | 18 | 5 | 2.67, 3.78, 3.87 s | began 3.5 s late, and was stopped; see [why](tail-delay.md#what-is-left) |
+| drift | 18 | 180 | 1.27, 2.55, 3.42 s | nothing refused |
+| drift | 15 | 180 | 0.93, 2.001, 3.33 s | nothing refused |
+| drift | **14** | 180 | 0.69, 1.27, 1.79 s | **sustained** |
+| calm, five switches | 10.5 | 40 | 0.40, 0.66, 0.83 s | stalls of 152 to 459 ms, and slips of 228 to 392. With no switch, stalls reached 248 ms |
+| calm, one switch behind a backlog | 18 | 130 | | see below |
+
+Every output that came, in all eight runs, matched a run in one process. That is 312,088 at 14 GB/s, of which 56 were also given to the plain reference. The frames beside the cuts were not. Peak memory was 5.2 of 8 GB, and 6.3 with the backlog.
+
+**Delay fell more from 15 to 14 GB/s than the rate explains,** and 20 did better than 18. Stolen time at the median fell from 0.10 to 0.04 of a core over these twenty minutes, so the neighbours probably grew quieter.
+One long stall also decides a p99. So the highest rate that holds is not known to better than a few GB/s.
+
+| GB/s | node | source | tunnel and kernel | stolen | idle | packets sent a second | sent again | timeouts |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 14 | 0.51 | 0.24 | 0.9 | 0.04 | 2.32 | 3,200 | 35 | under 1 |
+| 20 | 0.79 | 0.30 | 1.2 | 0.10 | 1.65 | 5,200 | 80 | 1 |
+
+Those are medians, and the first five are cores. Nearly every packet that was sent again was a probe, which the receiver reported as a duplicate. The tunnels delay packets, and hardly lose any. The leader took 0.5 to 0.6 of a core.
+
+### The backlog
+
+The readers were paused from 8 to 120 s, which left 2.0 TB. The switch was asked for at 124 s, committed within half a second, and done at 133 s.
+Output was already uneven before it, with a gap of 1.3 s. The gap of 4.6 s lay between 131 and 136 s, so the old plan was retired within it. We have not traced it.
+
+Acknowledgements took up to 4.1 s near the deepest point, and 17 GB of 2.4 TB came too late. While input went on, the backlog did not shrink. Once the input had ended, output ran at 49 GB/s, and we stopped the run with 0.8 TB unread.
+So these machines can compute the whole telescope, and it is taking the input in that limits them.
+
+### What is left
+
+1. Half of raw TCP is the limit, with over a third of the cores idle. Fewer packets for each block is still the likeliest gain.
+2. The stall behind a backlog, and the bad start of a second run.
+3. Submitting takes 13 to 28 s, while the tables spread. The start is now agreed after that, so no run was lost to it.

@@ -9,7 +9,7 @@ import sys
 
 WIDTH, HEIGHT, LEFT, BOTTOM, TOP = 760, 340, 56, 44, 14
 COLOURS = ["#0072b2", "#d55e00", "#e69f00", "#009e73", "#cc79a7"]
-LEAST, MOST = 0.5, 20
+LEAST, MOST = 0.2, 20
 LIMIT = 2
 
 
@@ -30,7 +30,7 @@ def draw(trials):
 
     yield f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13">'
     yield '<rect width="100%" height="100%" fill="white"/>'
-    for delay in [0.5, 1, LIMIT, 5, 10, 20]:
+    for delay in [0.2, 0.5, 1, LIMIT, 5, 10, 20]:
         style = 'stroke="black" stroke-dasharray="5 4"' if delay == LIMIT else 'stroke="#ddd"'
         yield f'<path d="M{LEFT} {y(delay):.0f}H{x(seconds):.0f}" {style}/>'
         yield f'<text x="{LEFT - 8}" y="{y(delay) + 4:.0f}" text-anchor="end">{delay} s</text>'

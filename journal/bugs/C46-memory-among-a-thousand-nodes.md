@@ -6,7 +6,7 @@ Open. No process ran out of memory, and every output was exact.
 
 [A later mend](../waiting.md#memory) takes what the process needs beyond its share out of the cache. Among 1,000 nodes, one still reached 52.5 MB, and the overload has not been run again.
 
-In [an overload of 960 real nodes](../thousand-machines.md) of 1 GB each, the largest took 806 MB. Small ones were not tried there.
+On [1,000 real machines](../thousand-machines.md), nodes of 1 GB took at most 206 MB when calm, and 813 MB through a partition. Small ones were not tried there.
 
 ## How it showed
 

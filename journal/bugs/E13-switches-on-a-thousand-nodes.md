@@ -6,7 +6,7 @@ Open. With the mends below it was run again on 16 cores, and three switches stal
 
 Standing requests, syncs on all nodes at once and searches for blocks were among its causes, and [are mended](../waiting.md). At 60 MB/s, switches with no fault near then stalled for up to 426 ms. The scenario's own rate has not been run again.
 
-[A run on 965 machines](../thousand-machines.md) was overloaded before its first switch, so it says nothing of this.
+On [1,000 real machines](../thousand-machines.md) at 2 GB/s, ten switches among `dealt`, `fetched` and `held-turn` stalled for at most 373 ms. `corner-turn` was not tried there.
 
 ## How it showed
 

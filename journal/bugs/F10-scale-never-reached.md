@@ -1,23 +1,27 @@
-# F10: 40 GB/s and 1,000 machines were never reached
+# F10: 40 GB/s was never reached
 
 ## Status
 
-Open. With the present design, [200 machines](../two-hundred-machines.md) took 22 GB/s with too long a delay, and [965](../thousand-machines.md) did not hold 2 GB/s.
+Open. [200 machines](../two-hundred-machines.md) sustain 14 GB/s under drift, and fall behind at 26. [1,000](../thousand-machines.md) now sustain 2 GB/s through ten switches. Those runs also showed three faults, none of which has a test:
+
+- On 200, a switch behind 2 TB of backlog stalled for 4.6 s.
+- On 200, a second run on the same nodes began with a delay of 3.5 s, against 0.8 on fresh ones. Restart the nodes of a large cluster between runs.
+- On 1,000, nodes of one core could not carry state at 238 frames a second, and a move stalled for 1.9 s.
 
 ## How it showed
 
 Who first found it is not recorded. The review of a789985 took it from the README.
 
 200 machines held 22 GB/s with an earlier design, and 66 nodes of the present design held [13 GB/s](../many-sources.md). Nothing had run on more than 600 machines.
-1,000 nodes have run only as processes on one machine, and [in a model](../../docs/scale.md).
+1,000 nodes had run only as processes on one machine, and [in a model](../../docs/scale.md).
 
 ## Cause
 
-The rate is limited by the slowest source's machine. The delay comes from late look-ahead, and from a window of requests that opens slowly.
+The machines' raw TCP was 50 GB/s in all, and the sources fell behind at half of that. Above 14 GB/s, [pauses set the p99 delay](../tail-delay.md#what-is-left).
 
 ## Fix
 
-None. Each of those two entries lists what a rerun needs.
+In part. [The slow start and late look-ahead](../tail-delay.md) are mended. Before that, no rate was sustained.
 
 ## Tests
 

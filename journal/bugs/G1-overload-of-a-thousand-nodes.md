@@ -15,7 +15,8 @@ They were run again on 16 cores at 100 MB/s, which takes 7 to 10 of those cores 
 The last run kept no logs, and was not traced. These are too few runs to say whether the fixes have made it worse. One may have: a leader that hears few nodes now [stands aside](C9-deaf-leader.md) each time,
 and did so once in the second row, so that all nodes had to find another.
 
-[Later mends](../waiting.md#partitions) let 256 processes recover from a partition in 3 s. They have not been tried on 1,000.
+[Later mends](../waiting.md#partitions) let 256 processes recover from a partition in 3 s. They have not been tried on 1,000 processes.
+On [1,000 real machines](../thousand-machines.md#faults), output was back before a partition of half a minute had wholly healed. The input had ended by then, so recovery under load was not shown.
 
 ## How it showed
 

@@ -24,7 +24,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
-| [F10](F10-scale-never-reached.md) | 40 GB/s and 1,000 machines were never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines took 22 GB/s with too long a delay, and 965 did not hold 2 GB/s |
+| [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26 |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
