@@ -41,6 +41,11 @@ Flat out, that job delivered 1.37 to 1.53 GB/s in six runs of 20 s, with a build
 The goal was no gap over 1 s, so run 2 meets it only as a stall. Both longest gaps came while nodes were being drained and replaced. Nodes also pause for up to 3 s in this job,
 and it was not found out how much of each gap was due to that. There were no other runs at this size. Gateways were not part of them.
 
+## In the simulator
+
+Processes of one build claim to be of two releases, under cuts, failed commits and power cuts. Two bugs were planted in one build, and each broke its own test:
+finishing without those who are away in 12 seeds of 12, and keeping the links of old processes in 6 of 6.
+
 ## Golden bytes
 
 Samples written by hand would miss whatever their author forgot. A schema from `serde-reflection` goes by the names of types, and `Section<T>` has one name for all its forms, so it was not tried.
