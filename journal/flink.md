@@ -4,6 +4,43 @@ How much of retune's speed is its own, and how much would any good stream runtim
 `bench/flink/run.sh` runs the standard chain on Flink 2.3.0 and on retune, in turn, on the same cores. It needs a JDK
 and about 75 GB of memory, and fetches the jars. It is no part of the tests.
 
+## Results with the filter bank along time
+
+**The goal was twice Flink's rate, and we have 1.31 times.** This is debbeb6f, on a quiet 32-core AMD EPYC (Zen 3, without AVX-512). These two commands took turns three times:
+
+```
+bench/flink/run.sh --rounds 1 --warm-up 15 --hold 20 --systems flink+wide-drift,flink+slow-flush --trials rate
+bench/flink/run.sh --rounds 1 --warm-up 15 --hold 20
+```
+
+The two variants are those that had beaten our settings for Flink in single runs. All of retune's outputs and all 6,401 of Flink's were right.
+
+| flat out | MB/s a core, over 13 | our median over it | core-s a GB | the same for sources and consumer |
+|---|---|--:|---|---|
+| retune | 146, 138, 140 | | 6.38, 6.77, 6.66 | 1.97, 2.16, 2.10 |
+| Flink with `slow-flush` | 112, 107, 96 | **1.31** | 8.05, 8.62, 9.20 | 0.99, 1.09, 1.13 |
+| Flink | 107, 101, 86 | 1.39 | 8.44, 8.63, 10.04 | 1.10, 1.13, 1.18 |
+| Flink with `wide-drift` | 87, 99, 93 | 1.51 | 9.83, 9.02, 9.73 | 1.21, 1.11, 1.20 |
+
+`slow-flush` won every round, so the manual compares with it. The warm-up is 5 s longer than the default, which may have helped the JVM.
+
+**On this processor no runtime can reach the goal.** The kernels, which both systems share, take [about 5.5 core-seconds a GB](lanes-along-time.md) with full-range weights, and somewhat less with these.
+Even at 5, a runtime that cost nothing would carry 185 MB/s on each of 13 cores, which is 1.7 times Flink's rate. Faster kernels would raise the ratio, but no processor with AVX-512 was timed.
+Counting sources and the consumer too, retune takes 8.8 core-seconds a GB and Flink 9.7, but Flink stores nothing.
+
+The events came at 694, 658 and 560 MB/s, which was half of Flink's rate in that round. Times are seconds.
+
+| | Flink | retune | ratio | aim |
+|---|---|---|--:|---|
+| median delay | 0.73, 1.10, 0.69 | 0.48, 0.47, 0.50 | 0.66 | |
+| stall while nothing happens | 0.36, 0.47, 0.29 | 0.08, 0.08, 0.04 | 0.22 | |
+| stall, a node leaves | 0.99, 1.46, 1.17 | 0.31, 0.07, 0.08 | **0.07** | 0.1: met |
+| stall, it returns | 0.86, 1.22, 1.04 | 0.12, 0.06, 0.03 | **0.06** | 0.1: met |
+| stall, a kill | 0.99, 0.90, 1.25 | 0.25, 0.05, 0.34 | **0.25** | 0.1: missed |
+| worst delay after the kill | 1.97, 1.66, 1.72 | 0.73, 0.53, 0.85 | 0.42 | |
+| at commit: a node leaves | 0.98, 1.69, 1.23 | | 0.07 | |
+| at commit: a kill | 1.36, 1.24, 2.32 | | 0.18 | |
+
 ## Results after dealing late
 
 The same command and kind of machine as below, at fbb7b77. All of retune's outputs and all 1,840 of Flink's were right. The events came at 573 MB/s.
