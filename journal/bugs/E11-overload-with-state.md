@@ -167,3 +167,12 @@ These are left:
 
 Two traces of `a_reader_that_is_beyond_the_cut_does_not_wait_for_one_that_has_yet_to_reach_it` showed a turn going to the old plan's fallback, although the new plan's shorter last step for that output was ready.
 That step now goes first. A third showed a unit of the chain between two short steps of one output. Such steps may now go in a row, up to 350 ms in all.
+
+## A second switch drops an heir that leads
+
+`retune sim --seeds 41002597` stalls for 1.3 s, as one of about 7,000 fresh seeds did. It passed before [rehearsals](../rehearsal.md) and the changes made beside them. It was traced, and is not mended.
+
+Behind a backlog, plan 2 moves a chain, with its cut far ahead. Its heir overtakes the owner as a mirror, so the owner stops. Plan 3 is then committed at a slightly earlier cut,
+and `Switcher::commit` drops plan 2, which has no positions left. The heir's chain goes with it, and the old owner must redo 42 units before the reader gets another output.
+
+The cure to try is to put a cut beyond the last plan's while that plan's heirs may lead. More switches would then wait for a place in the view.
