@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for the files that begin a stream. Later observations of different slices are not compared.
+Fixed for the files that begin a stream. For later scans, see [A56](A56-later-scans-shifted.md).
 
 ## How it showed
 

@@ -83,6 +83,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A47](A47-freed-input-and-a-store-gone-back.md) | Freed input got a second content if the control store went back by under 5 s | with its test | [test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back](../../tests/storage/test_rolled_back.py) | Up to 50 bytes of each leaf of the journal |
 | [A48](A48-packed-samples-unpacked-wrongly.md) | Packed samples were unpacked against what their headers said | with its test | [test_vdif_is_refused_if_the_program_would_unpack_it_wrongly](../../tests/formats/test_recorded_edges.py) | None |
 | [A49](A49-slices-begin-at-different-times.md) | Files that began at different times were fed side by side | with its test | [test_stations_whose_files_begin_at_different_times_are_not_put_side_by_side](../../tests/formats/test_recorded_edges.py) | Such files now need `--at 0` |
+| [A56](A56-later-scans-shifted.md) | Later scans of different times were fed side by side | with its test | [test_a_scan_is_not_shifted_because_the_one_before_was_short](../../tests/formats/test_scans.py) | Such files now need `--at` |
 | [A50](A50-forgotten-origin-or-step.md) | A gateway guessed a forgotten `--origin` or `--timestamp-step` | with its test | [test_a_forgotten_origin_or_step_is_refused](../../tests/gateway/test_layout_edges.py) | Beside another origin, 0 must be given |
 | [A51](A51-descriptor-of-the-channel.md) | The descriptor of a heap's first channel was ignored | with its test | [test_an_engine_that_describes_its_channel_as_little_endian_is_refused](../../tests/gateway/test_layout_edges.py) | None |
 | [A52](A52-band-checked-only-by-feed.md) | Only `feed` checked headers against the declared band | with its test | [test_commands_with_no_cluster_check_files_against_the_declared_band](../../tests/formats/test_recorded_edges.py) | None |

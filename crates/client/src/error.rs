@@ -64,7 +64,19 @@ pub enum Error {
     )]
     OutOfPlace { at: i128, end: u64 },
     #[error("these files begin at {ours}, but those of another slice of the input began at {theirs}")]
-    OtherStart { ours: retune_formats::Timestamp, theirs: retune_formats::Timestamp },
+    OtherStart { ours: retune_formats::Timestamp, theirs: retune_formats::Timestamp, at: u64 },
+    /// `at` is where the files would be appended.
+    #[error(
+        "these files would lie beside samples of another time: their scan of {ours} would begin at sample {our_start}, \
+         but another slice of the input has its scan of {theirs} at samples {their_tokens:?}"
+    )]
+    OtherScan {
+        ours: retune_formats::Timestamp,
+        theirs: retune_formats::Timestamp,
+        at: u64,
+        our_start: u64,
+        their_tokens: std::ops::Range<u64>,
+    },
     #[error(transparent)]
     Failed(#[from] Failure),
 }

@@ -21,8 +21,6 @@ const INSIDE_SAMPLE_HELP: &str =
     "name the file before them too, and give --at with the sample where that one begins";
 const UNKNOWN_START_HELP: &str =
     "repeat the feed that was interrupted first, or give --at with the sample where this file begins";
-const OTHER_START_HELP: &str =
-    "cut the files so that all begin at one time; if their first samples do belong together, add --at 0";
 const RELEASED_HELP: &str =
     "nothing was added; if you are sure that these samples are in their place, add --skip-released";
 
@@ -190,9 +188,18 @@ impl Feed {
             };
             match explaining_stalls(&client, &bar, feed).await {
                 Err(error @ Error::Failed(Failure::Released { .. })) => bail!(help = RELEASED_HELP, "{error}"),
-                Err(error @ Error::OtherStart { .. }) => bail!(help = OTHER_START_HELP, "{error}"),
+                Err(error @ (Error::OtherStart { at, .. } | Error::OtherScan { at, .. })) => {
+                    bail!(help = other_time_help(at), "{error}")
+                }
                 outcome => outcome.into_diagnostic(),
             }
         })
     }
+}
+
+fn other_time_help(at: u64) -> String {
+    format!(
+        "each scan must begin at one time and one sample in all slices: cut the files to match, or lengthen a short scan \
+         by feeding zeros from a .npy file; if these samples do belong side by side, add --at {at}"
+    )
 }

@@ -2,13 +2,12 @@
 
 use std::fmt;
 
-use retune_formats::Timestamp;
+use super::scan::Scan;
 
-/// These keep the note under 830 bytes.
+/// These keep the note under 1,400 bytes.
 const MAX_FILES: usize = 16;
 const MAX_OBSERVATIONS: usize = 8;
-/// In the note, this comes before the time of token 0, which is in nanoseconds.
-const FIRST_TIME: &str = "time";
+const MAX_SCANS: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FeedLog {
@@ -18,8 +17,8 @@ pub(crate) struct FeedLog {
     /// The digests of the observations that DADA files were of, oldest first. Each has the token of the stream at
     /// which its sample 0 would lie, going by the last of its files that was begun.
     observations: Vec<(String, i128)>,
-    /// When the stream's token 0 was taken, if the headers of its file said so.
-    pub first_time: Option<Timestamp>,
+    /// The first scan and the latest ones, in order. They do not overlap.
+    pub scans: Vec<Scan>,
 }
 
 /// Where the newest file lies, in tokens of the stream.
@@ -50,8 +49,11 @@ impl FeedLog {
         };
         let mut log = FeedLog { newest, ..FeedLog::default() };
         for word in files.split_whitespace() {
+            if let Some(scan) = Scan::parse(word) {
+                log.scans.push(scan);
+                continue;
+            }
             match word.split_once('@').and_then(|(digest, origin)| Some((digest, origin.parse().ok()?))) {
-                Some((FIRST_TIME, time)) => log.first_time = Timestamp::from_nanosecond(time).ok(),
                 Some((digest, origin)) => log.observations.push((digest.into(), origin)),
                 None => log.files.push(word.into()),
             }
@@ -107,7 +109,28 @@ impl FeedLog {
             files.drain(1..=files.len() + 1 - MAX_FILES);
         }
         files.push(digest.into());
-        FeedLog { files, newest: Newest::Unfinished { start }, ..self.clone() }
+        let mut scans = self.scans.clone();
+        scans.retain_mut(|scan| {
+            scan.tokens.end = scan.tokens.end.min(start);
+            !scan.tokens.is_empty()
+        });
+        FeedLog { files, newest: Newest::Unfinished { start }, scans, ..self.clone() }
+    }
+
+    /// Records when the newest file was taken. It joins the last scan if it follows that without a break.
+    pub fn add_scan(&mut self, scan: Scan, rate: Option<f64>) {
+        match self.scans.last_mut() {
+            Some(last)
+                if last.tokens.end == scan.tokens.start
+                    && last.is_aligned_with(&scan, rate) == Some(true) =>
+            {
+                last.tokens.end = scan.tokens.end;
+            }
+            _ => self.scans.push(scan),
+        }
+        if self.scans.len() > MAX_SCANS {
+            self.scans.remove(1);
+        }
     }
 
     /// Records that this sample of an observation is put at `token`.
@@ -134,7 +157,7 @@ impl fmt::Display for FeedLog {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.files.is_empty() {
             write!(f, "files ")?;
-            self.first_time.iter().try_for_each(|it| write!(f, "{FIRST_TIME}@{} ", it.as_nanosecond()))?;
+            self.scans.iter().try_for_each(|scan| write!(f, "{scan} "))?;
             self.observations.iter().try_for_each(|(digest, origin)| write!(f, "{digest}@{origin} "))?;
             write!(f, "{}", self.files.join(" "))?;
         }
@@ -148,6 +171,8 @@ impl fmt::Display for FeedLog {
 
 #[cfg(test)]
 mod tests {
+    use retune_formats::Timestamp;
+
     use super::*;
 
     #[test]
@@ -157,8 +182,11 @@ mod tests {
         assert!(log.to_string().len() < 512);
         (0..100).for_each(|observation| log.place(format!("{observation:012}"), u64::MAX, 0));
         assert!(log.to_string().len() < 800);
-        log.first_time = Some(Timestamp::MAX);
-        assert!(log.to_string().len() < 830);
+        for start in u64::MAX - 100..u64::MAX {
+            log.add_scan(Scan { tokens: start..start + 1, time: Timestamp::MAX }, Some(1.0));
+        }
+        assert!(log.scans.iter().map(|it| u64::MAX - it.tokens.start).eq([100, 7, 6, 5, 4, 3, 2, 1]));
+        assert!(log.to_string().len() < 1400);
         assert_eq!([91, 92].map(|it| log.token_of(&format!("{it:012}"), u64::MAX - 1)), [None, Some(-1)]);
         assert!([0].into_iter().chain(85..100).all(|file| log.contains(&digest(file))));
         assert_eq!([98, 99].map(|file| log.unfinished_start(&digest(file))), [None, Some(u64::MAX)]);

@@ -4,26 +4,27 @@
 //! begins. After the last, the note says that it is finished. So a file that finds itself unfinished goes on, one
 //! that finds itself finished is refused, and any other is appended. DADA files say where in their
 //! observation they lie, so the note also has where that lies in the stream, and they are appended only in their place.
-//! It has the time of token 0 too, on which all slices of an input must agree.
+//! It has the times of its scans too, on which all slices of an input must agree.
 //!
 //! Zeros that stood in for the source take the place of its samples, and move none. So a file is appended to what
 //! the source itself has sent, and as much of it is left out as the zeros cover.
 
 mod flags;
 mod log;
+mod scan;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use retune_formats::Contents;
 use retune_graph::overlap;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
 pub use self::flags::FlagFeed;
 pub(crate) use self::log::FeedLog;
+use self::scan::Scan;
 use crate::{Error, Result, Samples, Source};
 
 /// Where in the stream a feed puts its samples.
@@ -50,8 +51,8 @@ pub struct Feed {
     log_due: Option<u64>,
     /// The token that follows those which the slice was given before. Only zeros lie beyond it.
     sent_before: u64,
-    /// Whether these samples begin the stream, and the caller has not said where they belong.
-    must_agree_on_start: bool,
+    /// Whether the caller has not said where the samples belong.
+    must_agree_on_times: bool,
 }
 
 impl Feed {
@@ -75,9 +76,11 @@ impl Feed {
                     }
                     let start = at.unwrap_or(sent_before);
                     let mut log = found.with_begun(&digest, start);
-                    if sent_before == 0 {
-                        log.first_time =
-                            samples.contents().and_then(Contents::first_time).filter(|_| at.is_none());
+                    if let Some(contents) = samples.contents()
+                        && let Some(time) = contents.first_time()
+                    {
+                        let tokens = start..start.saturating_add(contents.tokens);
+                        log.add_scan(Scan { tokens, time }, contents.stated.sample_rate);
                     }
                     if let Some((observation, sample)) = samples.place_in_observation() {
                         if position == FeedPosition::Append
@@ -108,7 +111,7 @@ impl Feed {
             log,
             log_due,
             sent_before,
-            must_agree_on_start: start == 0 && at.is_none(),
+            must_agree_on_times: at.is_none(),
         })
     }
 
@@ -149,17 +152,28 @@ impl Feed {
     async fn write_log(&mut self) -> Result<()> {
         let earlier = self.source.note().to_owned();
         self.source.mark(&self.log.to_string()).await?;
-        let Some(ours) = self.log.first_time.filter(|_| self.must_agree_on_start) else { return Ok(()) };
-        // Times are rounded to nanoseconds.
-        let rate = self.samples.contents().and_then(|it| it.stated.sample_rate);
-        let slack = rate.map_or(0.0, |it| 0.5 / it).max(1.5e-9);
-        let mut times =
-            self.source.notes_of_input().into_iter().filter_map(|it| FeedLog::parse(&it).first_time);
-        let Some(theirs) = times.find(|it| it.duration_since(ours).as_secs_f64().abs() > slack) else {
-            return Ok(());
-        };
+        let Some(error) = self.misalignment() else { return Ok(()) };
         self.source.mark(&earlier).await?;
-        Err(Error::OtherStart { ours, theirs })
+        Err(error)
+    }
+
+    /// The refusal, if these samples would lie beside those of another time. Scans that lay side by side before this
+    /// feed may go on so, since the user has placed them.
+    fn misalignment(&self) -> Option<Error> {
+        let ours = self.log.scans.last().filter(|_| self.must_agree_on_times)?;
+        let rate = self.samples.contents()?.stated.sample_rate;
+        let theirs =
+            self.source.notes_of_input().iter().flat_map(|it| FeedLog::parse(it).scans).find(|it| {
+                overlap(&it.tokens, &ours.tokens).is_some_and(|both| both.start >= self.start)
+                    && it.is_aligned_with(ours, rate) == Some(false)
+            })?;
+        let (at, our_start, their_tokens) = (self.start, ours.tokens.start, theirs.tokens);
+        let (ours, theirs) = (ours.time, theirs.time);
+        Some(if our_start == their_tokens.start {
+            Error::OtherStart { ours, theirs, at }
+        } else {
+            Error::OtherScan { ours, theirs, at, our_start, their_tokens }
+        })
     }
 
     /// Returns once everything is acknowledged. `rate` is in bytes a second, and `sent` is told of each piece.
