@@ -23,7 +23,7 @@ pub enum Refusal {
     Unplaced(u64),
     #[error("its packets are not each one frame of VDIF")]
     NotVdif,
-    #[error("it marks its frames as invalid")]
+    #[error("it marks its frames as invalid, or they hold a recorder's fill pattern")]
     Invalid,
     #[error(transparent)]
     Misdescribed(#[from] Fault),

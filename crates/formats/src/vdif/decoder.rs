@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use retune_graph::{BYTE, CHANNEL, Elem, Shape, Sideband};
 
 use super::coding::Coding;
-use super::header::{Format, Header, epoch_start};
+use super::header::{Format, Header, epoch_start, has_fill};
 use crate::Expected;
 use crate::recording::expect_token;
 use crate::spead::{Arrival, Corner, Handler, Number, Piece, Refusal};
@@ -105,14 +105,14 @@ impl Decoder {
         let frame_at = |start| {
             let frame: &[u8] = datagram.get(start..)?;
             let header = Header::parse(frame).filter(|it| it.format.frame_bytes == frame.len())?;
-            Some((header, &frame[header.format.header_bytes..]))
+            Some((header, frame))
         };
-        let (header, payload) = match (frame_at(0), frame_at(SERIAL_BYTES)) {
+        let (header, frame) = match (frame_at(0), frame_at(SERIAL_BYTES)) {
             // After a serial number, a frame's second lies where its length would, and may happen to fit.
             (Some(bare), Some(numbered)) if self.check(bare.0.format).is_err() => numbered,
             (bare, numbered) => bare.or(numbered).ok_or(Refusal::NotVdif)?,
         };
-        if !header.is_valid {
+        if !header.is_valid || has_fill(frame) {
             return Err(Refusal::Invalid);
         }
         let coding = match self.coding.filter(|it| it.format == header.format) {
@@ -123,6 +123,7 @@ impl Decoder {
         let timestamp =
             Number { value: self.timestamp_of(&header, coding).map_err(Refusal::Misfit)?, bits: 64 };
         let corner = self.corner(&header).map_err(Refusal::Misfit)?;
+        let payload = &frame[header.format.header_bytes..];
         self.cells.resize(payload.len() * coding.growth(), 0);
         coding.decode(payload, &mut self.cells);
         Ok(Piece {

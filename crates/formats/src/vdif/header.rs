@@ -90,6 +90,13 @@ impl Header {
     }
 }
 
+/// Whether a recorder has filled part of a frame. It fills whole blocks, which may begin and end inside frames.
+/// A frame's end may cut a fill down to one pattern. Elsewhere it takes two in a row, since noise has so many more
+/// places in which to match one.
+pub(super) fn has_fill(frame: &[u8]) -> bool {
+    frame.ends_with(&FILL_PATTERN) || frame.as_chunks::<8>().0.windows(2).any(|it| it == [FILL_PATTERN; 2])
+}
+
 pub(super) fn epoch_start(epoch: usize) -> Timestamp {
     let day = date(2000 + epoch as i16 / 2, 1 + 6 * (epoch % 2) as i8, 1);
     TimeZone::UTC.to_timestamp(day.into()).expect("it is in this century")

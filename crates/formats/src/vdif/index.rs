@@ -1,4 +1,4 @@
-//! Where each valid frame of some files lies. Every header is read, so frames may be in any order.
+//! Where each valid frame of some files lies. Every frame is read, so they may be in any order.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -6,13 +6,12 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::header::{FILL_PATTERN, Format, HEADER_BYTES, Header};
+use super::header::{FILL_PATTERN, Format, HEADER_BYTES, Header, has_fill};
 use crate::Problem;
 use crate::recording::unfit;
 
-/// Frames up to this size are read whole, many at a time, since a system call for each header would cost more.
-const SMALL_FRAME_BYTES: usize = 2048;
-const SMALL_FRAMES_A_READ: usize = 128;
+/// So much is worth a system call, and is still in a cache when it is searched for fills.
+const READ_BYTES: usize = 256 << 10;
 
 /// Consecutive frames of one thread that lie evenly spaced in one file.
 #[derive(Clone, Debug)]
@@ -90,16 +89,10 @@ impl Index {
         let (file, Format { frame_bytes, .. }) = (File::open(path)?, self.format);
         let file_bytes = file.metadata()?.len();
         let end = file_bytes - file_bytes % frame_bytes as u64;
-        // Of a large frame, the buffer has only the header and the last bytes.
-        let is_small = frame_bytes <= SMALL_FRAME_BYTES;
-        let batch = if is_small { SMALL_FRAMES_A_READ } else { 1 };
-        let mut buffer =
-            vec![0; if is_small { batch * frame_bytes } else { HEADER_BYTES + FILL_PATTERN.len() }];
-        for start in (0..end).step_by(batch * frame_bytes) {
+        let mut buffer = vec![0; READ_BYTES.next_multiple_of(frame_bytes)];
+        for start in (0..end).step_by(buffer.len()) {
             let len = buffer.len().min((end - start) as usize);
-            let (head, tail) = buffer[..len].split_at_mut(if is_small { len } else { HEADER_BYTES });
-            file.read_exact_at(head, start)?;
-            file.read_exact_at(tail, start + (frame_bytes - FILL_PATTERN.len()) as u64)?;
+            file.read_exact_at(&mut buffer[..len], start)?;
             for (bytes, offset) in buffer[..len].chunks(frame_bytes).zip((start..).step_by(frame_bytes)) {
                 self.add_frame(bytes, number, offset)?;
             }
@@ -119,8 +112,7 @@ impl Index {
         let Some(header @ Header { thread: id, station, format, .. }) = Header::parse(bytes) else {
             return unfit(format!("its frame at byte {offset} has no legacy header, unlike the first"));
         };
-        // A recorder fills whole blocks of its disks, and those begin inside frames.
-        let is_valid = header.is_valid && !bytes.ends_with(&FILL_PATTERN);
+        let is_valid = header.is_valid && !has_fill(bytes);
         if format != self.format {
             let first = self.format;
             let why = || unfit(format!("its frame at byte {offset} has {format}, but the first has {first}"));
