@@ -90,6 +90,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A53](A53-fill-inside-a-frame.md) | A VDIF frame that ended in a recorder's fill pattern was flagged as real | with its test | [test_every_frame_that_a_recorder_has_filled_is_flagged](../../tests/formats/test_recorded_edges.py) | A second small read for each large frame |
 | [A54](A54-repeated-sign-of-a-wrong-clock.md) | A repeated packet cleared a wrong clock during a silence | with its test | [a_sign_of_a_wrong_clock_outlasts_a_silence_although_the_network_repeats_it](../../crates/gateway/src/backlog.rs) | None |
 | [A55](A55-fill-at-a-gateway-or-within-a-frame.md) | A recorder's fill was flagged as real by a gateway, and in the middle of a file's frame | with its test | [test_frames_that_a_recorder_has_filled_are_flagged_and_salvaged](../../tests/gateway/test_fill_pattern.py) | VDIF files are read twice |
+| [A57](A57-narrow-timestamps-after-a-restart.md) | A gateway that had missed the descriptors placed 32-bit timestamps one wrap early | with its test | [test_narrow_timestamps_that_have_wrapped_are_not_placed_until_they_are_described](../../tests/gateway/test_described_items.py) | Flagged zeros until descriptors come |
+| [A59](A59-imaginary-part-first.md) | Samples that were described as (im, re) were stored with their parts swapped | with its test | [test_samples_that_are_described_with_the_imaginary_part_first_are_refused](../../tests/gateway/test_described_items.py) | None |
 | [B1](B1-restarted-read.md) | Restarting `read` cut confirmed output off `.fil` and `.dada` files | ba7fcf7a | [test_a_filterbank_reader_that_is_restarted_at_once_goes_on](../../tests/formats/test_recordings.py) | Two more syncs, five times a second |
 | [B2](B2-bad-disks.md) | A dead, hung or full disk under a live process was never made good | 6a2aeefe | [test_a_backlog_is_worked_off_beside_a_disk_that_hangs](../../tests/storage/test_backlog_on_hung_disk.py) | A disk that hangs for over 7 s causes a repair and two switches; protocol |
 | [B3](B3-fill-of-a-healthy-source.md) | With `fill_after`, healthy sources were replaced by zeros | 6f592422 | [test_a_source_that_keeps_up_is_not_filled](../../tests/ingest/test_fill_of_a_live_source.py) | A fill begins some tenths of a second later; protocol |

@@ -101,10 +101,10 @@ impl Gateway {
         let (expected, may_be_further) = self.clock.expectation(arrival, self.window.placed());
         let expected = expected.max(self.window.floor());
         let max_ahead = if may_be_further { settings.longest_gap } else { 0 };
-        let timestamp = piece.timestamp.unwrap_near(
+        let timestamp = piece.timestamp.resolve(
             settings.origin.saturating_add(expected.saturating_mul(settings.step)),
             max_ahead.saturating_mul(settings.step),
-        );
+        )?;
         let span = piece.locate(settings, timestamp, expected).inspect_err(|_| {
             // A sender of this observation may end it, even if it sends for another slice of a multicast group.
             let position = timestamp.checked_sub(settings.origin).map(|it| it / settings.step);

@@ -28,6 +28,8 @@ pub struct Piece<'a> {
 pub struct Timestamp {
     pub value: u64,
     pub bits: u8,
+    /// Whether `bits` is only the width of its field, so that the sender may count in fewer whole bytes.
+    pub may_be_narrower: bool,
 }
 
 /// Why a piece has no place in this gateway's stream.
@@ -43,6 +45,10 @@ pub enum Misfit {
     Unaligned { timestamp: u64, unit: u64, origin: u64 },
     #[error("timestamp {timestamp} is {ahead} samples ahead, which is over the longest gap")]
     TooFarAhead { timestamp: u64, ahead: u64 },
+    #[error(
+        "timestamp {timestamp} may have wrapped at {bits} bits, so send its descriptor or check the clock"
+    )]
+    MayHaveWrapped { timestamp: u64, bits: u8 },
 }
 
 /// Consecutive bytes of one lane, which begin at byte `start` of it.
@@ -57,9 +63,20 @@ impl Timestamp {
     /// Fewer bits than this are taken for a short way to write a small number.
     const MIN_WRAPPING_BITS: u8 = 32;
 
+    /// The whole count. It fails if that depends on a width that is not known.
+    pub(crate) fn resolve(self, expected: u64, max_ahead: u64) -> Result<u64, Misfit> {
+        let count = self.unwrap_near(expected, max_ahead);
+        let widths = (Self::MIN_WRAPPING_BITS..self.bits).step_by(8);
+        let mut widths = widths.filter(|&bits| self.may_be_narrower && self.value >> bits == 0);
+        match widths.find(|&bits| Timestamp { bits, ..self }.unwrap_near(expected, max_ahead) != count) {
+            Some(bits) => Err(Misfit::MayHaveWrapped { timestamp: self.value, bits }),
+            None => Ok(count),
+        }
+    }
+
     /// The number with these low bits that is nearest to `expected`, as in serial number arithmetic (RFC 1982).
     /// One that is up to `max_ahead` beyond it is preferred, as long as that leaves some room for latecomers.
-    pub(crate) fn unwrap_near(self, expected: u64, max_ahead: u64) -> u64 {
+    fn unwrap_near(self, expected: u64, max_ahead: u64) -> u64 {
         if !(Self::MIN_WRAPPING_BITS..64).contains(&self.bits) {
             return self.value;
         }

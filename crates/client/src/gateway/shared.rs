@@ -205,7 +205,8 @@ impl Handler for State {
         let least_bytes =
             || (offset + bytes.len()).max(1).next_multiple_of(*alignment as usize * tiling.cell_bytes());
         let heap_bytes = piece.heap_bytes.unwrap_or_else(least_bytes);
-        let timestamp = Timestamp { value: timestamp.value, bits: timestamp.bits };
+        let spead::Number { value, bits, may_be_narrower } = timestamp;
+        let timestamp = Timestamp { value, bits, may_be_narrower };
         let piece = Piece { sender, arrival: time, timestamp, corner, heap_bytes, offset, bytes };
         let is_within =
             |token: &Shape| token.axes.iter().zip(corner).all(|(axis, start)| start < axis.len as u64);

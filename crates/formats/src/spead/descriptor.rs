@@ -28,7 +28,7 @@ const PYSPEAD_AXIS_BYTES: usize = 8;
 /// A [`Fault`] cuts the name of a type short at this length.
 const MAX_TYPE_BYTES: usize = 200;
 
-const BYTE: Scalar = Scalar { kind: 'u', bits: 8, is_big_endian: false };
+const BYTE: Scalar = Scalar { kind: 'u', bits: 8, is_big_endian: false, is_swapped: false };
 
 /// What a sender has said of its items. Each is `None` until it is described.
 #[derive(Clone, Default)]
@@ -80,6 +80,8 @@ struct Scalar {
     kind: char,
     bits: u64,
     is_big_endian: bool,
+    /// Whether the names of fields show that the parts of complex numbers are out of order.
+    is_swapped: bool,
 }
 
 impl Fault {
@@ -169,7 +171,7 @@ impl Description {
 fn check_integer(item: Item, found: Option<ItemType>) -> Result<Integer, Fault> {
     match &found {
         Some(ItemType {
-            scalar: Scalar { kind: kind @ ('u' | 'i'), bits: bits @ 8..=64, is_big_endian },
+            scalar: Scalar { kind: kind @ ('u' | 'i'), bits: bits @ 8..=64, is_big_endian, .. },
             axes,
             ..
         }) if axes.is_empty() && bits.is_multiple_of(8) && (*is_big_endian || *bits == 8) => {
@@ -208,7 +210,7 @@ fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usiz
 fn check_stored(found: Option<ItemType>, element: ItemType, stored: &Stored) -> Result<Option<usize>, Fault> {
     let (scalar, axes) = match stored.packed_bits {
         Some(bits) => (
-            Scalar { kind: 'i', bits: bits as u64, is_big_endian: bits > 8 },
+            Scalar { kind: 'i', bits: bits as u64, is_big_endian: bits > 8, is_swapped: false },
             vec![stored.bytes.map(|it| (8 * it / bits) as u64)],
         ),
         None => {
@@ -235,14 +237,26 @@ fn misdescribed(item: Item, found: Option<ItemType>, expected: impl ToString) ->
 }
 
 /// Replaces a structured type in a NumPy header, such as `[('re','|i1'),('im','|i1')]`, by the type of its fields.
-/// Also returns their number, which acts as a last axis. It is `None` if they differ.
-fn merge_fields(header: &str) -> Option<(String, u64)> {
-    let Some((before, rest)) = header.split_once('[') else { return Some((header.into(), 1)) };
+/// Also returns their names. They act as a last axis. It is `None` if their types differ.
+fn merge_fields(header: &str) -> Option<(String, Vec<&str>)> {
+    let Some((before, rest)) = header.split_once('[') else { return Some((header.into(), vec![""])) };
     let (list, after) = rest.split_once(']')?;
-    let codes = list.split_terminator(')').map(|field| Some(field.rsplit_once(',')?.1.trim()));
-    let codes: Vec<_> = codes.collect::<Option<_>>()?;
+    let fields =
+        list.split_terminator(')').map(|it| it.rsplit_once(',').map(|(name, code)| (name, code.trim())));
+    let (names, codes): (Vec<_>, Vec<_>) = fields.collect::<Option<_>>()?;
     let code = codes.first().filter(|&first| codes.iter().all(|it| it == first))?;
-    Some((format!("{before}{code}{after}"), codes.len() as u64))
+    Some((format!("{before}{code}{after}"), names))
+}
+
+/// Whether the names of two fields contradict a real part and then an imaginary one.
+fn are_swapped(names: [&str; 2]) -> bool {
+    let [first, second] = names.map(|name| {
+        move |word| name.split(|it: char| !it.is_alphabetic()).any(|it| it.eq_ignore_ascii_case(word))
+    });
+    ["im", "imag", "imaginary"].into_iter().any(first)
+        || ["re", "real"].into_iter().any(second)
+        || (first("i") && second("r"))
+        || (first("q") && second("i"))
 }
 
 /// Whether the axes have PySPEAD's size. In narrower ones, some length would show in the high bytes.
@@ -284,8 +298,11 @@ impl ItemType {
         let (Header { code, dims }, storage) = Header::parse(&header)?;
         let (kind, bytes) = code.trim_start_matches(['<', '|']).split_at_checked(1)?;
         let bits = 8 * u64::from(bytes.parse::<u8>().ok()?);
-        let scalar = Scalar { kind: kind.parse().ok()?, bits, is_big_endian: storage.is_big_endian };
-        ItemType::new(scalar, dims.into_iter().chain([fields]).map(Some).collect(), storage.is_fortran_order)
+        let is_swapped = fields.as_chunks().0.iter().copied().any(are_swapped);
+        let scalar =
+            Scalar { kind: kind.parse().ok()?, bits, is_big_endian: storage.is_big_endian, is_swapped };
+        let axes = dims.into_iter().chain([fields.len() as u64]).map(Some).collect();
+        ItemType::new(scalar, axes, storage.is_fortran_order)
     }
 
     /// SPEAD's own form. A field is a letter and a width, and an axis is a flag and a length. The flavour sets their sizes.
@@ -297,7 +314,12 @@ impl ItemType {
         let axes = shape.chunks(axis_bytes).map(|axis| (axis[0] == 0).then(|| big_endian(&axis[1..])));
         // Several equal fields, such as a real and an imaginary part, are a last axis.
         let axes = axes.chain([Some((format.len() / field.len()) as u64)]).collect();
-        let scalar = Scalar { kind: field[0].into(), bits: big_endian(&field[1..]), is_big_endian: true };
+        let scalar = Scalar {
+            kind: field[0].into(),
+            bits: big_endian(&field[1..]),
+            is_big_endian: true,
+            is_swapped: false,
+        };
         ItemType::new(scalar, axes, false).filter(|_| is_plain && shape.len().is_multiple_of(axis_bytes))
     }
 
@@ -312,13 +334,16 @@ impl ItemType {
 
 impl fmt::Display for ItemType {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Scalar { kind, bits, is_big_endian } = self.scalar;
+        let Scalar { kind, bits, is_big_endian, is_swapped } = self.scalar;
         if bits > 8 {
             out.write_str(if is_big_endian { "big-endian " } else { "little-endian " })?;
         }
         write!(out, "{kind}{bits}")?;
         for len in &self.axes {
             write!(out, "[{}]", len.map_or("any".into(), |it| it.to_string()))?;
+        }
+        if is_swapped {
+            out.write_str(" with fields that are not in the order (re, im)")?;
         }
         out.write_str(if self.is_fortran_order { " in Fortran order" } else { "" })
     }

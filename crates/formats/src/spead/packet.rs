@@ -34,6 +34,8 @@ pub(super) struct Pointer {
 pub struct Number {
     pub value: u64,
     pub bits: u8,
+    /// An immediate that has not been described may hold a number of fewer `bits`.
+    pub may_be_narrower: bool,
 }
 
 /// A packet, or several that have been joined.
@@ -137,14 +139,18 @@ impl<'a> Packet<'a> {
     pub fn number(&self, id: u64, described_bits: Option<u8>) -> Option<Number> {
         if let Some(value) = self.immediate(id) {
             let bits = described_bits.map_or(self.address_bits, |it| it.min(self.address_bits));
-            return Some(Number { value: value % (1 << bits), bits });
+            return Some(Number {
+                value: value % (1 << bits),
+                bits,
+                may_be_narrower: described_bits.is_none(),
+            });
         }
         let bytes = self.values(id).next()??;
         // With no end in sight, the rest of the number may be in another packet.
         let undescribed_len = self.extents(id).next()?.1.map_or(8, |_| bytes.len());
         let len = described_bits.map_or(undescribed_len, |bits| usize::from(bits / 8));
         let bytes = bytes.get(..len).filter(|_| (1..=8).contains(&len))?;
-        Some(Number { value: big_endian(bytes), bits: 8 * len as u8 })
+        Some(Number { value: big_endian(bytes), bits: 8 * len as u8, may_be_narrower: false })
     }
 }
 

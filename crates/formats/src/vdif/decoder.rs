@@ -120,8 +120,11 @@ impl Decoder {
             None => *self.coding.insert(self.check(header.format).map_err(Refusal::Misfit)?),
         };
         self.check_sideband(&header).map_err(Refusal::Misfit)?;
-        let timestamp =
-            Number { value: self.timestamp_of(&header, coding).map_err(Refusal::Misfit)?, bits: 64 };
+        let timestamp = Number {
+            value: self.timestamp_of(&header, coding).map_err(Refusal::Misfit)?,
+            bits: 64,
+            may_be_narrower: false,
+        };
         let corner = self.corner(&header).map_err(Refusal::Misfit)?;
         let payload = &frame[header.format.header_bytes..];
         self.cells.resize(payload.len() * coding.growth(), 0);

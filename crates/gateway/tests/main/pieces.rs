@@ -16,6 +16,10 @@ const HEAP_BYTES: usize = 12 * CELL_BYTES;
 const CELL_BYTES: usize = 4;
 
 fn active_gateway() -> Gateway {
+    active_gateway_from(0)
+}
+
+fn active_gateway_from(first: u64) -> Gateway {
     let settings = Settings {
         tiling: plain(4..10, 2, 2),
         alignment: 4,
@@ -29,13 +33,13 @@ fn active_gateway() -> Gateway {
         buffer_bytes: 1 << 20,
         close: false,
     };
-    let mut gateway = Gateway::new(settings, 0);
-    gateway.handle_opened(Duration::ZERO, 0, 0);
+    let mut gateway = Gateway::new(settings, first);
+    gateway.handle_opened(Duration::ZERO, first, first);
     gateway
 }
 
 fn piece(timestamp: u64, antenna: u64, offset: usize, bytes: &[u8]) -> Piece<'_> {
-    let timestamp = Timestamp { value: timestamp, bits: 64 };
+    let timestamp = Timestamp { value: timestamp, bits: 64, may_be_narrower: false };
     Piece {
         sender: address(0),
         arrival: Duration::ZERO,
@@ -172,6 +176,31 @@ fn misfits_are_returned_and_take_no_memory_and_have_no_vote() {
         assert!(matches!(misfit(piece), Misfit::TooFarAhead { .. }));
     }
     assert_eq!((gateway.memory_bytes(), gateway.report(Duration::ZERO).votes), (0, vec![]));
+}
+
+#[test]
+fn a_timestamp_of_unknown_width_is_taken_only_if_all_widths_agree() {
+    // The stream's position, the timestamp, and the width that would place it elsewhere.
+    let cases = [
+        (0, ORIGIN, None),
+        (1 << 32, (1 << 32) + ORIGIN, None),
+        (1 << 32, (1 << 32) + ORIGIN - 4 * ORIGIN, None),
+        (1 << 48, ORIGIN, None),
+        (1 << 32, ORIGIN, Some(32)),
+        (3 << 30, ORIGIN, Some(32)),
+        (5 << 32, ORIGIN, Some(32)),
+        ((1 << 40) + (1 << 33), (1 << 33) + ORIGIN, Some(40)),
+    ];
+    for (first, value, other_bits) in cases {
+        for may_be_narrower in [true, false] {
+            let mut gateway = active_gateway_from(first);
+            let timestamp = Timestamp { value, bits: 48, may_be_narrower };
+            let found = gateway.handle_piece(Piece { timestamp, ..piece(0, 4, 0, &[1; HEAP_BYTES]) });
+            let doubt = other_bits.filter(|_| may_be_narrower);
+            assert_eq!(found.err(), doubt.map(|bits| Misfit::MayHaveWrapped { timestamp: value, bits }));
+            assert_eq!(gateway.report(Duration::ZERO).votes.is_empty(), doubt.is_some());
+        }
+    }
 }
 
 #[test]

@@ -175,7 +175,11 @@ impl Process {
                     let piece = Piece {
                         sender: address(samples.antenna),
                         arrival: time(arrival),
-                        timestamp: Timestamp { value: timestamp & u64::MAX >> (64 - bits), bits },
+                        timestamp: Timestamp {
+                            value: timestamp & u64::MAX >> (64 - bits),
+                            bits,
+                            may_be_narrower: false,
+                        },
                         corner: layout.corner(samples.antenna),
                         heap_bytes: layout.heap() as usize * PACKET_BYTES,
                         offset: offset as usize * PACKET_BYTES,

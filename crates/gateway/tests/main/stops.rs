@@ -51,7 +51,7 @@ impl Array {
         _ = self.gateway.handle_piece(Piece {
             sender: address(port),
             arrival: Duration::from_millis(self.millis),
-            timestamp: Timestamp { value: timestamp, bits: 48 },
+            timestamp: Timestamp { value: timestamp, bits: 48, may_be_narrower: false },
             corner: [antenna, 0, 0, 0],
             heap_bytes: HEAP as usize,
             offset: 0,
