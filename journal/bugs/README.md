@@ -10,6 +10,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [A58](A58-options-that-change-in-a-run.md) | A gateway takes ids or a step that contradict those of the run's other gateways |  | [test_a_slice_keeps_its_antenna_ids_and_threads](../../tests/gateway/test_changed_options.py) | No fix was tried |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
@@ -198,6 +199,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C70](C70-slow-link-under-state.md) | A slow link under a node with state stopped the stream until it healed | with its test | [test_output_keeps_up_when_the_link_of_the_node_with_state_is_slow](../../tests/switches/test_slow_link_with_state.py) | Protocol; padding while output is far below forecast |
 | [C71](C71-source-hangs-beyond-the-end.md) | A source beyond the end of its input could wait for ever to close | with rehearsals | [a_new_leader_does_not_wait_for_a_source_that_was_refused_beyond_the_end](../../crates/sim/tests/main/scripted.rs) | None |
 | [C72](C72-panic-after-a-slow-guest-left.md) | A node panicked after the removal of a slow guest | with its test | [a_node_survives_the_removal_of_a_guest_whose_long_task_is_running](../../crates/sim/tests/main/slow_guests.rs) | None |
+| [C73](C73-last-flags-of-a-feed.md) | After a `feed` with flags and no `--close`, the last output waited | with its test | [test_all_that_a_feed_with_flags_has_sent_is_ingested_although_the_stream_stays_open](../../tests/formats/test_flagged_feed.py) | None |
 | [D1](D1-watchers-tasks.md) | `watch` could stop the output of a program with state | 1c288aad | [test_a_watcher_cannot_stop_output_by_asking_for_old_tasks](../../tests/security/test_watch_right.py) | On a busy node a viewer sees only what subscribers have had computed |
 | [D2](D2-watchers-freeze-a-node.md) | `watch` could freeze a node, or keep it busy | 48586be5 | [test_a_watcher_cannot_freeze_nodes_by_asking_for_slivers_of_a_packed_block](../../tests/security/test_watch_right.py) | A node unpacks at most 256 MB a second for watchers, and 1 GB for `read` |
 | [D3](D3-pinned-buffers.md) | `watch` could take a node far beyond its memory | 48586be5 | [test_unread_answers_stay_within_a_nodes_memory](../../tests/security/test_watch_right.py) | One more copy of some answers |

@@ -51,6 +51,6 @@ impl FlagFeed {
             }
             self.source.send(flags.into()).await?;
         }
-        if close { self.source.close().await } else { self.source.flush().await }
+        if close { self.source.close().await } else { self.source.checkpoint().await }
     }
 }
