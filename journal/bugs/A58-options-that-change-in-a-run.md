@@ -2,7 +2,8 @@
 
 ## Status
 
-Open. It needs a slip of the operator's: with the options that the manual asks for, no sample is wrong.
+Mended for restarts, standbys and a new slice's step. Open for a slice's first gateway: its ids are not compared with other slices', and if the very first lacks `--origin` or `--timestamp-step`, the others only warn.
+It needs a slip of the operator's: with the options that the manual asks for, no sample is wrong.
 
 ## How it showed
 
@@ -15,12 +16,19 @@ The case that A50 left was staged too. A slice with no `--origin` that started b
 
 ## Cause
 
-A slice's note has only its origin and step. Only the origin is compared between slices.
+A slice's note had only its origin and step. Only the origin was compared between slices.
+
+## Fix
+
+The note has a 32-bit digest of the ids of the slice's own antennas, so a new digitiser concerns no other antennas' gateways. Ids that equal their indices are left out, so older notes keep their meaning.
+A gateway with another digest is refused, at its start and at a takeover, unless `--replace-ids` names the noted one. A plain switch would have stayed in scripts, and turned the check off for good.
+
+A new slice with no step is refused if another has a step other than 1. A step that was given and differs gets a warning, as an origin does.
 
 ## Tests
 
-The two in `tests/gateway/test_changed_options.py` are marked.
+`tests/gateway/test_changed_options.py`. The test of ids that differ between slices is marked.
 
 ## What was tried
 
-Nothing. The note could hold a digest of the ids. But an array that swaps a digitiser in a run then needs a way to say so.
+Nothing for the rest. Slices may have counters and ids of their own, and a digest cannot tell those from a swap.

@@ -10,7 +10,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A58](A58-options-that-change-in-a-run.md) | A gateway takes ids or a step that contradict those of the run's other gateways |  | [test_a_slice_keeps_its_antenna_ids_and_threads](../../tests/gateway/test_changed_options.py) | No fix was tried |
+| [A58](A58-options-that-change-in-a-run.md) | A slice's first gateway takes options that contradict those of other slices | with its tests | [test_a_new_slice_does_not_swap_the_ids_that_its_neighbour_has](../../tests/gateway/test_changed_options.py) | Mended for restarts, standbys and a new slice's step. Ids are not compared between slices |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |

@@ -1,8 +1,11 @@
 """A gateway whose options would place samples otherwise than the run has placed them does not start."""
 
+import re
+
 import pytest
 from edge_tools import Gateway, copying
-from test_layouts import Digitisers, Stations, start
+from test_layout_edges import refusal
+from test_layouts import Digitisers, Stations
 from testbed import NotStaged
 
 
@@ -15,20 +18,44 @@ def starts(bed, *options):
         return False
 
 
-@pytest.mark.open_bug("A58")
+def stop(gateway):
+    gateway.process.terminate()
+    gateway.last_counts()
+
+
+def changed(kind, ids, others):
+    return [others if it == ids else it for it in kind.options]
+
+
 @pytest.mark.parametrize(
-    ("kind", "ids", "others"), [(Digitisers, "70,12", "12,70"), (Stations, "5,3", "3,5")]
+    ("kind", "ids", "others"),
+    [(Digitisers, "70,12", "12,70"), (Stations, "5,3", "3,5"), (Stations, "Ef,7", "7,Ef")],
 )
 def test_a_slice_keeps_its_antenna_ids_and_threads(bed, kind, ids, others):
     kind().submit(bed)
-    first = start(bed, kind, "first")
-    first.process.terminate()
-    first.last_counts()
-    assert not starts(bed, *(others if it == ids else it for it in kind.options))
+    stop(Gateway(bed, "first", *kind.options))
+    options = changed(kind, ids, others)
+    cure = re.search(r"--replace-ids \d+", refusal(bed, *options).replace("- ", "-"))[0].split()
+    stop(Gateway(bed, "recabled", *options, *cure))
+    assert "last gateway had other" in refusal(bed, *kind.options, *cure)
+    assert starts(bed, *options)
 
 
-@pytest.mark.open_bug("A58")
+def test_a_new_id_in_another_slice_needs_no_option(bed):
+    Digitisers().submit(bed)
+    stop(Gateway(bed, "first", "--slice=antenna=0", *Digitisers.options))
+    assert starts(bed, "--slice=antenna=0", *changed(Digitisers, "70,12", "70,13"))
+
+
 def test_a_new_slice_does_not_guess_another_step_than_its_neighbour_has(bed):
     bed.start(2).submit(copying(bed, "ci8[antenna=2]", 2))
     Gateway(bed, "first", "--slice=antenna=0", "--timestamp-step=2")
-    assert not starts(bed, "--slice=antenna=1")
+    assert "rise by 2 with each token, so give" in refusal(bed, "--slice=antenna=1")
+    assert starts(bed, "--slice=antenna=1", "--timestamp-step=2")
+
+
+@pytest.mark.open_bug("A58")
+def test_a_new_slice_does_not_swap_the_ids_that_its_neighbour_has(bed):
+    Digitisers().submit(bed)
+    Gateway(bed, "first", "--slice=pol=0", *Digitisers.options)
+    assert not starts(bed, "--slice=pol=1", *changed(Digitisers, "70,12", "12,70"))

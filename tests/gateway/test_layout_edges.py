@@ -48,7 +48,7 @@ def test_a_forgotten_origin_or_step_is_refused(bed):
     bed.start(2).submit(copying(bed, "ci8[antenna=2]", 2))
     first = Gateway(bed, "first", "--slice=antenna=0", "--origin=640", "--timestamp-step=2")
     assert "began at timestamp 640, so give --origin" in refusal(bed, "--slice=antenna=1")
-    Gateway(bed, "second", "--slice=antenna=1", "--origin=0")
+    Gateway(bed, "second", "--slice=antenna=1", "--origin=0", "--timestamp-step=1")
     first.process.terminate()
     first.last_counts()
     assert "rise by 2 with each token, not 1" in refusal(bed, "--slice=antenna=0")

@@ -51,6 +51,11 @@ pub struct Gateway {
     /// The timestamp of sample 0 [default: what an earlier gateway of this slice had, or else 0, or for VDIF `start`]
     #[arg(long, value_name = "TIMESTAMP")]
     origin: Option<u64>,
+    /// Take other --antenna-ids, --stations or --threads than the slice had. The refusal to do so states the code
+    // Lets a run go on after a digitiser is replaced. It names the old ids, so that it allows no later slip if it
+    // stays in a script. See journal/bugs/A58-options-that-change-in-a-run.md.
+    #[arg(long, value_name = "CODE")]
+    replace_ids: Option<u32>,
     /// How long a heap may trail the others before zeros take its place
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "0.2")]
     wait: Duration,
@@ -120,6 +125,7 @@ impl Gateway {
                 layout: self.layout.layout(shape)?,
                 host: self.host,
                 origin: self.origin,
+                replaced_ids: self.replace_ids,
                 wait: self.wait,
                 longest_gap: self.longest_gap.unwrap_or(usual_gap),
                 buffer_bytes: self.buffer as usize,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use retune_formats::FlagGrid;
-use retune_formats::layout::Fitted;
+use retune_formats::layout::{Fitted, Layout};
 use retune_gateway::{Order, TiledAxis, Tiling};
 use retune_graph::{Graph, Rectangle, Slice};
 
@@ -47,6 +47,25 @@ impl Coverage {
     /// What the names of its files have after the input's, such as `0-32`.
     pub fn label(&self) -> String {
         Vec::from_iter(self.rectangles()[0].ranges().map(|it| format!("{}-{}", it.start, it.end))).join("-")
+    }
+
+    /// A digest of what the packets call its antennas, or 0 if they go by their indices. Notes store it, so the way
+    /// in which it is made must not change.
+    pub fn ids_code(&self, layout: &Layout, fitted: &Fitted) -> u32 {
+        let (token, mut ids) = (self.grid.token(), layout.antenna_ids.clone());
+        for &station in &layout.stations {
+            let count = token.elements() / fitted.heap.iter().product::<usize>() / layout.stations.len();
+            let threads = (0..count).map(|it| layout.threads.get(it).map_or(it as u64, |&id| id.into()));
+            ids.extend(threads.map(|thread| (u64::from(station) << 16) | thread));
+        }
+        let (antennas, ids_each) = (token.region(&self.slice).0[0].clone(), ids.len() / token.axes[0].len);
+        let places = antennas.start * ids_each..antennas.end * ids_each;
+        if places.clone().all(|it| ids[it] == it as u64) {
+            return 0;
+        }
+        let bytes = Vec::from_iter(ids[places].iter().flat_map(|it| it.to_le_bytes()));
+        let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
+        u32::from_le_bytes([a, b, c, d]).max(1)
     }
 
     pub fn tiling(&self, layout: &Fitted) -> Result<Arc<Tiling>> {

@@ -125,6 +125,8 @@ impl Gateway {
         let mut post = Post {
             client,
             names: [input.into(), options.flags.clone()],
+            ids: coverage.ids_code(&options.layout, &layout),
+            replaced_ids: options.replaced_ids,
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),
@@ -132,8 +134,15 @@ impl Gateway {
         };
         let reporter = Reporter::new(&post, links.contact(), address);
 
-        let (role, inlets) =
-            choose_role(&mut post, &reporter, options.origin, usual_origin(&layout.packets, &stated)).await?;
+        let is_step_guessed = options.layout.step.is_none() && matches!(layout.packets, Packets::Spead(_));
+        let (role, inlets) = choose_role(
+            &mut post,
+            &reporter,
+            options.origin,
+            usual_origin(&layout.packets, &stated),
+            is_step_guessed,
+        )
+        .await?;
         let (Role::Active { first, .. } | Role::Standby { first }) = role;
         // A predecessor's gaps lie before that, and packets for them may still be on their way.
         let (gap, stretch) = (inlets.as_ref().map(|it| it.samples.source.position()), post.settings.stretch);
@@ -199,6 +208,7 @@ async fn choose_role(
     reporter: &Reporter,
     origin: Option<u64>,
     usual_origin: Option<u64>,
+    is_step_guessed: bool,
 ) -> Result<(Role, Option<Inlets>)> {
     let stretch = post.settings.stretch;
     loop {
@@ -210,8 +220,9 @@ async fn choose_role(
                 "VDIF needs the time of sample 0, from the year 2000 on; submit with -D start=TIME".into(),
             )
         })?;
-        post.check_timestamps(noted)?;
-        if let Some(other) = post.other_origin().filter(|_| noted.is_none()) {
+        post.check_placement(noted)?;
+        let others = if noted.is_none() { post.all_notes() } else { Vec::new() };
+        if let Some(other) = others.iter().map(|it| it.origin).find(|&it| it != post.settings.origin) {
             if origin.is_none() {
                 return Err(Error::Invalid(format!(
                     "another slice of this input began at timestamp {other}, so give --origin"
@@ -220,6 +231,14 @@ async fn choose_role(
             tracing::warn!(
                 "another slice of this input has the origin {other}, which is right only if its senders count from another time"
             );
+        }
+        if let Some(other) = others.iter().map(|it| it.step).find(|&it| it != post.settings.step) {
+            let cause =
+                format!("the timestamps of another slice of this input rise by {other} with each token");
+            if is_step_guessed {
+                return Err(Error::Invalid(format!("{cause}, so give --timestamp-step")));
+            }
+            tracing::warn!("{cause}, which is right only if its senders count at another rate");
         }
         // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.
         if let Some(progress) = progress.filter(|it| noted.is_some() && (it.is_live() || !is_alone)) {

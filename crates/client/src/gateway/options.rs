@@ -28,6 +28,8 @@ pub struct GatewayOptions {
     /// The timestamp of sample zero. If not given, what an earlier gateway of this slice had. Failing that it is
     /// zero, or for VDIF the program's `start`.
     pub origin: Option<u64>,
+    /// The code of the slice's earlier ids, if the layout's are meant to replace them. A refusal states it.
+    pub replaced_ids: Option<u32>,
     /// How long a heap may trail the others.
     pub wait: Duration,
     /// In samples. A heap from further ahead than this is taken for a mistake.

@@ -19,6 +19,9 @@ pub(super) struct Post {
     pub names: [String; 2],
     pub coverage: Coverage,
     pub settings: Settings,
+    /// The code of its antennas' ids, and that of the ids which they may replace.
+    pub ids: u32,
+    pub replaced_ids: Option<u32>,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,
@@ -44,18 +47,18 @@ impl Post {
         Note::parse(&ours?.note)
     }
 
-    /// An origin other than ours that some slice of the input has.
-    pub fn other_origin(&self) -> Option<u64> {
+    /// What the gateways of all the input's slices have left.
+    pub fn all_notes(&self) -> Vec<Note> {
         let sources = self.client.view().sources;
-        let notes = sources
+        sources
             .iter()
             .filter(|it| it.input == self.coverage.inputs[0])
-            .filter_map(|it| Note::parse(&it.note));
-        notes.map(|it| it.origin).find(|&it| it != self.settings.origin)
+            .filter_map(|it| Note::parse(&it.note))
+            .collect()
     }
 
-    /// Refuses to turn timestamps into other positions than an earlier gateway of the slice did.
-    pub fn check_timestamps(&self, noted: Option<Note>) -> Result<()> {
+    /// Refuses to put samples in other places than an earlier gateway of the slice did.
+    pub fn check_placement(&self, noted: Option<Note>) -> Result<()> {
         match noted {
             Some(Note { origin, .. }) if origin != self.settings.origin => {
                 Err(Error::Invalid(format!("this stream began at timestamp {origin}, and keeps that origin")))
@@ -64,6 +67,11 @@ impl Post {
                 "this stream's timestamps rise by {step} with each token, not {}; give the same --layout and --timestamp-step as before",
                 self.settings.step
             ))),
+            Some(Note { ids, .. }) if ids != self.ids && Some(ids) != self.replaced_ids => {
+                Err(Error::Invalid(format!(
+                    "this slice's last gateway had other --antenna-ids, --stations or --threads; give the same, or add --replace-ids {ids} if the array has really changed"
+                )))
+            }
             _ => Ok(()),
         }
     }
@@ -82,8 +90,13 @@ impl Post {
         };
         let (mut samples, flags) = tokio::try_join!(open(0), open(1))?;
         let noted = Note::parse(samples.source.note());
-        self.check_timestamps(noted)?;
-        let note = Note { origin: self.settings.origin, step: self.settings.step, flags: flags.input };
+        self.check_placement(noted)?;
+        let note = Note {
+            origin: self.settings.origin,
+            step: self.settings.step,
+            flags: flags.input,
+            ids: self.ids,
+        };
         if noted != Some(note) {
             samples.source.mark(&note.to_string()).await?;
         }
