@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the rows of the first table in docs/performance.md, and prints a line for each trial or search.
+"""Measures the main job in each of its cases, and prints a line for each trial or search.
 
     cargo build --release --package retune
     bench/main-job.py --seed 1 base drift p99 node-dies

@@ -100,3 +100,41 @@ Brackets give the rate that the sender reached, where it fell short. "Overflow" 
 
 Small packets gained a step, from 400 to 600 MB/s. Large ones cost less, but their highest rate with no loss did not rise, and **2 GB/s is not reached**.
 At 1,500 MB/s the kernel now drops about 1,000 packets, not 230,000 to 330,000. But both cores are full, so the loss has only moved into the gateway.
+
+## The main job again, with the filter bank along time
+
+The new commit is 52e44560, which also has rehearsals and the remedies for the tail of delay. The commands, the rates and the kind of machine are those of [the first series](#the-main-job), and the seeds were 4301 to 4303.
+Every delivered output was exact, and no trial at a fixed rate refused input. The host was noisy: in each turn of about 170 s, the cores waited for it for 10, 29 and 14 core-seconds under the release, and 11, 1 and 31 under the new commit.
+
+| case | figure | bccd3e95 | 52e44560 |
+|---|---|---|---|
+| `main-sky`, flat out | MB/s | 554, 1,269, 1,594 | 1,711, 1,722, 1,734 |
+| | core-seconds a GB | 10.06, 9.14, 7.42 | 7.00, 6.98, 6.89 |
+| `main`, flat out | MB/s | 1,555, 1,521, 1,739 | 1,420, 1,622, 1,801 |
+| | core-seconds a GB | 7.41, 7.62, 6.75 | 8.00, 7.24, 6.69 |
+| `main-sky`, drift | p99 delay, s | 1.91, 1.90, 2.93 | 1.30, 0.99, 1.52 |
+| | median delay, s | 1.04, 1.14, 1.10 | 0.75, 0.54, 0.89 |
+| | repeated work | 2.8%, 1.9%, 2.3% | 2.5%, 1.4%, 3.6% |
+| | core-seconds a GB | 8.56, 8.52, 8.92 | 7.67, 7.10, 8.18 |
+| `main-narrow`, encrypted | core-seconds a GB | 9.43, 9.19, 9.31 | 9.62, 8.69, 11.14 |
+| | the same for sources | 6.11, 6.48, 6.24 | 6.64, 5.79, 7.77 |
+| | p99 delay, s | 0.87, 0.81, 0.83 | 0.95, 0.83, 0.99 |
+
+- **The goal of sustaining 1.15 times as much with AVX2 is not shown.** Flat out, the medians of `main-sky` give 1.36, but two of the release's runs are far below its own in the first series, for a reason that was not traced. Against its third run the gain is 1.08, and against its median in the first series 1.11. No sustained rate was searched for, and the machine had no AVX-512.
+- `main` shows no gain beyond the noise.
+- Delay under drift was lower with every seed. But the release had 0.86 to 1.23 s in the first series, so the host decides much of it.
+- Narrow sources show no gain. Their median cost is 3% higher, and their p99 delay was higher with every seed. The dearest run was in the noisiest turn.
+
+## Against the baseline
+
+11b13a9 and 738ec600 took turns at `retune bench scenarios/main.toml --rate 1200MB/s`: under drift, on disk, and for the full 60 s. The machine was of the same kind.
+
+| seed | 11b13a9 | 738ec600 | its median and p99 delay | its core-seconds a GB |
+|---|---|---|---|--:|
+| 4601 | not finished | nothing refused, but not sustained | 0.99, 2.21 s | 8.18 |
+| 4602 | not finished | sustained | 0.71, 1.23 s | 7.37 |
+| 4603 | not finished | sustained | 0.63, 1.25 s | 7.10 |
+
+The new commit took 106 to 110 s with its check, and all 2,502 outputs of each run were exact. The cores waited for the host for 17, 2 and 7 core-seconds.
+**This gives no ratio.** We stopped each run after 160 s, which was too soon for the baseline, so it left no report and its outputs were not checked.
+It has no `flat-out`, and [has never sustained a rate under drift](baseline.md). Give it a lower rate or a longer limit next time.

@@ -56,6 +56,24 @@ In sitting F every rate was fixed from the first flat-out run. The host then slo
 So its later trials ran at a larger share of what the machine could do than their labels say, by up to a fifth.
 On this processor a frame costs about 0.45 core-seconds, storing included, which is 1.5 s of a core at 0.3 speed. That leaves the delay targets little room.
 
+### In short
+
+The manual gave these figures from the sittings above. They predate home copies, and have not been repeated.
+
+| case | result | case of `bench/main-job.py` |
+|---|---|---|
+| `main.toml`, sustained | 1.55 GB/s | `base` |
+| the same under drift | 1.43 GB/s with one seed; another seed failed that rate | `drift` |
+| `main-sky.toml`, sustained | 1.37 GB/s, at 7.1 core-seconds a GB | `sky` |
+| the same under drift | 1.12 GB/s, with a p99 delay of 1.41 s | `sky` |
+| the search chain, which has state | 1.67 GB/s, and 1.26 GB/s under drift | `search` |
+| p99 delay under drift, at 60% load | 0.87 to 1.15 s | `p99` |
+| p99 delay under drift, at 75% load | 1.88 to 3.06 s | `p99` |
+| p99 delay on 6 nodes of 4 cores, at 60% load | 0.45 to 0.48 s | `wide` |
+| a node dies at 70% load | output stalls for 0.67 s, and nothing is refused | `node-dies` |
+| the leading controller dies at 70% load | output stalls for 0.52 s, and nothing is refused | `leader-dies` |
+| new weights every 10 s | p99 delay rises from 1.52 to 1.79 s | `weights` |
+
 ### Catching up
 
 Half the nodes and two sources are cut off for 10 s at half load. The figure is the input that was processed from the heal until delay was back under 1 s, as a share of `base`.
