@@ -14,6 +14,8 @@ Later, the link of one falls to 600 kB/s. These were debug builds on a machine u
 | both | 9 | 2 | 8.9 and 3.0 s (seed 585886); 6.5 and 2.3 s (585888) |
 | inwards only | 9 | 4 | 6.8 and 2.8 s; 7.0 and 4.1 s; 6.2 and 1.9 s; 5.2 and 2.4 s |
 
+A later run, with seed 587338, missed by half a second with a node that stuttered: 5.5 s against 3.0.
+
 The scene `mirrors` showed a longer wait with the tuner off, in seed 173779. A switch had taken the state from such a node, and the reader was restarted before the cut.
 It had not passed the cut 30 s later. `status` said that its tokens had been asked of the slow node alone for 18 s, although no plan in force gave that node state.
 
