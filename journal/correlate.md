@@ -70,3 +70,8 @@ The guest has its own filter bank. Tapping the host's `channelize` would break u
 would make the answer depend on the gains in force. The solver replaces the matrix's diagonal in each round of power
 iteration, since receiver noise there would bias the amplitudes. In `tests/python/test_calibration.py`, with 24 antennas and
 4,096 spectra, the running beam reached 99.3% to 99.7% of its ideal power over the noise, across 16 channels.
+
+## Later: writing the voltages by vectors
+
+`correlate` is not fused with the filter bank, which wrote `correct`'s tokens a byte at a time. With 64 antennas that was 22% of a profile of `retune run`. It now uses the filter bank's transposition.
+The whole run took 2.48 core-seconds a GB in one run before, and 2.03 to 2.32 in three after. The host's load differed between them, so the gain is not established.

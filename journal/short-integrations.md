@@ -4,7 +4,7 @@
 
 ## The problem
 
-With `integrate` 4 or 1, `retune run` took 9.9 and 12.0, against about 3 for 64. Given 64 spectra at a time, the kernel alone takes the same for all three.
+With `integrate` 4 or 1, `retune run` took 9.9 and 12.0, against 2.1 and 3.2 in two runs with 64. Given 64 spectra at a time, the kernel alone takes the same for all three.
 But the default frame was one integration or 2 MiB, so each task read 256 MiB of weights for 2 to 4 MiB of input.
 
 ## In a cluster

@@ -20,6 +20,8 @@ The two changes were timed only together.
 **The aim of 0.5 was missed.** Reading the same output into Python, with nothing sent, already takes 0.5. In a profile, the largest item was the first touch of the reader's window of answers,
 which a run of 0.5 GB does not repay. On this virtual machine that cost varies severalfold, which is the likely cause of the wide ranges. Next came the copy into the kernel and the copy into packets.
 
+On a less crowded host, the three rows then took 0.76 to 0.92, 0.83 to 1.08, and 0.73 to 1.03.
+
 The receiver had `UDP_GRO`, so nobody cut the batches up. On a real link the network card or the kernel must, and we have not timed that.
 
 ## Options, weighed on paper

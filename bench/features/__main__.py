@@ -4,7 +4,8 @@
 
 It prints the table of docs/performance.md. With words, it times only the rows that contain one of them, and their baselines.
 It counts processor seconds, so it needs only two cores, and about 6 GB of memory. The environment variable RETUNE names
-the command, if that is not the installed one. Every output is checked.
+the command, if that is not the installed one. Each run compares some of its output with what it should be, but
+SPEAD out only counts the bytes that arrive.
 """
 
 import argparse
