@@ -94,6 +94,10 @@ impl World {
         }
     }
 
+    pub fn is_gone_for_good(&self, node: usize) -> bool {
+        self.mischief.gone.contains(&node)
+    }
+
     /// Whether the operator has given up input that may have been acknowledged.
     pub fn has_accepted_loss(&self) -> bool {
         self.mischief.forgetting.values().any(|&(accept_loss, _)| accept_loss)
