@@ -213,3 +213,10 @@ A seed now takes about 0.26 core-seconds, and the 100,000 have not been run agai
 | The fingerprint lacks the initial tokens. | The odd node joined after the first frames had been read. | We added readers that start late. 3 of those 12 seeds give wrong bytes. |
 | A guest that a reader relies on is evicted. | No guest was slow enough to be evicted. | We added slower ones. 1 of those 16 seeds catches it. |
 | A best-effort guest gets an ordinary turn on the cores. | It delays no host, since every guest gives way to its host. One seed panicked, which was [a real bug](bugs/C72-panic-after-a-slow-guest-left.md). | We replaced it with a grosser one, which puts the guest first. That is caught. |
+
+## Fresh seeds after rehearsals
+
+2027-01-08. We ran 16,000 seeds on 9f34d88f, from 41000000 on. A seed now takes about a core-second in a development build, so we did not reach the 100,000 that we had meant to run. None gave a wrong answer or lost data. Three failed.
+
+- In 41002597 a switch stalls for 1.3 s. That came with rehearsals, and is filed under [E11](bugs/E11-overload-with-state.md).
+- In 41008088 and 41011472, two nodes die for good, and `status` asks for `retune forget`. The simulated operator was refused once, because one of them was not marked down yet, and never asked again. It now does, and both seeds pass.
