@@ -70,3 +70,9 @@ Where most beams show that, a hit now counts only by what it has over trial 0. T
 This costs sensitivity for some blocks. A burst of over 10 standard deviations was missed 600 spectra after an outage of 100, and found 1,100 spectra after one.
 
 A killed trigger left the drafts of its dumps behind. They are now opened with `O_TMPFILE`, and get a name when they are whole.
+
+## Bright bursts in a small array
+
+In an independent test, two of three bright bursts gave a second candidate two beams away, with 53 to 55% of the score. A far beam's hit joins a burst only at 50% or less. Fainter bursts gave one candidate each.
+It shows with `antennas=6 channels=64 beams=8 integrate=16 trials=160` and `--sky 93 --burst at=1100000,dm=1.1,direction=-0.5,amplitude=2.5`.
+We did not move the ratio to fit that input. A rule that knows the width of the beams would be sounder.
