@@ -117,6 +117,7 @@ def test_status_names_the_slow_state_that_a_holding_subscription_relies_on(bed, 
     assert not eventually(lambda: evicted(cluster) or "to confirm" in "".join(bed.waiting_for()), 4)
 
 
+@pytest.mark.open_bug("C74", timing=True, only=AssertionError)
 def test_a_slow_guest_is_evicted_when_the_host_needs_room_for_a_table(bed):
     cluster = bed.start(2, disk="96MiB")
     host = (

@@ -15,6 +15,7 @@ def dealt(bed, period, **links):
 
 
 @pytest.mark.timed
+@pytest.mark.open_bug("E18", timing=True, only_late=True)
 def test_a_switch_to_fetched_frames_does_not_stall(bed):
     """The input fills 18% of the links, and `fetched` would fill 25%."""
     dealt(bed, 2).through(lambda: bed.cluster.switch("fetched"), settle=8, watch=20)
