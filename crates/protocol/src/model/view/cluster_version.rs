@@ -15,6 +15,8 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// That of an empty view, and of a control store in format 9. The next leader commits its newest version.
     pub const UNSET: ClusterVersion = ClusterVersion(0);
+    /// The first after release d8f0b98b. Forms and meanings that it lacks are used only from this version on.
+    pub const V30: ClusterVersion = ClusterVersion(30);
 }
 
 impl fmt::Display for ClusterVersion {
@@ -32,7 +34,7 @@ pub struct Versions {
 
 impl Versions {
     /// "Change the wire" in CONTRIBUTING.md says when and how to raise them.
-    pub const OURS: Versions = Versions::new(29, 29);
+    pub const OURS: Versions = Versions::new(29, 30);
 
     pub const fn new(oldest: u16, newest: u16) -> Versions {
         Versions { oldest: ClusterVersion(oldest), newest: ClusterVersion(newest) }
