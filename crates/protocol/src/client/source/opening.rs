@@ -34,10 +34,12 @@ impl Source {
     pub(super) fn take_over(&mut self, run: RunId) -> Result<(), Failure> {
         self.open(run)?;
         self.follow_renewal()?;
-        // Until a renewal is answered, the later incarnation may be our own.
-        let Some(id) = self.phase.identity().filter(|_| self.renewal.is_none()) else { return Ok(()) };
+        let Some(id) = self.phase.identity() else { return Ok(()) };
         let entry = &self.agent.view().sources[id.source];
-        if entry.incarnation != id.incarnation {
+        // The view can show our own renewal before the answer comes. Any other successor must end us at once, since
+        // the floor then rises over its tokens, and the writer would take them for ours.
+        let is_renewed = self.renewal.is_some() && entry.is_opened_by(id.incarnation.next(), id.secret);
+        if entry.incarnation != id.incarnation && !is_renewed {
             return Err(if entry.is_absent { Failure::Absent } else { Failure::Fenced });
         }
         self.scan()?;

@@ -157,6 +157,19 @@ mod tests {
     }
 
     #[test]
+    fn only_its_own_successor_spares_a_source_whose_renewal_is_unanswered() {
+        let learn = |secret: Secret, is_absent| {
+            let mut source = renewing();
+            let entry = &mut source.agent.resolved.view.sources.edit(ViewVersion(2))[0];
+            (entry.incarnation, entry.opener, entry.is_absent) = (Incarnation(2), secret.hash(), is_absent);
+            source.advance()
+        };
+        assert_eq!(learn(SECRET, false), Ok(()));
+        assert_eq!(learn(Secret([2; 16]), false), Err(Failure::Fenced));
+        assert_eq!(learn(Secret([2; 16]), true), Err(Failure::Absent));
+    }
+
+    #[test]
     fn a_renewal_never_takes_the_slice_back_from_another_client() {
         for reply in [Reply::Done, Reply::OutcomeUnknown] {
             let mut source = renewing();
