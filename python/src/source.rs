@@ -51,6 +51,7 @@ impl Frames {
         let token_bytes = self.source.shape().bytes();
         let (buffer, filled) = self.open.get_or_insert_with(|| {
             self.unsent_since.send_replace(Some(Instant::now()));
+            self.source.set_gathering(true);
             (Buffer::new(self.source.frame_rest() as usize * token_bytes), 0)
         });
         let piece = tokens.split_off(..tokens.len().min(buffer.len() - *filled)).expect("within it");
@@ -69,6 +70,7 @@ impl Frames {
         self.source.send(self.ready.clone()).await?;
         self.ready = Bytes::new();
         self.unsent_since.send_replace(None);
+        self.source.set_gathering(false);
         Ok(())
     }
 }

@@ -84,6 +84,8 @@ pub struct Source {
     keep_alive: KeepAlive,
     /// How many tokens its last report said were acknowledged.
     reported: u64,
+    /// Whether its caller has tokens that it has not pushed yet.
+    is_gathering: bool,
     /// Whether anything has happened that could let it go on.
     dirty: bool,
     failure: Option<Failure>,
@@ -121,6 +123,7 @@ impl Source {
             fenced_at: None,
             keep_alive: KeepAlive::default(),
             reported: 0,
+            is_gathering: false,
             dirty: true,
             failure: None,
         }
@@ -242,6 +245,11 @@ impl Source {
     /// The same, with the heavy work done already. That is wasted unless the tokens are a whole frame.
     pub fn push_draft(&mut self, draft: Draft) {
         self.writer_mut().push_draft(draft);
+    }
+
+    /// Says whether the caller holds tokens that it will soon push. A source that does is not absent.
+    pub fn set_gathering(&mut self, is_gathering: bool) {
+        self.is_gathering = is_gathering;
     }
 
     /// Sends the frame that has been begun, so that it too will be acknowledged.
@@ -399,6 +407,8 @@ impl Client for Source {
             secret: id.secret,
             acknowledged: self.writer().map_or(0, |writer| writer.replicated),
             is_busy: self.filling != Filling::Done
+                || self.is_gathering
+                || !self.marked()
                 || self.predecessor.is_some()
                 || self.writer().is_some_and(Writer::is_sending),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
