@@ -26,8 +26,11 @@ if ((restarts > 0)) && [[ -e $keys ]]; then
 fi
 "$retune" init --dir "$keys" --controllers "$(hostname):$port"
 export RETUNE_CLUSTER=$keys/cluster.toml
-"$retune" controller --dir "$keys/controller" --listen "0.0.0.0:$port" --http "0.0.0.0:$((port + 1))" &
-controller=$!
+start_controller() {
+    "$retune" controller --dir "$keys/controller" --listen "0.0.0.0:$port" --http "0.0.0.0:$((port + 1))" &
+    controller=$!
+}
+start_controller
 trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
 
 # Each task is this function. It starts its node again after a crash, and clears up when the job ends.
@@ -46,9 +49,13 @@ srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wai
     bash -c "$(declare -f node); node \"\$@\"" node "$retune" "$data" &
 nodes=$!
 
-# One `kill -0` for both would succeed if either lived.
+# The end of the job deletes all input. So a controller is started again, unless it has never admitted a node.
 check_alive() {
-    kill -0 "$controller" 2>/dev/null || fail "the controller has ended"
+    if ! kill -0 "$controller" 2>/dev/null; then
+        ((has_served)) || fail "the controller has ended"
+        echo "the controller has ended; starting it again" >&2
+        start_controller
+    fi
     kill -0 "$nodes" 2>/dev/null || fail "srun has ended, so there are no nodes"
 }
 fail() {
@@ -57,10 +64,12 @@ fail() {
 }
 
 up=0
+has_served=0
 while ((up < SLURM_NTASKS && SECONDS < 120)); do
     sleep 1
     check_alive
     up=$("$retune" status --json | grep -c '"state": "up"') || true
+    ((up == 0)) || has_served=1
 done
 ((up > 0)) || fail "no node has come up in two minutes"
 ((up >= SLURM_NTASKS)) || echo "going on with $up of $SLURM_NTASKS nodes" >&2
