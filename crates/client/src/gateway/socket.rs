@@ -43,11 +43,16 @@ pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -
         _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
         socket.set_reuse_address(address.ip().is_multicast())?;
         socket.bind(&address.into())?;
+        // By default Linux delivers a group's packets from every interface on which any socket has joined it.
         match address.ip() {
             IpAddr::V4(group) if group.is_multicast() => {
+                socket.set_multicast_all_v4(false)?;
                 socket.join_multicast_v4(&group, &interface.unwrap_or(Ipv4Addr::UNSPECIFIED))?
             }
-            IpAddr::V6(group) if group.is_multicast() => socket.join_multicast_v6(&group, 0)?,
+            IpAddr::V6(group) if group.is_multicast() => {
+                socket.set_multicast_all_v6(false)?;
+                socket.join_multicast_v6(&group, 0)?
+            }
             _ => {}
         }
         Ok(socket.into())
