@@ -30,8 +30,8 @@ def large(x: Read(f32["lane"]), y: Write(f32["lane"]), t: Table(f32["k=2097152"]
 """
 
 
-def load(bed, text):
-    (bed.folder / "slow.py").write_text(SLOW)
+def load(bed, text, slow=SLOW):
+    (bed.folder / "slow.py").write_text(slow)
     (bed.folder / "large.py").write_text(LARGE_TABLE)
     (bed.folder / "program.toml").write_text(text)
     return retune.Program.load(bed.folder / "program.toml")
@@ -117,14 +117,15 @@ def test_status_names_the_slow_state_that_a_holding_subscription_relies_on(bed, 
     assert not eventually(lambda: evicted(cluster) or "to confirm" in "".join(bed.waiting_for()), 4)
 
 
-@pytest.mark.open_bug("C74", timing=True, only=AssertionError)
 def test_a_slow_guest_is_evicted_when_the_host_needs_room_for_a_table(bed):
     cluster = bed.start(2, disk="96MiB")
     host = (
         f'frame = {FRAME}\n{INPUT}[stages.y]\nkind = "large.py"\nfrom = "x"\nt = 1.0\n[outputs]\nout = "y"\n'
     )
     cluster.submit(load(bed, host), lead=0.5)
-    cluster.add(load(bed, WITH_STATE), "guest", at=0, best_effort=True)
+    # A guest that reached a snapshot would let old versions expire, and the update would then need no eviction.
+    slower = SLOW.replace("1000000", "16000000")
+    cluster.add(load(bed, WITH_STATE, slower), "guest", at=0, best_effort=True)
     versions = (np.full(2097152, value, np.float32) for value in range(2, 20))
     with pytest.raises(retune.ClusterError, match="output has passed"):
         for position, values in enumerate(versions, 1):
