@@ -6,6 +6,7 @@ mod commands;
 mod display;
 mod draft;
 mod etcd;
+mod etcd_ports;
 mod files;
 mod filterbank;
 mod layout;

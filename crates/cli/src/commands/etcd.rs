@@ -9,6 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::cluster::{runtime, start_logging};
 use crate::etcd::EtcdArgs;
+use crate::etcd_ports::check_guarded;
 use crate::program::assignment;
 
 #[derive(clap::Args)]
@@ -40,6 +41,7 @@ impl Etcd {
         start_logging("info");
         let Etcd { name, data_dir, members, listen, guards, etcd, flags } = self;
         ensure!(guards.len() == members.len(), "--guards needs one address for each of the --members");
+        check_guarded(&flags, |name| std::env::var(name).ok())?;
         let guard = Guard { name, data_dir, cluster: members, guards, access: etcd.access()?, flags };
         runtime(async {
             let listener = TcpListener::bind(&listen).await.into_diagnostic();

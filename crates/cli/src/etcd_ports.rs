@@ -1,0 +1,77 @@
+//! The check that a member of etcd lets no stranger in. Its peer port serves the client API too, so both count.
+
+use std::net::SocketAddr;
+
+use miette::{Result, ensure};
+
+/// Refuses flags with which etcd would listen beyond loopback without demanding certificates.
+/// Like etcd, it takes an option that the flags lack from `variable`.
+pub fn check_guarded(flags: &[String], variable: impl Fn(&str) -> Option<String>) -> Result<()> {
+    let option = |name: &str| {
+        last_value(flags, name)
+            .or_else(|| variable(&format!("ETCD_{}", name.to_uppercase().replace('-', "_"))))
+    };
+    for (listen, demand) in
+        [("listen-client-urls", "client-cert-auth"), ("listen-peer-urls", "peer-client-cert-auth")]
+    {
+        let demands =
+            option(demand).is_some_and(|value| ["1", "t", "true"].contains(&&*value.to_lowercase()));
+        for url in option(listen).iter().flat_map(|urls| urls.split(',')) {
+            ensure!(
+                is_local(url) || demands && url.starts_with("https://"),
+                help = format!("use https:// and --{demand}, as deploy/systemd/etcd.env does"),
+                "anybody who can reach {url} could rewrite the cluster's records"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Go's flags have one dash or two. A value follows `=`, or is the next word unless the flag is a switch.
+fn last_value(flags: &[String], name: &str) -> Option<String> {
+    flags.iter().enumerate().rev().find_map(|(index, flag)| {
+        let next = flags.get(index + 1).filter(|word| !word.starts_with('-'));
+        match flag.strip_prefix('-')?.trim_start_matches('-').strip_prefix(name)? {
+            "" => Some(next.map_or("true", String::as_str).to_owned()),
+            rest => rest.strip_prefix('=').map(str::to_owned),
+        }
+    })
+}
+
+fn is_local(url: &str) -> bool {
+    url.split_once("://").is_some_and(|(scheme, address)| {
+        scheme.starts_with("unix")
+            || address.starts_with("localhost:")
+            || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn accepts(flags: &str) -> bool {
+        check_guarded(&Vec::from_iter(flags.split_whitespace().map(String::from)), |_| None).is_ok()
+    }
+
+    #[test]
+    fn the_shipped_flags_guard_both_ports() {
+        let (_, shipped) =
+            include_str!("../../../deploy/systemd/etcd.env").split_once("MEMBER_FLAGS=").unwrap();
+        assert!(accepts(shipped));
+        assert!(!accepts(&shipped.replace("https:", "http:")));
+        for demand in ["--client-cert-auth", "--peer-client-cert-auth"] {
+            assert!(!accepts(&shipped.replace(demand, "")));
+            assert!(!accepts(&format!("{shipped} {demand}=false")));
+        }
+    }
+
+    #[test]
+    fn only_loopback_needs_no_certificates() {
+        assert!(accepts(""));
+        assert!(accepts("--listen-peer-urls http://127.0.1.2:2380,http://[::1]:2380,http://localhost:1"));
+        assert!(!accepts("-listen-peer-urls=http://127.0.0.1:2380,http://0.0.0.0:2381"));
+        let variable = |name: &str| (name == "ETCD_LISTEN_CLIENT_URLS").then(|| "http://[::]:2379".into());
+        assert!(check_guarded(&[], variable).is_err());
+    }
+}
