@@ -1,17 +1,13 @@
-# C74: `status` may show no eviction after an update that should need one
-
-## Status
-
-Open, and not traced. It may have come with [rehearsals](../rehearsal.md), or with another change of the same day.
+# C74: the test of an eviction did not stage its case
 
 ## How it showed
 
-Its test failed in one of two runs of the whole suite, on 1d295ddb. `set_table` succeeded, but `status` did not then list the slow guest as evicted.
+`test_a_slow_guest_is_evicted_when_the_host_needs_room_for_a_table` failed in one of two runs of the whole suite on 1d295ddb, and in 4 of 12 in an independent audit at d8f0b98b. `set_table` succeeded, but `status` listed no eviction.
 
-## Tests
+## Cause
 
-`test_a_slow_guest_is_evicted_when_the_host_needs_room_for_a_table` in `tests/guests/test_slow_guest.py`. We marked it after it had failed, and changed nothing else in it.
+The test was wrong. Its guest could reach a snapshot within the 5 s that the test waits. Old versions of the table then expired, so the update needed no eviction.
 
-## What was tried
+## Fix
 
-Nothing.
+The guest is 16 times slower, and the test has lost its mark.

@@ -10,6 +10,67 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [B45](B45-the-rule-of-two-hosts-is.md) | The rule of two hosts is waived for a full link or unequal hosts, so one lost machine loses acknowledged input |  | [test_a_file_that_was_fed_survives_the_loss_of_one_host](../../checks/finds/storage/test_storage_busy_uplink.py) | No fix yet |
+| [B47](B47-drain-says-that-a-host-can.md) | `drain` says that a host can be turned off while blocks have both other copies on one host |  | [test_a_drained_host_can_be_lost_together_with_one_more](../../checks/finds/operating/test_operating_drain.py) | No fix yet |
+| [B48](B48-the-loss-of-the-controllers-folder.md) | The loss of the controller's folder leaves all acknowledged input unreadable, with the defaults of `up` |  | [test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder](../../checks/finds/record/test_record_losses.py) | No fix yet |
+| [B50](B50-after-a-replacements-stage-fails-acknowledged.md) | After a replacement's stage fails, acknowledged input is freed with no output |  | [test_input_that_a_failed_scan_leaves_is_not_freed_unasked](../../checks/finds/record/test_record_requests.py) | No fix yet |
+| [B51](B51-a-lost-hosts-copies-are-never.md) | A lost host's copies are never restored to a new, empty host |  | [test_copies_are_spread_once_new_nodes_have_room](../../checks/finds/storage/test_storage_copies_stay_on_one_host.py) | No fix yet |
+| [B52](B52-a-nodes-restart-raises-the-limit.md) | A node's restart raises the limit on ingress, so a later loss cannot be repaired |  | [test_copies_are_restored_in_a_full_store_although_a_node_once_restarted](../../checks/finds/storage/test_storage_third_copies_raise_the_limit.py) | No fix yet |
+| [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ends the run. Later acknowledged samples are out of reach |  | [test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
+| [B54](B54-the-trigger-gives-up-a-bursts.md) | The trigger gives up a burst's voltages, or releases them before it has saved them |  | [test_a_burst_is_saved_although_the_controller_is_dead_for_20_seconds](../../checks/finds/science/test_science_lost_voltages.py) | No fix yet |
+| [B55](B55-the-trigger-lists-empty-or-partial.md) | The trigger lists empty or partial files as the dump, or dumps another input |  | [test_a_trigger_that_is_killed_as_it_names_a_dump_leaves_no_empty_file_that_passes_for_it](../../checks/finds/science/test_science_trigger_dumps.py) | No fix yet |
+| [B56](B56-an-8-bit-filterbank-of-a.md) | An 8-bit filterbank of a beam that begins late is all 255, and is confirmed |  | [test_a_beam_that_begins_late_gets_levels_of_its_own](../../checks/finds/files/test_files_written.py) | No fix yet |
+| [B57](B57-a-repeated-read-and-demo-overwrite.md) | A repeated `read`, and `demo`, overwrite another file with no `--force` |  | [test_k79_the_demo_keeps_a_picture_that_it_did_not_write](../../checks/finds/record/test_record_files.py) | No fix yet |
+| [B59](B59-a-guest-frees-output-that-is.md) | A guest frees output that is held for the first subscription. Ending the only subscription frees nothing |  | [test_ending_the_only_subscription_lets_the_stream_go_on](../../checks/finds/changes/test_changes_last_subscription.py) | No fix yet |
+| [B60](B60-a-close-or-a-kill-leaves.md) | A close or a kill leaves acknowledged samples without their flags |  | [test_closing_a_live_vdif_stream_leaves_no_sample_without_its_flag](../../checks/finds/gateway/test_gateway_beside_feed.py) | No fix yet |
+| [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_a_restarted_trigger_does_not_lose_a_burst_that_follows_a_rise_in_gain](../../checks/finds/science/test_science_trigger_restart.py) | No fix yet |
+| [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
+| [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets](../../checks/finds/gateway/test_gateway_salvage.py) | No fix yet |
+| [A60](A60-a-guest-counts-the-time-of.md) | A guest counts the time of tracking from its own start. A replacement's beam keeps 2% of its power, and `calibrate` leaves 9% |  | [test_calibrating_a_tracking_array_keeps_the_source_in_its_beam](../../checks/finds/science/test_science_calibrate.py) | No fix yet |
+| [A61](A61-readers-pass-the-end-of-a.md) | Readers pass the end of a replaced or removed output, so tokens come twice, or readers disagree |  | [test_k28_readers_agree_on_the_end_although_the_controllers_disk_is_slow](../../checks/finds/record/test_record_ends.py) | No fix yet |
+| [A62](A62-after-replace-packed-samples-are-unpacked.md) | After `replace`, packed samples are unpacked wrongly, gateways cannot start, and dumps and `dm` have the wrong band |  | [test_a_search_that_joins_a_run_gives_the_dm_of_the_runs_band](../../checks/finds/science/test_science_guest_dm.py) | No fix yet |
+| [A63](A63-a-slice-forgets-what-it-holds.md) | A slice forgets what it holds: files are doubled or skipped, scans are misaligned, and a gateway loses its origin |  | [test_k72_a_large_file_is_not_taken_for_another](../../checks/finds/record/test_record_files.py) | No fix yet |
+| [A64](A64-an-unset-array-clock-guesses-a.md) | An unset array clock guesses a timestamp's wrap, and all samples are stored a wrap off, as real |  | [test_wraps_are_counted_through_an_outage_of_the_gateway_with_a_new_leader](../../checks/finds/gateway/test_gateway_wraps.py) | No fix yet |
+| [A65](A65-slices-of-different-times-or-rates.md) | Slices of different times or rates are put side by side |  | [test_a_file_of_another_time_is_still_refused_after_its_feed_was_killed](../../checks/finds/files/test_files_joining.py) | No fix yet |
+| [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna |  | [test_losing_the_last_frame_of_a_second_does_not_double_the_rate_of_edv_1](../../checks/finds/files/test_files_vdif.py) | No fix yet |
+| [A67](A67-gaps-between-files-are-closed-up.md) | Gaps between files are closed up, and parts are appended backwards |  | [test_k74_a_gap_between_vdif_files_is_seen](../../checks/finds/record/test_record_files.py) | No fix yet |
+| [A68](A68-dada-files-of-three-instruments-are.md) | DADA files of three instruments are scrambled |  | [test_a_dada_file_that_is_packed_in_heaps_is_not_misread](../../checks/finds/files/test_files_recorders.py) | No fix yet |
+| [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros are flagged as real, and real samples as missing |  | [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py) | No fix yet |
+| [A70](A70-labels-are-wrong-a-mirrored-sideband.md) | Labels are wrong: a mirrored sideband, the default frequency, channels as polarisations, a leap second, a pointing |  | [test_k75_a_filterbank_has_the_frequency_of_the_file_that_was_fed](../../checks/finds/record/test_record_files.py) | No fix yet |
+| [A71](A71-snr-is-wrong-after-several-stages.md) | `snr` is wrong after several stages. Outages and sidelobes give false candidates |  | [test_a_burst_is_found_after_channels_were_summed](../../checks/finds/science/test_science_snr.py) | No fix yet |
+| [A72](A72-calibrate-gives-a-gain-of-10.md) | `calibrate` gives a gain of 10 to an antenna that is off target |  | [test_an_antenna_that_sees_a_tenth_of_a_bright_source_gets_no_gain](../../checks/finds/science/test_science_calibrate.py) | No fix yet |
+| [A73](A73-one-flipped-bit-in-one-member.md) | One flipped bit in one member of etcd changes the output. The control store has no checksums |  | [test_a_flipped_bit_in_one_member_of_etcd_changes_no_output_after_down_and_up](../../checks/finds/guards/test_guards_flipped_bits.py) | No fix yet |
+| [A74](A74-nodes-follow-a-control-store-that.md) | Nodes follow a control store that has gone back, after 64 more terms |  | [test_nodes_go_on_refusing_an_old_store_after_many_terms](../../checks/finds/operating/test_operating_backups.py) | No fix yet |
+| [A75](A75-a-dump-holds-half-of-a.md) | A dump holds half of a 16-bit number. Fields such as `(ImX, ReX)` are stored swapped |  | [test_fields_in_camel_case_that_put_the_imaginary_part_first_are_refused](../../checks/finds/gateway/test_gateway_senders.py) | No fix yet |
+| [A76](A76-a-fir-with-fewer-taps-than.md) | A `fir` with fewer taps than its step lacks the last token that the manual defines |  | [test_a_fir_with_fewer_taps_than_its_step_has_its_last_token](../../checks/finds/record/test_record_requests.py) | No fix yet |
+| [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes |  | [test_the_name_of_a_subscription_cannot_command_an_operators_terminal](../../checks/finds/guards/test_guards_text.py) | No fix yet |
+| [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
+| [C76](C76-output-stops-if-a-source-or.md) | Output stops if a source, or all clients, lose only their way to the leader |  | [test_output_goes_on_while_the_source_is_cut_off_from_the_leader](../../checks/finds/changes/test_changes_source_without_leader.py) | No fix yet |
+| [C77](C77-nodes-with-the-default-disk-on.md) | Nodes with the default `--disk` on one file system, and a late source, stop the stream for good |  | [test_a_late_source_finds_room_on_nodes_with_the_default_allowance](../../checks/finds/storage/test_storage_full_file_system.py) | No fix yet |
+| [C78](C78-a-drain-with-too-little-room.md) | A drain with too little room stops the stream, whether or not it returns |  | [test_a_drain_that_returns_leaves_disks_that_can_carry_the_program](../../checks/finds/operating/test_operating_drain.py) | No fix yet |
+| [C79](C79-a-refused-feed-has-ended-the.md) | A refused `feed` has ended the running source, ended a fill or claimed the slice |  | [test_a_refused_feed_does_not_end_the_running_source](../../checks/finds/record/test_record_requests.py) | No fix yet |
+| [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
+| [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace` and `set` are neither done nor refused |  | [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py) | No fix yet |
+| [C82](C82-a-best-effort-reader-gets-the.md) | A best-effort reader gets the run's only program evicted, and ingress stops |  | [test_a_best_effort_reader_of_a_replacement_does_not_stop_the_array](../../checks/finds/changes/test_changes_evicted_program.py) | No fix yet |
+| [C83](C83-a-fill-never-comes-or-fails.md) | A fill never comes, or fails when half done |  | [test_a_source_that_goes_in_the_last_frame_is_filled](../../checks/finds/record/test_record_fill.py) | No fix yet |
+| [C84](C84-one-controller-of-another-release-or.md) | One controller of another release or cluster keeps the others from leading, or from being found |  | [test_a_controller_that_cannot_lead_lets_the_others_lead](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
+| [C85](C85-with-slices-of-channels-a-deaf.md) | With slices of channels, a deaf gateway is never taken over |  | [test_a_standby_of_a_slice_of_channels_takes_over_from_a_deaf_gateway](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
+| [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
+| [C87](C87-one-bad-sector-under-an-unacknowledged.md) | One bad sector under an unacknowledged block keeps every source out |  | [test_a_source_opens_beside_a_stray_on_a_bad_sector](../../checks/finds/storage/test_storage_bad_sector.py) | No fix yet |
+| [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside a damaged one, or with their log on another disk |  | [test_two_sound_members_form_a_majority_beside_a_damaged_one](../../checks/finds/guards/test_guards_etcd_starts.py) | No fix yet |
+| [C89](C89-a-slice-cannot-be-dumped-while.md) | A slice cannot be dumped while another has no source. An 8-bit reader of zeros takes quadratic time |  | [test_a_beam_of_zeros_is_not_written_again_at_every_sync](../../checks/finds/files/test_files_written.py) | No fix yet |
+| [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
+| [E19](E19-at-70-load-a-plan-that.md) | At 70% load, a plan that the links cannot carry takes over, and stays |  | [test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links](../../checks/finds/audit/test_audit_rehearsal.py) | No fix yet |
+| [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames stalls output for 1 s. It may be that program's own gap |  | [test_a_replacement_with_slower_frames](../../checks/finds/switches/test_switches_stalls.py) | No fix yet |
+| [F35](F35-status-hides-a-full-store-advises.md) | `status` hides a full store, advises emptying a sound one, and shows an ended member of etcd as up |  | [test_a_full_store_is_shown_after_the_cluster_has_shrunk](../../checks/finds/operating/test_operating_status.py) | No fix yet |
+| [F36](F36-five-kinds-of-ordinary-recording-and.md) | Five kinds of ordinary recording, and documented `cf32` descriptors, are refused. A sender of unknown items is not named |  | [test_cf32_samples_that_are_described_as_the_manual_says_are_taken](../../checks/finds/gateway/test_gateway_senders.py) | No fix yet |
+| [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks cross it up to twice, so a source falls behind. Third copies stay while a source is away |  | [test_third_copies_are_freed_while_a_source_is_away](../../checks/finds/storage/test_storage_third_copies_beside_a_late_source.py) | No fix yet |
+| [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks cannot be continued. A node that is refused says nothing, and spoils its folder |  | [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
+| [F39](F39-up-on-a-copy-of-a.md) | `up` on a copy of a folder harms the running cluster. An empty name keeps nodes out. A node stays unused. `[true]` discards output |  | [test_a_node_that_was_taken_out_with_a_stall_is_in_service_once_it_is_started](../../checks/finds/operating/test_operating_nodes.py) | No fix yet |
+| [F40](F40-removing-an-output-drops-a-pinned.md) | Removing an output drops a pinned plan. A history drops a guest whose name comes again |  | [test_a_pinned_plan_outlasts_the_removal_of_another_output](../../checks/finds/changes/test_changes_pinned_plan.py) | No fix yet |
+| [F41](F41-a-best-effort-reader-misses-output.md) | A best-effort reader misses output too soon. A host on small disks waits for a best-effort guest |  | [test_a_best_effort_reader_may_trail_by_under_five_seconds](../../checks/finds/record/test_record_best_effort.py) | No fix yet |
+| [F42](F42-a-firing-within-its-budget-is.md) | A firing within its budget is stopped |  | [test_a_firing_within_its_budget_is_not_stopped](../../checks/finds/audit/test_audit_budget.py) | No fix yet |
+| [F45](F45-a-machine-whose-clock-was-reset.md) | A machine whose clock was reset cannot use its credentials |  | [test_a_machine_whose_clock_was_reset_can_use_its_credentials](../../checks/finds/guards/test_guards_clocks.py) | No fix yet |
 | [A58](A58-options-that-change-in-a-run.md) | A slice's first gateway takes options that contradict those of other slices | with its tests | [test_a_new_slice_does_not_swap_the_ids_that_its_neighbour_has](../../tests/gateway/test_changed_options.py) | Mended for restarts, standbys and a new slice's step. Ids are not compared between slices |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
@@ -21,7 +82,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/control/test_etcd_members.py) | No fix was built: its file weighs three |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | Nothing. A larger reserve would make input crawl on small disks |
-| [C74](C74-no-eviction-shown-after-an-update.md) | `status` may show no eviction after an update that should need one |  | [test_a_slow_guest_is_evicted_when_the_host_needs_room_for_a_table](../../tests/guests/test_slow_guest.py) | No fix was tried |
 | [C75](C75-first-plan-stays.md) | With state and an absent reader, the first plan can stay after two forced switches |  | [test_a_slice_is_exact_after_the_plans_that_made_it_have_gone](../../tests/storage/test_trailing_reader.py) | No fix was tried |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
@@ -38,6 +98,12 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [B46](B46-false-acknowledgement.md) | A replaced or filled source was told that samples were acknowledged which no node took | with its tests | [test_replaced_source.py](../../tests/ingest/test_replaced_source.py) | None |
+| [B49](B49-slurm-controller.md) | Under Slurm, one crash of the controller deleted all input | with its tests | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | A job whose controller keeps failing holds its machines |
+| [B58](B58-healthy-sources-filled.md) | With `fill_after`, healthy sources were replaced by zeros | with its tests | [test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py) | A Python source that stops inside a frame is filled up to 1 s later |
+| [A77](A77-multicast-of-another-network.md) | Two gateways with one multicast group on different interfaces stored each other's samples | with its tests | [test_two_networks.py](../../tests/gateway/test_two_networks.py) | IPv6 groups need Linux 4.20 |
+| [D26](D26-open-etcd.md) | The shipped etcd let any stranger in | with its tests | [etcd_ports.rs](../../crates/cli/src/etcd_ports.rs) | Sites must make certificates for etcd |
+| [C74](C74-no-eviction-shown-after-an-update.md) | The test of an eviction did not stage its case | with its test | [test_a_slow_guest_is_evicted_when_the_host_needs_room_for_a_table](../../tests/guests/test_slow_guest.py) | None |
 | [A1](A1-inner-axes.md) | `select`, `split` and `join` along an inner axis delivered other elements, or killed every node | be0a9025 | [test_a_move_along_an_inner_axis_equals_the_reference](../../tests/programs/test_computation.py) | None |
 | [A2](A2-ctrl-c-in-a-consumer.md) | Ctrl-C made a Python consumer skip an array | 4f6d33d8 | [test_ctrl_c_makes_no_gap_in_a_consumers_output](../../tests/clients/test_python_edges.py) | None |
 | [A3](A3-feed-after-a-fill.md) | A `feed` that began a file after a fill shifted its antennas in time | 4f6d33d8 | [test_a_late_feed_skips_the_part_of_its_file_that_was_filled](../../tests/ingest/test_feeding.py) | A source's note is longer |

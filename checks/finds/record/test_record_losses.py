@@ -1,0 +1,138 @@
+"""Caveats K24, K54 and K77: one fault after which acknowledged input can never be read."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import durability_kit as kit
+import numpy as np
+import pytest
+from array_site import ROOT
+from record_kit import copying, counting, within
+from testbed import RETUNE, Reader, eventually, free_port, require
+
+import retune
+
+TOKENS = counting(0, 40_960)
+
+
+def read_after_losing(tmp_path, victim, disk):
+    """A cluster of `retune up` loses one process's folder. Gives what is wrong, if anything."""
+    folder, tokens = tmp_path / "cluster", TOKENS
+    with retune.LocalCluster(3, folder, cores=1, memory="256MiB", disk="256MiB") as cluster:
+        cluster.submit(copying(tmp_path))
+        cluster.feed("x", tokens[:20_480])
+        status = cluster.status()
+        pid = {node["name"]: node["pid"] for node in status["nodes"]}.get(victim, status["controller_pid"])
+        os.kill(pid, signal.SIGSTOP)
+        shutil.copytree(folder / victim, tmp_path / "backup")
+        os.kill(pid, signal.SIGCONT)
+        cluster.feed("x", tokens[20_480:])
+        os.kill(pid, signal.SIGKILL)
+        time.sleep(0.5)
+        shutil.rmtree(folder / victim)
+        shutil.move(tmp_path / "backup", folder / victim) if disk == "old" else shutil.rmtree(
+            tmp_path / "backup"
+        )
+        up = within(25, cluster.restart)
+        reader = Reader(cluster, expected=tokens)
+        if not eventually(lambda: reader.tokens == len(tokens) or reader.call.error, 20) or reader.call.error:
+            said = (folder / "logs/node1.log").read_text().splitlines()[-3:]
+            return f"{reader.tokens} of {len(tokens)} acknowledged tokens came: {reader.call.error}. `up`: {up.error}. A node: {said}"
+        assert reader.is_exact
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.open_bug("B48")
+def test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder(tmp_path, disk):
+    assert not read_after_losing(tmp_path, "controller0", disk)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_control_k24_the_loss_of_a_nodes_folder(tmp_path, disk):
+    assert not read_after_losing(tmp_path, "node0", disk)
+
+
+def read_after_losing_a_host(bed, hosts):
+    """Nobody reads, and a source sends until it is held. Host `a` then dies with its disks. Gives (acknowledged, read)."""
+    cluster = kit.start(bed, list(hosts), disk="64MiB")
+    cluster.submit(copying(bed.folder, "u32[lane=16]", 8192))
+    tokens = np.random.default_rng(0).integers(0, 2**32, (8192 * 400, 16), np.uint32)
+    source = cluster.source("x")
+    for _ in range(10):
+        before = source.acknowledged
+        with contextlib.suppress(retune.Blocked):
+            source.send(tokens[source.position :], timeout=4)
+            source.flush(timeout=4)
+        if source.acknowledged == before:
+            break
+    acknowledged = source.acknowledged
+    del source
+    require(bed.nodes_that_are("up") == bed.names, "all nodes to be in service")
+    print("status before the loss:", {key: cluster.status()[key] for key in ("single_copies", "stale_nodes")})
+    kit.kill(bed, *(name for name, host in zip(bed.names, hosts, strict=False) if host == "a"), wipe=True)
+    reader = Reader(cluster, expected=tokens)
+    eventually(lambda: reader.tokens >= acknowledged, 25)
+    assert reader.is_exact
+    return acknowledged, reader.tokens
+
+
+@pytest.mark.open_bug("B45")
+def test_k54_acknowledged_input_survives_the_loss_of_the_largest_host(bed):
+    acknowledged, read = read_after_losing_a_host(bed, "aaaaaabc")
+    assert read >= acknowledged, bed.cluster.status()["waiting_for"]
+
+
+def test_control_k54_hosts_of_one_size(bed):
+    acknowledged, read = read_after_losing_a_host(bed, "aabbccdd")
+    assert read >= acknowledged
+
+
+THREE_TASKS = """while [[ $1 == --* ]]; do shift; done
+for task in 0 1 2; do SLURM_PROCID=$task SLURMD_NODENAME=a setsid "$@" & echo $! >> tasks; done
+trap 'for task in $(cat tasks); do kill -TERM -- -$task; done; wait; exit' TERM
+wait"""
+ON_LOOPBACK = f'[[ $1 == node ]] && set -- "$@" --disk 128MiB; exec "{RETUNE}" "${{@//0.0.0.0/127.0.0.1}}"'
+
+
+def read_under_slurm_after_killing(tmp_path, victim):
+    """The script is unchanged. A few lines stand in for `srun`, and pass its SIGTERM on to the tasks."""
+    number = next((port - 20000) // 2 for port in iter(free_port, None) if port >= 20000 and port % 2 == 0)
+    for name, text in ("srun", THREE_TASKS), ("hostname", "echo 127.0.0.1"), ("small", ON_LOOPBACK):
+        (tmp_path / name).write_text(f"#!/bin/bash\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+    slurm = dict(JOB_ID=number, NTASKS=3, CPUS_PER_TASK=1, MEM_PER_CPU=512)
+    variables = os.environ | {f"SLURM_{name}": str(value) for name, value in slurm.items()}
+    variables |= dict(PATH=f"{tmp_path}:{os.environ['PATH']}", RETUNE="small", RETUNE_DATA=str(tmp_path))
+    with open(tmp_path / "job.log", "w") as log:
+        options = dict(cwd=tmp_path, env=variables, stdout=log, stderr=log, start_new_session=True)
+        job = subprocess.Popen(["bash", ROOT / "deploy/slurm/retune.sbatch"], **options)
+    try:
+        require(eventually(lambda: "ready:" in (tmp_path / "job.log").read_text(), 30), "the job to be ready")
+        cluster = retune.Cluster(tmp_path / f"retune-{number}/cluster.toml")
+        cluster.submit(copying(tmp_path))
+        cluster.feed("x", TOKENS, close=True)
+        status = cluster.status()
+        os.kill(
+            status["controller_pid"] if victim == "controller" else status["nodes"][0]["pid"], signal.SIGKILL
+        )
+        time.sleep(5)
+        read = within(25, lambda: cluster.read("out").all())
+        if not np.array_equal(read.value, TOKENS):
+            return f"the job ended with {job.poll()}, and {len(list(tmp_path.glob('retune-data-*/blocks')))} nodes' files are left"
+    finally:
+        for group in [job.pid, *map(int, (tmp_path / "tasks").read_text().split())]:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(group, signal.SIGKILL)
+        job.wait()
+
+
+def test_k77_acknowledged_input_survives_a_crash_of_the_controller_under_slurm(tmp_path):
+    assert not read_under_slurm_after_killing(tmp_path, "controller")
+
+
+def test_control_k77_a_crash_of_a_node(tmp_path):
+    assert not read_under_slurm_after_killing(tmp_path, "node")

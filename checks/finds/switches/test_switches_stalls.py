@@ -1,0 +1,65 @@
+"""Switches with no fault that stall output for over 500 ms. A refusal passes these tests."""
+
+import time
+
+import pytest
+from clocked import grinding, words
+from switches_kit import PROGRAMS, Watch, samples, start
+from testbed import require
+
+import retune
+
+pytestmark = pytest.mark.timed
+
+
+def judge(watch, *arguments):
+    stall = watch.through(*arguments)
+    require(watch.late < 0.15, "the machine not to pause")
+    assert stall <= 0.5, f"output stalled for {stall:.2f} s"
+
+
+def search(bed, layout, has_slow_reader):
+    cluster = start(bed, 3, memory="1GiB", disk="2GiB")
+    cluster.submit(retune.Program.load(PROGRAMS / "search.toml", antennas=64), tune=False)
+    watch = Watch(bed, "peaks")
+    Watch(bed, "beams")
+    if has_slow_reader:
+        Watch(bed, "peaks", pause=2 / 15, subscription="slow")
+    bed.keep_feeding(samples(65536, 64), 15, "antennas")
+    watch.flows()
+    time.sleep(3.5)
+    judge(watch, "switch", layout and (lambda: cluster.switch(layout)), 1 / 15, 3 if layout else 7)
+
+
+@pytest.mark.open_bug("E11", timing=True, only_late=True)
+def test_a_switch_of_search_beside_a_slow_reader(bed):
+    search(bed, "unfused", True)
+
+
+def test_control_search_with_no_switch(bed):
+    search(bed, None, True)
+
+
+def replace(bed, seconds, stage="grind"):
+    """Two frames a second for three cores. A frame of the new program takes one core `seconds`."""
+    cluster = start(bed, 3)
+    cluster.submit(grinding(bed, 0), tune=False, layout="dealt")
+    program, watch = grinding(bed, seconds, stage=stage), Watch(bed, "out")
+    bed.keep_feeding(words(80), 2)
+    watch.flows()
+    time.sleep(2)
+
+    def change():
+        cluster.replace(program, "new")
+        Watch(bed, "new.out").arrivals = watch.arrivals
+
+    judge(watch, "replace", change, 0.5, 6)
+
+
+@pytest.mark.open_bug("E20")
+def test_a_replacement_with_slower_frames(bed):
+    replace(bed, 1.0)
+
+
+def test_control_a_replacement_with_quick_frames(bed):
+    replace(bed, 0.05)

@@ -1,0 +1,21 @@
+# B58: With `fill_after`, healthy sources were replaced by zeros
+
+## Who found it
+
+An independent test of storage, and one of clients' records, at d8f0b98b.
+
+## How it showed, and its cause
+
+A source counted as busy only while blocks were on their way. So one that waited for the controller's answer to a mark was filled. So was a Python source that gathered a frame for longer than `fill_after`.
+
+## Fix
+
+Both now count as busy. The Python source tells the protocol when it holds tokens.
+
+## Tests
+
+[test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py)
+
+## Cost
+
+A Python source that stops inside a frame is filled up to 1 s later. Speed was not measured.

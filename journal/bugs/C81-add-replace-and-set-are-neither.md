@@ -1,0 +1,40 @@
+# C81: `add`, `replace` and `set` are neither done nor refused
+
+## Status
+
+Open. The fixes that are suggested below are untried.
+
+## Who found it
+
+An independent test of live changes, and one of the operator's tools, at d8f0b98b.
+
+## How it showed, and its cause
+
+### The third `add` or `replace` hangs beside a slow reader
+
+- **Kind:** hang. **Breaks:** P57, P169. **Takes:** plain use.
+- **What happens.** A program with state has a punctual reader and a slow one. Two replacements are queued at once. The third is neither carried out nor refused in 40 s. The same goes for `add`.
+  The manual promises a refusal with the reason after 15 s. `status` does not mention the request among what it waits for.
+- **Repeats:** 7 of 7 for `add`, and 5 of 7 for `replace`. The test now makes up to six changes, and has failed 3 of 3 since.
+- **Cause.** The oldest plan stays while the slow reader advances, and the middle one stays because it has a new guest (`Retirement::next`).
+  `can_amend` in `controller/plans/amending.rs` is then false while the stream moves. `prepare_guest` returns "not yet" with no deadline, so the refusal of `too_many_plans` is never reached.
+- **Elsewhere,** from the code: the waits for `has_lost_none` and `are_stored` in the same line have no deadline either.
+- **Fix.** Refuse after `STALL_TIMEOUT`. Better, let a middle plan go if no reader needs it.
+- **Test:** `test_changes_third_change_hangs.py::test_a_third_change_returns_beside_a_slow_reader`.
+
+### `replace` hangs if the nodes take over 250 ms to answer the leader
+
+- **Kind:** hang. **Breaks:** P57, P39. **Takes:** one ordinary fault, a slow link at the leader.
+- **What happens.** Messages between the controller and the nodes take 150 ms each way. All nodes stay up, output flows, and `add` returns in under a second.
+  `replace` is neither carried out nor refused in 45 s. Two slow nodes of four are enough. One is not.
+- **Repeats:** 5 of 5.
+- **Cause,** from the code. `poll_for_replacement` in `controller/steps/amending.rs` clears `pending.polled` once the answer is older than `POLL_INTERVAL`. The same call starts the planning job.
+  When that job returns, a new poll has just been asked for, so `try_to_add` returns early, and `attempt` drops what was prepared. Every round goes the same way.
+- **Fix.** Keep the last answer while the next poll is under way.
+- **Test:** `test_changes_replace_hangs.py::test_replace_returns_although_the_leader_has_a_slow_link`.
+
+## Tests
+
+- [test_replace_returns_although_the_leader_has_a_slow_link](../../checks/finds/changes/test_changes_replace_hangs.py)
+- [test_a_third_change_returns_beside_a_slow_reader](../../checks/finds/changes/test_changes_third_change_hangs.py)
+- [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py)

@@ -1,0 +1,28 @@
+# F35: `status` hides a full store, advises emptying a sound one, and shows an ended member of etcd as up
+
+## Status
+
+Open. The fixes that are suggested below are untried.
+
+## Who found it
+
+An independent test of the operator's tools, at d8f0b98b.
+
+## How it showed, and its cause
+
+### After the cluster has shrunk, a full store is not shown, and its alert gives no warning
+
+- **Kind.** Other broken promise. P58, P196, P164.
+- **It takes** a plain drain, or restarts with less `--disk`, or the death of a host.
+- **What happens.** The disks are full, and ingress is held. `retune_store_used_ratio` stays at 0.62 to 0.70, or at 0.35 to 0.45 with less disk. RetuneStoreFilling needs over 0.7, so it gives no warning before a live source loses samples.
+  Neither `status` nor the waiting `feed` says that the disks are full.
+- **Repeats.** 4 of 4, for each of three cases.
+- **Cause.** `RunStatus::store_used` and `waiting_for_room` go by `marks.limit`, which never falls. `is_half_full` already allows for that.
+- **Fix.** Go by the smaller of the limit and `capacity`, and let `waiting_for_room` heed `is_out_of_room`.
+- **Test.** `test_operating_status.py::test_a_full_store_is_shown_after_the_cluster_has_shrunk`
+
+## Tests
+
+- [test_status_names_a_member_of_etcd_that_ended_before_it_was_asked](../../checks/finds/operating/test_operating_status.py)
+- [test_a_node_of_another_cluster_is_not_taken_for_a_loss_in_the_control_store](../../checks/finds/operating/test_operating_status.py)
+- [test_a_full_store_is_shown_after_the_cluster_has_shrunk](../../checks/finds/operating/test_operating_status.py)
