@@ -33,6 +33,12 @@ An independent test of earlier leads, and one of the gateway, and one of file fo
 - **Fix:** count the stages of the program that has replaced the host.
 - **Tests:** `test_gateway_replace.py`.
 
+### After `replace`, dumps keep the first program's frequency
+P86. Plain use.
+After `replace -D frequency=800e6`, the filterbank says 800 MHz, and a dump of the same samples says 1400.
+Cause: `cli/src/commands/dump.rs`, `save`, uses `client.stated()`. So does `feed` for its checks. Fix: use the program that runs at those positions.
+`test_a_dump_has_the_frequency_of_the_program_that_has_replaced_the_first`
+
 ### A search that is added or replaces another gives a wrong `dm`
 
 - **Kind.** Wrong answer. It breaks P232 and P86, and guests.md: the run's `sample_rate` overrules a guest's default, and a shared default `frequency` is not the guest's own.

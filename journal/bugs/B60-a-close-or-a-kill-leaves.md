@@ -19,6 +19,19 @@ An independent test of the gateway, and one of file formats, at d8f0b98b.
 - **Fix:** have `feed --close` complete and close the flags that the slice's note names.
 - **Test:** `test_closing_a_live_vdif_stream_...` in `test_gateway_beside_feed.py`. One close showed it 4 times of 5, so the test tries five.
 
+### A killed feed never sends its last flags
+P83, P37. One kill near the end of a VDIF or GUPPI feed with no `--close`.
+The repeat is refused as "fed already", with for example 165 of 203 rows of flags stored. The next file is refused too, since the flags end early.
+Of kills just after the last sample's acknowledgement, that happened in 2 of 10 on plain loopback, and in 14 of 20 with 20 to 50 ms to the nodes.
+Cause: `feed/mod.rs`, `Feed::run`, marks the file finished while `FlagFeed::run` is still sending. Fix: mark it after both.
+`test_a_feed_that_is_killed_before_its_last_flags_goes_on`
+
+### A bare `feed --close` leaves the flags open
+P29, P7. Plain use: it is what the refusal of a repeated feed advises.
+After `feed x --from x.vdif` and `feed x --close`, a reader of the flags' output gets 20 of 23 tokens, and does not end. The user must also close `arrived`, which the manual does not say.
+Cause: the early return in `cli/src/commands/feed.rs`. Fix: close the flags that cover the slice too.
+`test_a_bare_close_ends_a_stream_whose_flags_feed_has_made`
+
 ## Tests
 
 - [test_a_feed_that_is_killed_before_its_last_flags_goes_on](../../checks/finds/files/test_files_flags.py)

@@ -22,6 +22,14 @@ An independent test of clients' records, and one of file formats, at d8f0b98b.
 - **Fix.** Make the checks on the note in the view first, and again after opening. Let a slice that has no token give way to others.
 - **Tests:** the three `test_record_requests.py::test_a_refused_feed_does_not_...`.
 
+### A refused feed ends a fill, and output stops
+P71. A fill by hand, and one repeated command.
+The filled slice's feed is refused as "fed already". Output then stands still, as no more zeros come. A file that is refused for its shape does no such harm.
+Cause: `cli/src/commands/feed.rs` opens the source before `Feed::begin` checks its note. Fix: check the note first.
+`test_a_feed_that_is_refused_as_a_repeat_does_not_end_a_fill`
+
+K72, K73 and K74 were each reproduced too. Their tests are in `../record/test_record_files.py`.
+
 ## Tests
 
 - [test_a_feed_that_is_refused_as_a_repeat_does_not_end_a_fill](../../checks/finds/files/test_files_joining.py)

@@ -33,6 +33,13 @@ An independent test of live changes, and one of the operator's tools, at d8f0b98
 - **Fix.** Keep the last answer while the next poll is under way.
 - **Test:** `test_changes_replace_hangs.py::test_replace_returns_although_the_leader_has_a_slow_link`.
 
+### P57
+
+- one dead node of two
+- `set` is neither done nor refused after 100 s. With all nodes dead, nor were `drain` and `switch` after 75 s, in one run.
+- They wait for nodes with no limit. Refuse as the inventory poll does.
+- `test_set_is_answered_when_one_of_two_nodes_is_dead`
+
 ## Tests
 
 - [test_replace_returns_although_the_leader_has_a_slow_link](../../checks/finds/changes/test_changes_replace_hangs.py)

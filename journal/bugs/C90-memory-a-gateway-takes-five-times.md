@@ -29,6 +29,11 @@ An independent test of the gateway, and one of the operator's tools, and one of 
 - **Fix.** Check the stored plan when a leader begins, and fall back on leaner kernels. Give the true factor in the changelog.
 - **Test.** `test_operating_upgrades.py::test_a_stored_run_stays_within_the_memory_that_it_had`
 
+### The memory of `run` grows with a VDIF file
+P78. Plain use, if the threads of each time come in no fixed order.
+One million frames took 56 MiB, and four million 131 MiB. Cause: `vdif/index.rs` keeps a `Run` for about every second frame. Fix: index stretches of the file, and sort each as it is read.
+`test_the_memory_of_a_run_does_not_grow_with_a_file_whose_threads_come_in_any_order`
+
 ## Tests
 
 - [test_the_memory_of_a_run_does_not_grow_with_a_file_whose_threads_come_in_any_order](../../checks/finds/files/test_files_vdif.py)

@@ -10,7 +10,12 @@ An independent test of the guards, at d8f0b98b.
 
 ## How it showed, and its cause
 
-Watchers can take all of the dashboard's waterfalls.
+### P97; eight watchers
+
+- Eight waterfalls with `watch.token` make an operator's get 429. P201 has the limit, but no right should use another's share.
+- `Seat::take` (web/src/viewing.rs) has one pool. Keep some seats for `control`.
+- `test_guards_http.py`
+- 3 of 3
 
 ## Tests
 

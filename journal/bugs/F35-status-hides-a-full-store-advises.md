@@ -21,6 +21,20 @@ An independent test of the operator's tools, at d8f0b98b.
 - **Fix.** Go by the smaller of the limit and `capacity`, and let `waiting_for_room` heed `is_out_of_room`.
 - **Test.** `test_operating_status.py::test_a_full_store_is_shown_after_the_cluster_has_shrunk`
 
+### P58
+
+- a node with another cluster's folder
+- `status` says that the control store has lost commits, and advises emptying it and the nodes' folders. The store is sound.
+- `dissents` does not compare `Head::cluster`. Name the node, and its folder.
+- `test_a_node_of_another_cluster_is_not_taken_for_a_loss_in_the_control_store`
+
+### P58, P193
+
+- a restart of a member of etcd
+- A confirmed `status` shows a member as up that ended before the request. A script that restarts members in turn would go on too soon.
+- The survey runs every 2 s, and the old result stays if it fails. Survey on request, or give its age.
+- `test_status_names_a_member_of_etcd_that_ended_before_it_was_asked`
+
 ## Tests
 
 - [test_status_names_a_member_of_etcd_that_ended_before_it_was_asked](../../checks/finds/operating/test_operating_status.py)

@@ -10,6 +10,17 @@ An independent test of file formats, and one of the gateway, at d8f0b98b.
 
 ## How it showed, and its cause
 
+### Ordinary recordings are refused
+P219, P220, P157. Nothing is lost.
+
+| the recording | cause | fix | test |
+|---|---|---|---|
+| The recorder stopped inside the first block or frame of its last file. The manual says that such a piece is left out. | `add_file`, in `guppi/reader.rs` and `vdif/index.rs` | Refuse only if no file has a whole one. | `test_a_last_piece_that_is_cut_short_is_left_out_though_it_is_alone_in_its_file` |
+| The first VDIF file has only invalid frames. Named second, it is read. | `Index::like` looks at one file. | Look at all. | `test_vdif_files_are_joined_though_the_first_has_only_invalid_frames` |
+| A dead antenna's slice of the next DADA file is "fed already". | `client/src/samples.rs`, `digest`, hashes only the slice's samples. | Hash the place in the observation too. | `test_the_next_file_of_a_dead_antenna_is_not_taken_for_the_last` |
+| Zeros follow the last GUPPI block. | `Header::read` | Leave them out, with a note. | `test_zeros_after_the_last_guppi_block_are_left_out` |
+| Zeros follow the last VDIF frame, or one frame is short. The program takes flags, and baseband reads both files. | `Index::add_file` | Seek the next header, and flag the gap. | `test_bytes_that_are_no_frame_do_not_cost_the_whole_file` |
+
 ### Smaller ones
 
 | | kind and promise | what happens | cause, and fix | test | repeats |
