@@ -27,7 +27,7 @@ An independent test of live changes, and one of clients' records, at d8f0b98b.
 - **Kind:** lost data. **Breaks:** P11, P91. **Takes:** a fault in a written stage.
 - **What happens.** `scan2` has replaced the program, and fails at 12,500. Input goes on to 60,000. It is kept, and a plain `stop` refuses to discard it.
   But a plain `replace` or `add` frees it without a word. If `scan3` was queued already, it is never kept at all. `replace --at 12500` is refused as too late.
-- **Repeats:** 4 of 4 for each of the three cases. `../changes` has two of them too.
+- **Repeats:** 4 of 4 for each of the three cases. The test of live changes has two of them too.
 - **Cause.** `highest_floor` in `controller/progress/watermarks.rs` stops at `Graph::last_removal`. That is `None` once any output has no end, even one that begins far ahead.
 - **Fix.** Hold the floor where a fault has left no output. Refuse to pass over that input unless a flag discards it.
 - **Test:** `test_record_requests.py::test_input_that_a_failed_scan_leaves_is_not_freed_unasked`.

@@ -28,7 +28,7 @@ The filled slice's feed is refused as "fed already". Output then stands still, a
 Cause: `cli/src/commands/feed.rs` opens the source before `Feed::begin` checks its note. Fix: check the note first.
 `test_a_feed_that_is_refused_as_a_repeat_does_not_end_a_fill`
 
-K72, K73 and K74 were each reproduced too. Their tests are in `../record/test_record_files.py`.
+K72, K73 and K74 were each reproduced too. Their tests are in `checks/finds/record/test_record_files.py`.
 
 ## Tests
 
