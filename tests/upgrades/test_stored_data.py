@@ -12,6 +12,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
+import stored_tracking
 from array_site import wait_for
 from stored_run import PROGRAM, QUIET, etcd, second_half
 
@@ -79,6 +80,17 @@ def test_the_run_goes_on_where_it_was(site, archive):
     assert site.load("replay.npy").tobytes() == site.load("after/peaks.npy").tobytes()
     logs = "".join(path.read_text() for path in site.folder.glob("cluster/logs/node*"))
     assert "damaged" not in logs and "unreadable" not in logs
+
+
+def test_an_old_tracking_guest_keeps_its_bits_and_a_new_one_waits_for_the_upgrade(site):
+    restore(site, "tracking/d8f0b98b.tar.xz")
+    site.up()
+    add = "add program.toml -D antennas=8 -D channels=64 -D beams=1 --best-effort --name"
+    assert "retune upgrade --finish" in site.refusal(f"{add} early")
+    site.retune("upgrade --finish --force")
+    site.retune(f"{add} late")
+    stored_tracking.second_half(site)
+    assert site.load("new.npy").tobytes() == site.load("after.npy").tobytes()
 
 
 def test_an_old_run_gets_a_fingerprint_and_no_controller_leads_it_under_another(site):

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use retune_graph::{Graph, Guest, Position, input_tap};
+use retune_protocol::Failure;
 use retune_protocol::request::{Addition, Reply, Request};
 use retune_protocol::view::RunId;
 use retune_stages::Loaded;
@@ -85,6 +86,9 @@ impl Client {
         };
         // The controller would find the same mistakes, but only after the upload, and could not show their lines.
         let joined = join(at.unwrap_or(host.last_arrival()))?;
+        // A leader of the previous release would not check this.
+        let version = self.operator.look(|operator| *operator.resolved().view.cluster_version);
+        version.check_clock(&joined, id).map_err(Failure::Rejected)?;
         let (own, read, tap_rate) = self.for_run(run).statements()?.of_guest(&guest.program, &taps)?;
         own.check_guest_of(&read, tap_rate).map_err(Box::new)?;
         retune_stages::check_bands(&joined, &own.as_guest_of(&read, tap_rate), Some(id)).map_err(Box::new)?;

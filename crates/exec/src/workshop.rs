@@ -10,8 +10,8 @@ use bytes::Bytes;
 use retune_buffer::Buffer;
 use retune_compiler::{Compiled, Segment, Task, segments};
 use retune_graph::{
-    Fault, Graph, Kernel, Name, Packed, Part, RUN_BYTES, Region, Shape, Slice, StageId, StreamId, TableId,
-    Worker,
+    Fault, Graph, Kernel, Name, Packed, Part, Position, RUN_BYTES, Region, Shape, Slice, StageId, StreamId,
+    TableId, Worker,
 };
 
 use crate::given::{self, Given};
@@ -41,8 +41,9 @@ pub(crate) enum Tool {
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key {
     stages: Vec<StageId>,
-    /// Of the last stage. A guest that never joined leaves its stage numbers to the next.
-    guest: Option<u64>,
+    /// Of the last stage, with its start. A guest that never joined leaves its stage numbers to the next, which may be
+    /// the same guest at a later position.
+    guest: Option<(u64, Position)>,
     slice: Slice,
     tables: Vec<Hash>,
 }
@@ -54,7 +55,7 @@ type Slot<T = Tool> = Arc<Mutex<Option<Arc<T>>>>;
 struct PieceKey {
     stages: Vec<StageId>,
     /// As in [`Key`].
-    guest: Option<u64>,
+    guest: Option<(u64, Position)>,
     /// An amendment can change these, and no kernel keeps such a stream to itself.
     exports: Vec<StreamId>,
     slice: Slice,
@@ -299,20 +300,25 @@ impl Workshop {
     }
 }
 
+fn guest_of(graph: &Graph, stage: StageId) -> Option<(u64, Position)> {
+    let life = graph[stage].life;
+    Some((life.guest?, life.from))
+}
+
 impl Key {
     fn new(graph: &Graph, segment: &Segment, slice: &Slice, tables: Vec<Hash>) -> Key {
         let mut slice = slice.clone();
         for axis in graph[segment.last()].writes.iter().flat_map(|write| &graph[write.stream].shape.axes) {
             slice.0.retain(|name, range| *name != axis.name || range.len() < axis.len);
         }
-        Key { stages: segment.stages.clone(), guest: graph[segment.last()].life.guest, slice, tables }
+        Key { stages: segment.stages.clone(), guest: guest_of(graph, segment.last()), slice, tables }
     }
 }
 
 impl PieceKey {
     fn new(plan: &Compiled, piece: usize, slice: &Slice) -> PieceKey {
         let stages = plan.plan.pieces[piece].stages.clone();
-        let guest = stages.last().and_then(|&stage| plan.graph[stage].life.guest);
+        let guest = stages.last().and_then(|&stage| guest_of(&plan.graph, stage));
         PieceKey { stages, guest, exports: plan.exports(piece).to_vec(), slice: slice.clone() }
     }
 }

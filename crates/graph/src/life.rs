@@ -75,6 +75,12 @@ impl Turn {
         parts.div_ceil(u128::from(rate.per)).try_into().unwrap_or(u64::MAX)
     }
 
+    /// How many tokens a stream that began at position zero has had by then, with their fraction.
+    pub fn in_tokens(self, rate: Rate) -> f64 {
+        let (parts, per) = (self.parts(rate), u128::from(rate.per));
+        (parts / per) as f64 + (parts % per) as f64 / per as f64
+    }
+
     /// In units of which a position has `rate.count`, and a token `rate.per`. It is rounded down.
     fn parts(self, rate: Rate) -> u128 {
         let (whole, fraction, count) = (self.0 >> 64, u128::from(self.0 as u64), u128::from(rate.count));

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,12 @@ pub trait Op: Any + Debug + Send + Sync {
     /// Whether it turns bytes into the samples that are packed in them, along the axis `byte` if they have it.
     fn is_unpacker(&self) -> bool {
         false
+    }
+
+    /// The same op for a stage whose stream begins `tokens` into the run, which may be a fraction. It is `None` unless
+    /// the op needs the time of the run, as it does if a table of its own names positions.
+    fn starting_at(&self, _tokens: f64) -> Option<Arc<dyn Op>> {
+        None
     }
 
     /// Whether `reader` should run in the same piece, straight from this stage's tokens. Nothing is then put between

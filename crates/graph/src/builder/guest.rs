@@ -3,14 +3,14 @@
 use super::{Builder, Declared, Edge, lower};
 use crate::{Axis, Diagnostic, Elem, Graph, ReadPort, Shape, StreamId, Stride};
 
-/// No program can spell this name.
+/// No program can spell this name, as that of an input or of an axis.
 const CLOCK: &str = "host:clock";
 
 impl Builder {
     /// The graph has one input, which stands for all of the host's. Each input that was declared has become a stage
     /// that reads it, and writes at the rate of the host's stream in `taps`.
     pub(crate) fn finish_for(&self, host: &Graph, taps: &[StreamId]) -> Result<Graph, Diagnostic> {
-        let bytes = Axis { name: "byte".into(), len: (host.position_bytes() as usize).max(1) };
+        let bytes = Axis { name: CLOCK.into(), len: (host.position_bytes() as usize).max(1) };
         let mut builder = Builder { outputs: self.outputs.clone(), ..Builder::default() };
         builder.input(CLOCK, Shape { elem: Elem::U8, axes: vec![bytes] }).frame(host.frame);
         for ((name, shape, span), &tapped) in self.inputs.iter().zip(taps) {

@@ -168,7 +168,8 @@ pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc
         Amendment::Add(GuestEntry { id, name, program, taps, from }) => {
             let alone = graph_of(program, build)?;
             let guest = Guest { id: *id, name, graph: &alone, taps, from: *from };
-            graph.with_guest(&guest).map_err(|diagnostic| ProgramError::Invalid(diagnostic.in_one_line()))?
+            let joined = graph.with_guest(&guest).map_err(|it| ProgramError::Invalid(it.in_one_line()))?;
+            if program.has_run_clock() { joined.on_run_clock(*id) } else { joined }
         }
         Amendment::Remove { outputs, at, fault: None } | Amendment::Evict { outputs, at } => {
             graph.with_removal(outputs, *at)

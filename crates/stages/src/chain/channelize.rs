@@ -1,7 +1,7 @@
 //! The polyphase filter bank: a filter folds `taps` stretches of samples into one, and an FFT splits that.
 
 use std::f64::consts::{PI, TAU};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use bytemuck::{cast_slice, cast_slice_mut, pod_collect_to_vec};
 use multiversion::multiversion;
@@ -34,7 +34,8 @@ pub fn channelize(site: &Site) -> Result<Definition, Diagnostic> {
     let (pop, max_delay) = (channels * encoding.tokens_per_pair(), site.optional::<usize>("max_delay")?);
     let peek = pop * taps + 2 * max_delay.unwrap_or(0);
     let negative_channels = if encoding.is_real() { 0 } else { channels / 2 };
-    let tracking = max_delay.map(|max_delay| tracking::Geometry { pop, peek, max_delay, negative_channels });
+    let tracking =
+        max_delay.map(|max_delay| tracking::Geometry { pop, peek, max_delay, negative_channels, start: 0.0 });
     // `filter` gives channels a shape of your own, at no measurable cost in speed. Off because the built-in
     // one needs no table. Turn it on to match another instrument, or to change the filter in a run. See
     // journal/real-sky.md.
@@ -142,6 +143,11 @@ impl Op for Channelize {
 
     fn is_channelizer(&self) -> bool {
         true
+    }
+
+    fn starting_at(&self, start: f64) -> Option<Arc<dyn Op>> {
+        let tracking = Some(tracking::Geometry { start, ..self.tracking? });
+        Some(Arc::new(Channelize { tracking, coefficients: OnceLock::new(), ..*self }))
     }
 
     fn seconds(&self) -> f64 {

@@ -80,7 +80,8 @@ impl Amending {
             Amendment::Add(guest) => format!("`{}` joins at position {}", guest.name, guest.from.0),
             _ => "what was removed has finished, and is left out".into(),
         };
-        if matches!(amendment, Amendment::Add(_)) {
+        if let Amendment::Add(guest) = &amendment {
+            planner.view.cluster_version.check_clock(&graph, guest.id)?;
             check_disks(&planner.view, &graph, planner.run.longest_span())?;
         }
         planner.run.graph = graph;
@@ -165,7 +166,8 @@ impl Switcher {
         let planner = self.planner(seen, seen.view().plans.basis.clone());
         let (request, build) = ((pending.link, pending.id), seen.log.draft.build);
         jobs.prepare(request, &seen.log.draft.view, move || {
-            let guest = GuestEntry { id, name, program: PackedProgram::new(program), taps, from };
+            let program = PackedProgram::of_guest(program, *planner.view.cluster_version);
+            let guest = GuestEntry { id, name, program, taps, from };
             let amending = Amending::new(Amendment::Add(guest), planner, build, force, replaces);
             Prepared::Addition(amending.map(Box::new))
         });

@@ -6,7 +6,10 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
+use retune_graph::Graph;
 use serde::{Deserialize, Serialize};
+
+use crate::wire::request::RequestError;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -17,6 +20,18 @@ impl ClusterVersion {
     pub const UNSET: ClusterVersion = ClusterVersion(0);
     /// The first after release d8f0b98b. Forms and meanings that it lacks are used only from this version on.
     pub const V30: ClusterVersion = ClusterVersion(30);
+
+    /// Refuses a guest of this graph that needs the run's clock, while the cluster cannot give it that.
+    pub fn check_clock(self, graph: &Graph, guest: u64) -> Result<(), RequestError> {
+        if self < ClusterVersion::V30 && graph.needs_run_clock(guest) {
+            return Err(format!(
+                "a guest with `max_delay` would lose its source while the cluster is at version {self}; \
+                 run `retune upgrade --finish` first"
+            )
+            .into());
+        }
+        Ok(())
+    }
 }
 
 impl fmt::Display for ClusterVersion {
