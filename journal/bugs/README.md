@@ -26,7 +26,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_a_restarted_trigger_does_not_lose_a_burst_that_follows_a_rise_in_gain](../../checks/finds/science/test_science_trigger_restart.py) | No fix yet |
 | [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets](../../checks/finds/gateway/test_gateway_salvage.py) | No fix yet |
-| [A60](A60-a-guest-counts-the-time-of.md) | A guest counts the time of tracking from its own start. A replacement's beam keeps 2% of its power, and `calibrate` leaves 9% |  | [test_calibrating_a_tracking_array_keeps_the_source_in_its_beam](../../checks/finds/science/test_science_calibrate.py) | No fix yet |
 | [A61](A61-readers-pass-the-end-of-a.md) | Readers pass the end of a replaced or removed output, so tokens come twice, or readers disagree |  | [test_k28_readers_agree_on_the_end_although_the_controllers_disk_is_slow](../../checks/finds/record/test_record_ends.py) | No fix yet |
 | [A62](A62-after-replace-packed-samples-are-unpacked.md) | After `replace`, packed samples are unpacked wrongly, gateways cannot start, and dumps and `dm` have the wrong band |  | [test_a_search_that_joins_a_run_gives_the_dm_of_the_runs_band](../../checks/finds/science/test_science_guest_dm.py) | No fix yet |
 | [A63](A63-a-slice-forgets-what-it-holds.md) | A slice forgets what it holds: files are doubled or skipped, scans are misaligned, and a gateway loses its origin |  | [test_k72_a_large_file_is_not_taken_for_another](../../checks/finds/record/test_record_files.py) | No fix yet |
@@ -98,6 +97,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A60](A60-a-guest-counts-the-time-of.md) | A guest counted the time of tracking from its own start | with its tests | [test_one_clock.py](../../tests/guests/test_one_clock.py) | A guest with `max_delay` is refused until the cluster is at version 30 |
+| [C82](C82-the-only-program-was-evicted.md) | a best-effort reader got the run's only program evicted | with its tests | on its page | on its page |
 | [B46](B46-false-acknowledgement.md) | A replaced or filled source was told that samples were acknowledged which no node took | with its tests | [test_replaced_source.py](../../tests/ingest/test_replaced_source.py) | None |
 | [B49](B49-slurm-controller.md) | Under Slurm, one crash of the controller deleted all input | with its tests | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | A job whose controller keeps failing holds its machines |
 | [B58](B58-healthy-sources-filled.md) | With `fill_after`, healthy sources were replaced by zeros | with its tests | [test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py) | A Python source that stops inside a frame is filled up to 1 s later |
