@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. The fixes that are suggested below are untried.
+The reader of zeros is fixed. The dump is open, and its suggested fix is untried.
 
 ## Who found it
 
@@ -19,10 +19,10 @@ Cause: `protocol/src/controller/ingest/inventory_poll.rs`, `stored`, gives 0 unt
 ### An 8-bit reader crawls while its spectra are zeros
 P7, since the cost has no bound. Plain use, on beams that are zeros from the file's start.
 Two million such spectra took 38 s, and as many of noise 0.2 s. `.levels` grew to four times the filterbank.
-Cause: `formats/src/beam_files.rs`, `rescale`, writes the whole file again at every sync. Fix: write again only from the first spectrum that counts.
-`test_a_beam_of_zeros_is_not_written_again_at_every_sync`
+Cause: `formats/src/beam_files.rs`, `rescale`, writes the whole file again at every sync.
+Fixed: a file is written again only when its own levels have changed, and zeros are not kept in `.levels`.
 
 ## Tests
 
 - [test_a_slice_can_be_dumped_though_another_has_no_source_yet](../../checks/finds/files/test_files_written.py)
-- [test_a_beam_of_zeros_is_not_written_again_at_every_sync](../../checks/finds/files/test_files_written.py)
+- [test_kept_data.py](../../tests/formats/test_kept_data.py), for the reader of zeros

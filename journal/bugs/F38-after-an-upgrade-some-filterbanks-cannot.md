@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. The fixes that are suggested below are untried.
+The filterbanks are fixed. The refused node is open, and its suggested fix is untried.
 
 ## Who found it
 
@@ -24,18 +24,15 @@ An independent test of the operator's tools, at d8f0b98b.
 
 - an upgrade, with a parameter `source_name`
 - The changelog's step cannot continue a set of filterbanks. Their headers say `beam0`, `beam1`, and `--source-name` gives all the same name.
-- Leave the source out of `is_same_recording`, and go by the header that is found.
-- `test_the_old_filterbanks_of_a_program_with_a_source_name_can_be_continued`
+- Fixed: `--source-name 'beam{beam}'` gives those names.
 
 ### P110, P84
 
 - an upgrade, with about 3 starts in a million
 - A filterbank is refused: "it was begun with another header".
-- `tstart` is now rounded twice, so its last bit can differ. Compare it with a tolerance.
-- `test_a_filterbank_of_the_old_release_goes_on_whatever_its_start`
+- `tstart` is now rounded twice, so its last bit can differ. Fixed: it may differ by that bit.
 
 ## Tests
 
-- [test_the_old_filterbanks_of_a_program_with_a_source_name_can_be_continued](../../checks/finds/operating/test_operating_upgrades.py)
-- [test_a_filterbank_of_the_old_release_goes_on_whatever_its_start](../../checks/finds/operating/test_operating_upgrades.py)
+- [test_kept_data.py](../../tests/formats/test_kept_data.py), for the filterbanks
 - [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py)

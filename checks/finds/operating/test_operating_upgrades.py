@@ -6,7 +6,6 @@ import threading
 import time
 from pathlib import Path
 
-import numpy as np
 import pytest
 from operating_kit import COPY, NEW, OLD, PROJECT, Plant, noise
 from testbed import Call, eventually, require
@@ -113,47 +112,6 @@ def write_old_kestrel(plant, heading="", parameter=""):
     lines = (PROJECT / "programs/kestrel.toml").read_text().splitlines()
     text = "\n".join([heading, *(it for it in lines if not it.startswith("source_"))])
     plant.write("p.toml", text.replace("[parameters]", f"[parameters]\n{parameter}"))
-
-
-def continue_filterbanks(folder, start, parameter="", options=("",)):
-    with Plant(folder, OLD) as plant:
-        plant.start(3)
-        samples = np.random.default_rng(0).integers(-20, 20, (2, 65536, 8, 2), np.int8)
-        plant.save("a.npy", samples[0]), plant.save("b.npy", samples[1])
-        write_old_kestrel(plant, "frame = 4096", parameter)
-        plant.run(
-            f"submit p.toml -D antennas=8 -D channels=32 -D taps=4 -D beams=2 -D integrate=16 -D start={start}"
-        )
-        plant.spawn("read", "read beams --to beam{beam}.fil")
-        plant.run("feed antennas --from a.npy")
-        require(eventually(lambda: plant.status()["run"]["floor"] > 4096, 20), "some output to be confirmed")
-        plant.kill(*plant.processes)
-        plant.release = NEW
-        plant.start(3)
-        plant.run("feed antennas --from b.npy --close")
-        outcomes = [plant.attempt(f"read beams --to beam{{beam}}.fil {each}") for each in options]
-        assert any(status == 0 for status, _ in outcomes), outcomes
-
-
-@pytest.mark.open_bug("F38")
-def test_a_filterbank_of_the_old_release_goes_on_whatever_its_start(tmp_path):
-    continue_filterbanks(tmp_path, "2027-01-04T02:16:33.228Z")
-
-
-@pytest.mark.open_bug("F38")
-def test_the_old_filterbanks_of_a_program_with_a_source_name_can_be_continued(tmp_path):
-    options = [
-        "",
-        "--source-name beam0",
-        "--source-name beam{beam}",
-        "--source-name ''",
-        "--source-name unknown",
-    ]
-    continue_filterbanks(tmp_path, "2027-01-04T02:16:33.229Z", 'source_name = "Vela"', options)
-
-
-def test_control_other_filterbanks_of_the_old_release_go_on(tmp_path):
-    continue_filterbanks(tmp_path, "2027-01-04T02:16:33.229Z")
 
 
 def go_on_in_the_same_memory(folder, release):

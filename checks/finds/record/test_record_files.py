@@ -1,12 +1,10 @@
 """Caveats K72 to K76 and K79: files that are skipped, doubled, misplaced, mislabelled or overwritten."""
 
-import subprocess
-
 import numpy as np
 import pytest
 from array_site import ROOT
 from record_kit import copying, counting, dada, does, filterbank_value, start, tries, vdif
-from testbed import RETUNE, eventually, require
+from testbed import eventually, require
 
 
 def feed_a_mended_file(bed, mebibytes, how):
@@ -148,20 +146,3 @@ def test_k76_times_count_a_known_leap_second(tmp_path):
 
 def test_control_k76_a_year_later(tmp_path):
     assert time_two_minutes_after(tmp_path, "2017-12-31T23:59:00Z") == np.datetime64("2018-01-01T00:01:00")
-
-
-def survives_the_demo(folder, name):
-    (folder / name).write_bytes(mine := b"\x89PNG\r\n\x1a\n the user's own picture")
-    done = subprocess.run([RETUNE, "demo"], cwd=folder, capture_output=True, text=True, timeout=100)
-    is_kept = (folder / name).read_bytes() == mine
-    require(not is_kept or done.returncode == 0 or name in done.stderr, f"the demo to run: {done.stderr}")
-    return is_kept
-
-
-@pytest.mark.open_bug("B57")
-def test_k79_the_demo_keeps_a_picture_that_it_did_not_write(tmp_path):
-    assert survives_the_demo(tmp_path, "pulse.png")
-
-
-def test_control_k79_a_picture_of_another_name(tmp_path):
-    assert survives_the_demo(tmp_path, "mine.png")

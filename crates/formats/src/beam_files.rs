@@ -10,7 +10,8 @@ use retune_graph::{Elem, Shape, Sideband, Slice};
 use crate::durable::sync_folder;
 use crate::error::on_file;
 use crate::labels::CHANNEL;
-use crate::levels::Quantizer;
+pub use crate::levels::Measured;
+use crate::levels::{self, Levels};
 use crate::overwrite::Lock;
 use crate::{Error, Labels, Problem, Source, dada, filterbank};
 
@@ -170,6 +171,13 @@ impl FileSet {
             .map(|(_, path)| path.as_path())
     }
 
+    /// Whether no file is longer than it would be with so many tokens from number `first` on.
+    pub fn has_at_most(&self, first: u64, tokens: u64) -> bool {
+        let bytes = |beam| self.header(beam, first, 0).len() as u64 + tokens * self.spectrum_bytes() as u64;
+        self.files.iter().all(|(beam, path)| path.metadata().is_ok_and(|it| it.len() <= bytes(*beam)))
+            && self.levels.iter().all(|levels| levels.has_at_most(first, tokens))
+    }
+
     fn spectrum_bytes(&self) -> usize {
         self.spectra.bytes()
     }
@@ -191,6 +199,18 @@ impl FileSet {
             Kind::Filterbank => filterbank::is_same_recording(found, wanted),
             Kind::Dada => dada::is_same_recording(found, wanted),
         }
+    }
+
+    fn expect_spectra(&self, file: &File, header_bytes: usize, count: u64) -> Result<(), Problem> {
+        let bytes = file.metadata()?.len().checked_sub(header_bytes as u64);
+        let left = bytes.map(|bytes| bytes / self.spectrum_bytes() as u64);
+        if left < Some(count) {
+            return Err(Problem::Unfit(format!(
+                "it has {} of the {count} spectra that were written to it; put the whole file back, or name other files",
+                left.unwrap_or(0)
+            )));
+        }
+        Ok(())
     }
 
     /// Appends one beam's part of a token to `spectra`, as its file has it.
@@ -219,39 +239,8 @@ pub struct Writer {
     /// Each with the header that it was begun with. It keeps that one, so its labels never change under a reader.
     files: Vec<(Arc<File>, Vec<u8>)>,
     tokens: u64,
-    scaling: Option<Box<Scaling>>,
-}
-
-/// How filterbanks of eight bits get their levels. No token waits in memory for those, so all can be confirmed at once.
-#[derive(Debug)]
-struct Scaling {
-    quantizer: Quantizer,
-    /// It has every token that the quantizer has measured.
-    floats: Writer,
-    /// Whether the levels have changed since those tokens were last written as bytes.
-    is_stale: bool,
-}
-
-impl Scaling {
-    /// Measures again all that fixes the levels of so many `tokens`.
-    fn open(file_set: &FileSet, locks: &[Lock], first: u64, tokens: u64) -> Result<Box<Scaling>, Error> {
-        let mut floats = Writer::open(file_set, locks, first, 0)?;
-        let mut quantizer = Quantizer::new(file_set.files.len(), file_set.order.len());
-        while floats.tokens < tokens && !quantizer.is_fixed() {
-            quantizer.measure(&floats.spectra(floats.tokens)?);
-            floats.tokens += 1;
-        }
-        Ok(Box::new(Scaling { is_stale: !quantizer.is_fixed(), quantizer, floats }))
-    }
-
-    fn measure(&mut self, token: &[u8]) -> Result<(), Error> {
-        if !self.quantizer.is_fixed() {
-            self.floats.append(token)?;
-            self.quantizer.measure(&self.floats.spectra(self.quantizer.measured())?);
-            self.is_stale = true;
-        }
-        Ok(())
-    }
+    /// Of each file, if they have eight bits. No token waits in memory for them, so all can be confirmed at once.
+    levels: Vec<Levels>,
 }
 
 impl Writer {
@@ -266,27 +255,26 @@ impl Writer {
             })?;
         }
         if let Some(levels) = &file_set.levels {
-            Writer::create(levels, &locks[file_set.files.len()..], first)?;
+            Writer::create(levels, &locks[file_set.files.len()..], first)?.commit()?;
         }
-        Writer::open(file_set, locks, first, 0)
+        Writer::open(file_set, locks, first, 0, &[])
     }
 
     /// Opens files that [`Writer::create`] began, and of which so many `tokens` were committed. It changes nothing.
-    pub fn open(file_set: &FileSet, locks: &[Lock], first: u64, tokens: u64) -> Result<Writer, Error> {
+    /// `measured` is what [`Writer::measured`] gave at that commit.
+    pub fn open(
+        file_set: &FileSet,
+        locks: &[Lock],
+        first: u64,
+        tokens: u64,
+        measured: &[Measured],
+    ) -> Result<Writer, Error> {
         assert!(file_set.paths().eq(locks.iter().map(Lock::path)), "these locks are of other files");
-        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), tokens, scaling: None };
+        let mut writer = Writer { file_set: file_set.clone(), files: Vec::new(), tokens, levels: Vec::new() };
         for ((beam, path), file) in file_set.files.iter().zip(locks.iter().map(Lock::file)) {
             on_file(path, || {
-                let (mut found, bytes) = (file_set.header(*beam, first, 0), file.metadata()?.len());
-                let start = found.len() as u64;
-                let left = bytes.checked_sub(start).map(|bytes| bytes / file_set.spectrum_bytes() as u64);
-                if left < Some(tokens) {
-                    return Err(Problem::Unfit(format!(
-                        "it has {} of the {tokens} spectra that were written to it; put the whole file back, or name \
-                         other files",
-                        left.unwrap_or(0)
-                    )));
-                }
+                let mut found = file_set.header(*beam, first, 0);
+                file_set.expect_spectra(&file, found.len(), tokens)?;
                 file.read_exact_at(&mut found, 0)?;
                 if !file_set.is_same_recording(&found, &file_set.header(*beam, first, 0)) {
                     let problem =
@@ -297,59 +285,118 @@ impl Writer {
                 Ok(())
             })?;
         }
-        if let Some(levels) = &file_set.levels {
-            writer.scaling = Some(Scaling::open(levels, &locks[file_set.files.len()..], first, tokens)?);
+        if let Some(floats) = &file_set.levels {
+            let floats = Writer::open(floats, &locks[file_set.files.len()..], first, 0, &[])?;
+            writer.open_levels(&floats, measured)?;
         }
         Ok(writer)
+    }
+
+    fn open_levels(&mut self, floats: &Writer, measured: &[Measured]) -> Result<(), Error> {
+        let values = self.file_set.order.len();
+        let files = floats.files.iter();
+        self.levels =
+            files.map(|(file, header)| Levels::new(file.clone(), header.len() as u64, values)).collect();
+        let shared_end =
+            (measured.len() != self.files.len()).then(|| self.end_of_shared_levels()).transpose()?;
+        for (index, levels) in self.levels.iter_mut().enumerate() {
+            let measured =
+                shared_end.map_or_else(|| measured[index], |end| Measured { end, ..Measured::default() });
+            let (file, header) = &floats.files[index];
+            on_file(&floats.file_set.files[index].1, || {
+                floats.file_set.expect_spectra(file, header.len(), measured.end)?;
+                Ok(levels.restore(measured)?)
+            })?;
+            let Some(end) = shared_end else { continue };
+            on_file(&self.file_set.files[index].1, || {
+                levels.fix_if_used(&self.files[index].0, end..self.tokens)?;
+                if matches!(levels.measured(), Measured { end: 0, is_fixed: true, .. }) {
+                    let problem = "an earlier release fixed its levels while its beam was all zeros, so it cannot hold \
+                                   that beam's signal; name other files";
+                    return Err(Problem::Unfit(problem.into()));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// How many tokens an earlier release has measured. It fixed the levels of all files at the same token.
+    fn end_of_shared_levels(&self) -> Result<u64, Error> {
+        let (mut end, mut counted) = (0, 0);
+        while end < self.tokens && counted < levels::SPECTRA {
+            let spectra = self.spectra(end, |_| true)?;
+            counted += usize::from(levels::floats(&spectra).any(|value| value != 0.0));
+            end += 1;
+        }
+        Ok(end)
     }
 
     pub fn tokens(&self) -> u64 {
         self.tokens
     }
 
-    /// The first spectrum of each file, one after the other, before any scaling. There must be a token.
-    pub fn first_spectra(&self) -> Result<Vec<u8>, Error> {
-        self.scaling.as_ref().map_or(self, |scaling| &scaling.floats).spectra(0)
+    /// The size of one token of the slice.
+    pub fn token_bytes(&self) -> usize {
+        self.file_set.order.len() * self.file_set.elem.bytes() * self.files.len()
     }
 
-    fn spectra(&self, token: u64) -> Result<Vec<u8>, Error> {
-        let mut spectra = vec![0; self.files.len() * self.file_set.spectrum_bytes()];
-        let files = self.files.iter().zip(self.file_set.paths());
-        for (((file, header), path), spectrum) in
-            files.zip(spectra.chunks_mut(self.file_set.spectrum_bytes()))
-        {
-            let start = header.len() as u64 + token * spectrum.len() as u64;
-            on_file(path, || Ok(file.read_exact_at(spectrum, start)?))?;
-        }
+    /// For each file of eight bits, which spectra have given its levels.
+    pub fn measured(&self) -> Vec<Measured> {
+        self.levels.iter().map(Levels::measured).collect()
+    }
+
+    /// The first spectrum of each file, one after the other, before any scaling. There must be a token.
+    pub fn first_spectra(&self) -> Result<Vec<u8>, Error> {
+        self.spectra(0, |_| true)
+    }
+
+    /// Likewise the last, in a form that no later token changes.
+    pub fn last_spectra(&self) -> Result<Vec<u8>, Error> {
+        self.spectra(self.tokens - 1, |levels| !levels.measured().is_fixed)
+    }
+
+    fn spectra(&self, token: u64, is_unscaled: impl Fn(&Levels) -> bool) -> Result<Vec<u8>, Error> {
+        let (mut spectra, mut spectrum) = (Vec::new(), vec![0; self.file_set.spectrum_bytes()]);
+        self.each(|index, file, _| {
+            if let Some(levels) = self.levels.get(index).filter(|it| is_unscaled(it)) {
+                spectra.extend(levels.kept(token)?);
+            } else {
+                let start = self.files[index].1.len() as u64 + token * spectrum.len() as u64;
+                file.read_exact_at(&mut spectrum, start)?;
+                spectra.extend(&spectrum);
+            }
+            Ok(())
+        })?;
         Ok(spectra)
     }
 
     /// Cuts off whatever follows the committed tokens. After a power cut, that may be rubbish.
     pub fn trim(&mut self) -> Result<(), Error> {
-        self.scaling.iter_mut().try_for_each(|scaling| scaling.floats.trim())?;
-        self.each(|_, file, end| file.set_len(end))
+        self.each(|index, file, end| {
+            self.levels.get(index).map_or(Ok(()), |levels| levels.trim(self.tokens))?;
+            file.set_len(end)
+        })
     }
 
     /// Adds whole tokens of the slice.
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), Error> {
         let spectrum_bytes = self.file_set.order.len() * self.file_set.elem.bytes();
-        let token_bytes = spectrum_bytes * self.files.len();
+        let token_bytes = self.token_bytes();
         assert!(bytes.len().is_multiple_of(token_bytes), "not a whole number of tokens");
-        if let Some(scaling) = &mut self.scaling {
-            bytes.chunks(token_bytes).try_for_each(|token| scaling.measure(token))?;
-        }
-        let mut scaling = self.scaling.take();
+        let mut levels = std::mem::take(&mut self.levels);
         let written = self.each(|index, file, end| {
             let mut spectra = Vec::with_capacity(bytes.len() / self.files.len());
             for part in bytes.chunks(spectrum_bytes).skip(index).step_by(self.files.len()) {
                 self.file_set.arrange(part, &mut spectra);
             }
-            if let Some(scaling) = &mut scaling {
-                spectra = scaling.quantizer.quantize(index, &spectra);
+            if let Some(levels) = levels.get_mut(index) {
+                levels.measure(self.tokens, &spectra)?;
+                spectra = levels.quantize(&spectra);
             }
             file.write_all_at(&spectra, end)
         });
-        self.scaling = scaling;
+        self.levels = levels;
         written?;
         self.tokens += (bytes.len() / token_bytes) as u64;
         Ok(())
@@ -357,35 +404,19 @@ impl Writer {
 
     /// Makes all that was appended survive a power cut.
     pub fn commit(&mut self) -> Result<(), Error> {
-        self.rescale()?;
+        for ((levels, (file, _)), path) in self.levels.iter_mut().zip(&self.files).zip(self.file_set.paths())
+        {
+            on_file(path, || Ok(levels.rescale(file, self.tokens)?))?;
+        }
         self.each(|index, file, end| {
             if self.file_set.kind == Kind::Dada {
+                // Sync first, or a power cut could leave a header that vouches for rubbish.
+                file.sync_data()?;
                 let header = &self.files[index].1;
                 file.write_all_at(&dada::with_file_size(header, end - header.len() as u64), 0)?;
             }
             file.sync_data()
         })
-    }
-
-    /// Until the levels are fixed, writes the first spectra again, so that a whole file always has the same levels.
-    fn rescale(&mut self) -> Result<(), Error> {
-        let Some(Scaling { quantizer, floats, is_stale: is_stale @ true }) = self.scaling.as_deref_mut()
-        else {
-            return Ok(());
-        };
-        let (mut spectrum, values) =
-            (vec![0; floats.file_set.spectrum_bytes()], self.file_set.order.len() as u64);
-        for (index, path) in self.file_set.paths().enumerate().take(self.files.len()) {
-            let ((from, header), (to, _)) = (&floats.files[index], &self.files[index]);
-            let mut copy = |token: u64| {
-                from.read_exact_at(&mut spectrum, header.len() as u64 + 4 * token * values)?;
-                to.write_all_at(&quantizer.quantize(index, &spectrum), header.len() as u64 + token * values)
-            };
-            on_file(path, || Ok((0..floats.tokens).try_for_each(&mut copy)?))?;
-        }
-        floats.commit()?;
-        *is_stale = false;
-        Ok(())
     }
 
     /// `work` is given each file's number, the file, and where its tokens end.

@@ -3,14 +3,18 @@
 use crate::beam_files::Spectra;
 use crate::time::{Mjd, SECONDS_A_DAY};
 
+/// As a source's name, this asks for the names that files have when no source is given.
+const DEFAULT_NAME: &str = "beam{beam}";
+
 /// For a file that begins with token number `first`.
 pub(crate) fn header(spectra: &Spectra, beam: usize, first: u64) -> Vec<u8> {
     let text = |text: &str| [&(text.len() as u32).to_le_bytes(), text.as_bytes()].concat();
     let (whole, real) = (|n: usize| (n as i32).to_le_bytes().into(), |x: f64| x.to_le_bytes().into());
     let Mjd { day, seconds } = Mjd::of(spectra.labels.time(first));
     let [right_ascension, declination] = spectra.source.pointing(beam).packed();
+    let name = spectra.source.name.as_ref().filter(|&name| name != DEFAULT_NAME);
     let fields: [(_, Vec<u8>); _] = [
-        ("source_name", text(spectra.source.name.as_ref().unwrap_or(&format!("beam{beam}")))),
+        ("source_name", text(name.unwrap_or(&format!("beam{beam}")))),
         ("telescope_id", whole(0)),
         ("machine_id", whole(0)),
         ("data_type", whole(1)),
@@ -31,11 +35,19 @@ pub(crate) fn header(spectra: &Spectra, beam: usize, first: u64) -> Vec<u8> {
     [text("HEADER_START"), fields, text("HEADER_END")].concat()
 }
 
-/// Whether two of our headers are the same but for the value of `fch1`.
+/// Whether two of our headers are the same but for the value of `fch1`, and for how their releases rounded `tstart`.
 pub(crate) fn is_same_recording(found: &[u8], wanted: &[u8]) -> bool {
-    let value = wanted.windows(4).position(|key| key == b"fch1").expect("every header has it") + 4;
-    found[..value] == wanted[..value]
-        && found[value + size_of::<f64>()..] == wanted[value + size_of::<f64>()..]
+    let value = |key: &[u8]| {
+        let start =
+            wanted.windows(key.len()).rposition(|it| it == key).expect("every header has it") + key.len();
+        start..start + size_of::<f64>()
+    };
+    let (frequency, start) = (value(b"fch1"), value(b"tstart"));
+    let bits =
+        |header: &[u8]| u64::from_le_bytes(header[start.clone()].try_into().expect("it has eight bytes"));
+    let rest = [0..frequency.start, frequency.end..start.start, start.end..wanted.len()];
+    bits(found).abs_diff(bits(wanted)) <= 1
+        && rest.into_iter().all(|part| found[part.clone()] == wanted[part])
 }
 
 /// Whether these bytes are a filterbank with no spectrum in it.

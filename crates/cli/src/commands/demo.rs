@@ -8,17 +8,17 @@ use retune_harness::demo;
 
 use crate::display::{explain, watching};
 use crate::log::say;
-use crate::overwrite::{claim, expect_extension};
+use crate::overwrite::{claim, expect_extension, is_recomputable, mark_recomputable};
 
 #[derive(clap::Args)]
 pub struct Demo {
-    /// A new file for the picture of the pulse [default: pulse.png, which every demo replaces]
+    /// A new file for the picture of the pulse [default: pulse.png, which is replaced if a demo drew it]
     #[arg(long, value_name = "FILE.png")]
     picture: Option<PathBuf>,
     /// Overwrite that file if it exists
     // Saves removing a file by hand; nothing was timed. Off because a mistyped name would destroy a file.
     // Turn it on to replace an earlier picture. See journal/refusals.md.
-    #[arg(long, requires = "picture")]
+    #[arg(long)]
     force: bool,
     /// Picks the sky, and the nodes that suffer [default: a new one]
     #[arg(long)]
@@ -27,9 +27,10 @@ pub struct Demo {
 
 impl Demo {
     pub fn run(self) -> Result<()> {
-        let claim = |path| expect_extension(path, &["png"]).and_then(|()| claim(path, self.force));
-        let _lock = self.picture.as_deref().map(claim).transpose()?;
+        let is_default = self.picture.is_none();
         let picture = self.picture.unwrap_or("pulse.png".into());
+        expect_extension(&picture, &["png"])?;
+        let _lock = claim(&picture, self.force || (is_default && is_recomputable(&picture)))?;
         say!(
             "Four nodes turn a synthetic sky into beams. One will slow down, the plan will change, one will crash."
         );
@@ -37,6 +38,7 @@ impl Demo {
         let machine = Machine { private_network: false, ..Machine::this().map_err(explain)? };
         let demo::Demo { report, pulse, true_beam } =
             watching(|observer| demo::run(seed, &machine, &picture, observer))?;
+        mark_recomputable(&picture);
         let Some(pulse) = pulse else { bail!("the demo went wrong:\n{report}") };
 
         let (measures, outputs) = (&report.measures, report.outputs);

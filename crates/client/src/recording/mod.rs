@@ -158,7 +158,7 @@ impl Recording {
         let is_ours = |found: &Provenance| found.run == run && found.output == output && found.slice == slice;
         let found = match Provenance::read(path)? {
             _ if locks.iter().all(Lock::is_file_empty) => None,
-            Some(found) if is_ours(&found) && !target.matches(found.fingerprint.as_ref())? => None,
+            Some(found) if is_ours(&found) && !target.matches(&found)? => None,
             found => found,
         };
         let (consumer, sink, mut provenance) = match found {
@@ -166,7 +166,7 @@ impl Recording {
                 let tokens = target.resume_point(&locks, found.first, found.synced.as_ref())?;
                 options.from = Some(found.first + tokens);
                 let consumer = client.consumer(output, options).await?;
-                (consumer, target.resume(&locks, found.first, tokens)?, found)
+                (consumer, target.resume(&locks, &found, tokens)?, found)
             }
             _ => {
                 if let Some(occupied) = target.occupied().filter(|_| !force) {
@@ -198,20 +198,22 @@ impl Recording {
     pub async fn run(self, mut report: impl FnMut(RecordingEvent) -> Result<()>) -> Result<()> {
         let Recording { mut consumer, mut sink, first, mut provenance, _locks } = self;
         consumer.confirm(consumer.position());
-        let mut known = Vec::new();
+        // None at first, since the provenance may have an open fill of an earlier life that turned out to be empty.
+        let mut known: Option<Vec<Filled>> = None;
         let mut note_fills = async |consumer: &Consumer, provenance: &mut Option<(PathBuf, Provenance)>| {
             let Some(filled) = consumer.filled() else { return Ok(Vec::new()) };
             let news = filled
                 .iter()
-                .filter(|it| !known.contains(*it))
+                .filter(|it| !known.as_ref().is_some_and(|known| known.contains(it)))
                 .cloned()
                 .map(RecordingEvent::Filled)
                 .collect();
-            if let Some((path, provenance)) = provenance.as_mut().filter(|_| filled != known) {
+            if let Some((path, provenance)) = provenance.as_mut().filter(|_| Some(&filled) != known.as_ref())
+            {
                 provenance.record_fills(&filled);
                 provenance.write_apart(path).await?;
             }
-            known = filled;
+            known = Some(filled);
             Ok::<Vec<RecordingEvent>, Error>(news)
         };
         let mut sync_at = None;
@@ -227,12 +229,26 @@ impl Recording {
             match next {
                 Some(Ok(Some(delivery))) => {
                     report(RecordingEvent::Written { bytes: delivery.bytes.len() as u64 })?;
+                    let (mut next, mut taken) = (delivery.first, 0);
                     if let Some((path, provenance)) = provenance.as_mut().filter(|_| delivery.first == first)
                     {
                         provenance.fingerprint = Some(Fingerprint::of(&delivery.bytes));
                         provenance.write_apart(path).await?;
                     }
-                    sink = sink.apart(move |sink| sink.append(delivery.first, &delivery.bytes)).await?;
+                    // The first token is made safe alone. So files with more, and none that is safe, are not ours.
+                    if let Sink::Beams(writer) = &sink
+                        && writer.tokens() == 0
+                    {
+                        (next, taken) = (first + 1, writer.token_bytes());
+                        let token = delivery.bytes[..taken].to_vec();
+                        sink = sink.apart(move |sink| sink.append(first, &token)).await?;
+                        note_fills(&consumer, &mut provenance)
+                            .await?
+                            .into_iter()
+                            .try_for_each(&mut report)?;
+                        sink = make_safe(sink, &mut provenance).await?;
+                    }
+                    sink = sink.apart(move |sink| sink.append(next, &delivery.bytes[taken..])).await?;
                     sync_at.get_or_insert(Instant::now() + SYNC_EVERY);
                 }
                 Some(end) => break end.map(drop),

@@ -4,6 +4,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use retune_formats::beam_files::Measured;
 use retune_formats::durable::replace_through;
 use retune_formats::overwrite::{provenance_path, remove_provenance};
 use retune_graph::Slice;
@@ -38,6 +39,11 @@ pub(super) struct Synced {
     pub tokens: u64,
     /// A digest of the first spectrum of every file, if there is a token.
     pub first_spectra: Option<String>,
+    /// Likewise of the last, since many recordings begin with zeros. Earlier releases did not write it.
+    pub last_spectra: Option<String>,
+    /// For each file of eight bits. Earlier releases did not write it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub levels: Vec<Measured>,
 }
 
 /// A digest of a file's first tokens, which shows if somebody has put other contents under its name.

@@ -3,13 +3,13 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use retune_formats::overwrite::{Lock, holds_data};
+use retune_formats::overwrite::{Lock, holds_data, provenance_path};
 use retune_formats::{Problem, beam_files, npy};
 use retune_graph::Shape;
 use tokio::task::spawn_blocking;
 
 use super::failed;
-use super::provenance::{Fingerprint, Synced};
+use super::provenance::{Fingerprint, Provenance, Synced};
 use super::spead::Sender;
 use crate::{Error, Result};
 
@@ -40,9 +40,19 @@ impl Target {
     }
 
     /// Whether the file's tokens, if it has any, are those that a recording wrote.
-    pub fn matches(&self, fingerprint: Option<&Fingerprint>) -> Result<bool> {
-        // `resume_point` checks beams, so that not even `force` starts them all afresh for the sake of one.
-        let Target::Npy(path, shape) = self else { return Ok(true) };
+    pub fn matches(&self, found: &Provenance) -> Result<bool> {
+        let fingerprint = found.fingerprint.as_ref();
+        let (path, shape) = match self {
+            Target::Npy(path, shape) => (path, shape),
+            // Such files counted as empty, so anybody may have taken their names. We wrote one token at most.
+            Target::Beams(files) if found.synced.as_ref().is_some_and(|it| it.tokens == 0) => {
+                let is_taken = |path| holds_data(path) && provenance_path(path).exists();
+                return Ok(files.has_at_most(found.first, fingerprint.is_some().into())
+                    && !files.paths().skip(1).any(is_taken));
+            }
+            // `resume_point` checks these, so that not even `force` starts them all afresh for the sake of one.
+            Target::Beams(_) => return Ok(true),
+        };
         match npy::Writer::peek(path, shape, fingerprint.map_or(1, |it| it.bytes)) {
             Ok(start) => Ok(start.is_empty() || Some(&Fingerprint::of(&start)) == fingerprint),
             // A disk that fails says nothing of what is in the file.
@@ -77,10 +87,13 @@ impl Target {
                         locks[0].path().display()
                     )));
                 };
-                let writer = beam_files::Writer::open(file_set, locks, first, synced.tokens)?;
-                if synced.first_spectra.is_some() && synced_by(&writer)? != *synced {
+                let writer = beam_files::Writer::open(file_set, locks, first, synced.tokens, &synced.levels)?;
+                let found = synced_by(&writer)?;
+                if (synced.first_spectra.is_some() && found.first_spectra != synced.first_spectra)
+                    || (synced.last_spectra.is_some() && found.last_spectra != synced.last_spectra)
+                {
                     return Err(Error::Invalid(format!(
-                        "{}, or another beam's file, no longer begins with the spectrum that was written to it; put \
+                        "{}, or another beam's file, no longer begins with the spectra that were written to it; put \
                          it back, or name other files",
                         locks[0].path().display()
                     )));
@@ -91,11 +104,12 @@ impl Target {
     }
 
     /// Cuts off what follows the `tokens` that [`Target::resume_point`] gave, and goes on from there.
-    pub fn resume(&self, locks: &[Lock], first: u64, tokens: u64) -> Result<Sink> {
+    pub fn resume(&self, locks: &[Lock], found: &Provenance, tokens: u64) -> Result<Sink> {
         let mut sink = match self {
             Target::Npy(path, shape) => Sink::Npy(npy::Writer::resume(path, shape)?),
             Target::Beams(file_set) => {
-                let mut writer = beam_files::Writer::open(file_set, locks, first, tokens)?;
+                let levels = found.synced.as_ref().map_or(&[][..], |it| &it.levels);
+                let mut writer = beam_files::Writer::open(file_set, locks, found.first, tokens, levels)?;
                 writer.trim()?;
                 Sink::Beams(writer)
             }
@@ -105,9 +119,12 @@ impl Target {
 }
 
 fn synced_by(writer: &beam_files::Writer) -> Result<Synced> {
-    let spectra = (writer.tokens() > 0).then(|| writer.first_spectra()).transpose()?;
-    let first_spectra = spectra.map(|spectra| blake3::hash(&spectra).to_hex().to_string());
-    Ok(Synced { tokens: writer.tokens(), first_spectra })
+    let mut synced = Synced { tokens: writer.tokens(), levels: writer.measured(), ..Synced::default() };
+    if synced.tokens > 0 {
+        [synced.first_spectra, synced.last_spectra] = [writer.first_spectra()?, writer.last_spectra()?]
+            .map(|spectra| Some(blake3::hash(&spectra).to_hex().to_string()));
+    }
+    Ok(synced)
 }
 
 impl Sink {

@@ -154,6 +154,10 @@ fn find_segments(path: &Path, shape: &Shape, segments: &mut Vec<Segment>) -> Res
         let is_first = offset == 0;
         offset += header_bytes;
         let rest = file_bytes - offset;
+        if header.is_ours() && header.get("FILE_SIZE")? == Some(0u64) && rest > 0 {
+            return Err(header
+                .refuse("FILE_SIZE", "`retune read` has committed none of its samples; start that again"));
+        }
         // FILE_SIZE is only what the recorder meant to write: a file may be shorter or longer, and some never set it.
         let mut len = header.get::<u64>("FILE_SIZE")?.filter(|&len| len > 0).unwrap_or(rest).min(rest);
         let mut uncommitted_bytes = 0;
