@@ -5,6 +5,12 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+_SECOND = np.timedelta64(1, "s")
+_JANUARIES = [*range(1973, 1981), 1988, 1990, 1991, 1996, 1999, 2006, 2009, 2017]
+_JULYS = [1972, 1981, 1982, 1983, 1985, 1992, 1993, 1994, 1997, 2012, 2015]
+_LEAPS = np.sort(np.array([f"{it}-01" for it in _JANUARIES] + [f"{it}-07" for it in _JULYS], "datetime64[ns]"))
+"""When each leap second ended."""
+
 
 @dataclass(frozen=True, eq=False)
 class Labels:
@@ -18,9 +24,11 @@ class Labels:
     """The middle of each channel, in hertz and in the order of the axis `channel`, if the output has that."""
 
     def times(self, tokens: ArrayLike) -> NDArray[np.datetime64]:
-        """When each of these tokens begins, in UTC."""
+        """When each of these tokens begins, in UTC. A leap second repeats the second before it."""
         nanoseconds = np.rint(np.asarray(tokens) * self.interval * 1e9).astype("timedelta64[ns]")
-        return np.asarray(self.start + nanoseconds)
+        elapsed = self.start + nanoseconds + _LEAPS.searchsorted(self.start, "right") * _SECOND
+        begun = (_LEAPS + np.arange(len(_LEAPS)) * _SECOND).searchsorted(elapsed, "right")
+        return np.asarray(elapsed - begun * _SECOND)
 
 
 def time_text(time: object) -> str:

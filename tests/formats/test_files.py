@@ -44,7 +44,8 @@ def test_dada_files_are_fed_as_one_observation(site):
     assert "bytes are missing" in site.refusal("feed antennas --from 0.dada 2.dada")
     assert "3 values in a sample" in site.refusal("feed antennas --from narrow.dada")
 
-    note = site.retune("feed antennas --from 2.dada 0.dada 1.dada --close")
+    assert "wrong labels" in site.refusal("feed antennas --from 0.dada")
+    note = site.retune("feed antennas --from 2.dada 0.dada 1.dada --close --relabel")
     assert f"-D sample_rate=2000000 -D frequency=1400000000 -D start={START}Z" in note
     site.retune("read beams --to beams.npy")
     wanted = site.reference(antennas=samples)

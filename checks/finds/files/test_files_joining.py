@@ -5,16 +5,12 @@ import time
 import numpy as np
 import pytest
 from files_kit import (
-    RATE,
-    SAMPLES,
     Shell,
     copying,
     dada,
     distant_shell,
     filterbank,
-    flags,
     guppi_block,
-    vdif_frames,
     voltages,
 )
 from testbed import Reader, eventually, require
@@ -82,48 +78,6 @@ def test_a_gap_is_refused_if_the_recording_began_before_pktstart(bed):
 
 def test_control_a_gap_before_a_guppi_file_of_two_blocks_is_refused(bed):
     skip_a_guppi_file(bed, [0, 64, 128], [384, 448])
-
-
-def feed_with_a_short_last_file(bed, extension, whole_ones):
-    """The recorder was stopped inside a frame or a block, of which so many whole ones precede it in the last file."""
-    if extension == "raw":
-        token, pieces = GUPPI, blocks(range(0, 640, 64))
-    else:
-        token, pieces = "i8[antenna=1]", list(vdif_frames(voltages(25 * SAMPLES, 1)).values())
-    shell = submitted(bed, dict(x=token))
-    pieces[-1] = pieces[-1][:-20]
-    shell.write(f"0.{extension}", pieces[: -1 - whole_ones])
-    shell.write(f"1.{extension}", pieces[-1 - whole_ones :])
-    succeeded, said = shell.tries(f"feed x --from 0.{extension} 1.{extension}")
-    assert succeeded, said
-
-
-@pytest.mark.parametrize("extension", ["raw", "vdif"])
-@pytest.mark.open_bug("F36")
-def test_a_last_piece_that_is_cut_short_is_left_out_though_it_is_alone_in_its_file(bed, extension):
-    feed_with_a_short_last_file(bed, extension, 0)
-
-
-@pytest.mark.parametrize("extension", ["raw", "vdif"])
-def test_control_a_last_piece_that_is_cut_short_is_left_out(bed, extension):
-    feed_with_a_short_last_file(bed, extension, 1)
-
-
-def feed_with_an_invalid_file(bed, names):
-    shell = submitted(bed, dict(x="i8[antenna=1]", arrived=flags(1)), f"sample_rate = {RATE}")
-    shell.write("0.vdif", vdif_frames(voltages(10 * SAMPLES, 1), invalid=True).values())
-    shell.write("1.vdif", vdif_frames(voltages(20 * SAMPLES, 1), first=10).values())
-    succeeded, said = shell.tries(f"feed x --from {names}")
-    assert succeeded, said
-
-
-@pytest.mark.open_bug("F36")
-def test_vdif_files_are_joined_though_the_first_has_only_invalid_frames(bed):
-    feed_with_an_invalid_file(bed, "0.vdif 1.vdif")
-
-
-def test_control_those_files_are_joined_in_the_other_order(bed):
-    feed_with_an_invalid_file(bed, "1.vdif 0.vdif")
 
 
 def feed_a_slice_file_by_file(bed, gain):

@@ -7,28 +7,6 @@ import pytest
 from files_kit import Shell, copying, read_dada, read_filterbank, voltages
 from testbed import require
 
-
-def dump_of_channels(bed, axes, shape):
-    shell = Shell.of_cluster(bed)
-    copying(bed.folder, dict(x=f"ci8[{axes}]"), "sample_rate = 1e6\nfrequency = 1400e6")
-    shell.does("submit p.toml")
-    np.save(bed.folder / "x.npy", voltages(640, *shape, 2))
-    shell.does("feed x --from x.npy")
-    if shell.tries("dump --from 0 --to 640 -o x.dada")[0]:
-        keys, _ = read_dada(bed.folder / "x.dada")
-        assert [float(keys[key]) for key in ["NCHAN", "NPOL", "BW"]] == [8, 2, 8]
-
-
-@pytest.mark.open_bug("A70")
-def test_a_dump_does_not_call_channels_polarisations(bed):
-    dump_of_channels(bed, "channel=8, pol=2", (8, 2))
-
-
-def test_control_a_dump_counts_channels_that_are_the_last_axis(bed):
-    dump_of_channels(bed, "pol=2, channel=8", (2, 8))
-    require((bed.folder / "x.dada").exists(), "a dump")
-
-
 RECEIVER = """
 frame = 1024
 [parameters]

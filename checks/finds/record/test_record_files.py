@@ -2,8 +2,7 @@
 
 import numpy as np
 import pytest
-from array_site import ROOT
-from record_kit import copying, counting, dada, does, filterbank_value, start, tries, vdif
+from record_kit import copying, counting, does, start, tries, vdif
 from testbed import eventually, require
 
 
@@ -98,51 +97,3 @@ def test_control_k74_the_first_file_has_over_half_of_its_second(bed):
     (bed.folder / "c.vdif").write_bytes(vdif(values[640:], 0, 1001))
     does(bed, "feed x --from a.vdif")
     assert not tries(bed, "feed x --from c.vdif --close")[0]
-
-
-def middle_of_the_filterbank(bed, defines):
-    """In MHz, for a DADA file of 1,400 MHz that goes through programs/kestrel.toml. None if the file is refused."""
-    bed.start(2)
-    does(
-        bed,
-        f"submit {ROOT}/programs/kestrel.toml -D antennas=4 -D channels=16 -D beams=2 -D integrate=8 {defines}",
-    )
-    (bed.folder / "a.dada").write_bytes(
-        dada(np.random.default_rng(0).integers(-20, 20, (8192, 4, 2), np.int8))
-    )
-    if (
-        tries(bed, "feed antennas --from a.dada --close")[0]
-        and tries(bed, "read beams --slice beam=0 --to b.fil")[0]
-    ):
-        return filterbank_value(bed.folder / "b.fil", "fch1") + 7 * filterbank_value(
-            bed.folder / "b.fil", "foff"
-        )
-
-
-@pytest.mark.open_bug("A70")
-def test_k75_a_filterbank_has_the_frequency_of_the_file_that_was_fed(bed):
-    assert middle_of_the_filterbank(bed, "") in (None, 1400)
-
-
-def test_control_k75_with_the_settings_that_feed_prints(bed):
-    assert (
-        middle_of_the_filterbank(bed, "-D sample_rate=1e6 -D frequency=1.4e9 -D start=2024-03-01T12:00:00Z")
-        == 1400
-    )
-
-
-def time_two_minutes_after(tmp_path, start):
-    program = copying(
-        tmp_path, "ci8[antenna=2]", parameters=f'sample_rate = 1000\nfrequency = 1500\nstart = "{start}"'
-    )
-    times = program.labels("out").times([0, 120_000])
-    return np.datetime64(start[:-1]) + (times[1] - times[0])
-
-
-@pytest.mark.open_bug("A70")
-def test_k76_times_count_a_known_leap_second(tmp_path):
-    assert time_two_minutes_after(tmp_path, "2016-12-31T23:59:00Z") == np.datetime64("2017-01-01T00:00:59")
-
-
-def test_control_k76_a_year_later(tmp_path):
-    assert time_two_minutes_after(tmp_path, "2017-12-31T23:59:00Z") == np.datetime64("2018-01-01T00:01:00")

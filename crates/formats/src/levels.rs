@@ -152,6 +152,8 @@ impl Levels {
         if !self.is_stale {
             return Ok(());
         }
+        // Those after the last that was measured had the fixed levels from the start.
+        let count = if self.is_fixed { self.measured().end } else { count };
         let (values, mut next) = (self.moments.len(), 0);
         let piece = PIECE_BYTES.div_ceil(values).min(count as usize);
         let zeros = self.zeros().repeat(piece);

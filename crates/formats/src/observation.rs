@@ -3,6 +3,7 @@
 use jiff::{SignedDuration, Timestamp};
 use retune_graph::{Diagnostic, Program};
 
+use crate::time::{elapsed_between, time_after};
 use crate::{Source, parse_time};
 
 /// The value of `start` in a program that does not know it.
@@ -23,13 +24,13 @@ pub struct Observation {
 impl Observation {
     pub fn time(&self, position: f64) -> Timestamp {
         let since = SignedDuration::try_from_secs_f64(position / self.sample_rate);
-        since.and_then(|since| self.start.checked_add(since)).unwrap_or(Timestamp::MAX)
+        since.ok().and_then(|since| time_after(self.start, since)).unwrap_or(Timestamp::MAX)
     }
 
     /// The position nearest to a time, unless that is before the start.
     pub fn position(&self, time: Timestamp) -> Option<u64> {
         (time >= self.start)
-            .then(|| (time.duration_since(self.start).as_secs_f64() * self.sample_rate).round() as u64)
+            .then(|| (elapsed_between(self.start, time).as_secs_f64() * self.sample_rate).round() as u64)
     }
 }
 

@@ -117,10 +117,24 @@ impl Pointing {
 /// A number, perhaps followed by its sixtieths and by theirs.
 fn sexagesimal(text: &str) -> Option<f64> {
     let (sign, text) = text.strip_prefix('-').map_or((1.0, text), |rest| (-1.0, rest));
-    let parts = text.trim_end_matches(['h', 'd', 'm', 's']).split([':', 'h', 'd', 'm']);
-    let parts = parts.map(|part| part.parse().ok().filter(|&it| it >= 0.0)).collect::<Option<Vec<f64>>>()?;
-    let is_valid = parts.len() <= 3 && parts[1..].iter().all(|&part| part < 60.0);
-    is_valid.then(|| sign * parts.iter().rev().fold(0.0, |rest, part| part + rest / 60.0))
+    let (mut parts, mut next) = ([0.0; 3], 0);
+    for part in text.split_inclusive([':', 'h', 'd', 'm', 's']) {
+        let (number, place) = match part.split_at_checked(part.len() - 1)? {
+            (number, "h" | "d") => (number, 0),
+            (number, "m") => (number, 1),
+            (number, "s") => (number, 2),
+            (number, ":") => (number, next),
+            _ => (part, next),
+        };
+        // With no first part, minutes could be of time or of arc.
+        if place < next || place > 2 || (next == 0 && place > 0) {
+            return None;
+        }
+        parts[place] = number.parse::<f64>().ok().filter(|&it| it >= 0.0 && (place == 0 || it < 60.0))?;
+        next = place + 1;
+    }
+    (next > 0 && !text.ends_with(':'))
+        .then(|| sign * parts.iter().rev().fold(0.0, |rest, part| part + rest / 60.0))
 }
 
 #[cfg(test)]
@@ -133,6 +147,14 @@ mod tests {
             "\u{feff}# beams\r\n03:33:00 -00:30:36\r\n\r\n03h33m00s\t-00d30m36s\n5.325e1, -0.51  # degrees";
         let packed = Vec::from_iter(Pointing::parse_lines(text).unwrap().into_iter().map(Pointing::packed));
         assert_eq!(packed, [[33300.0, -3036.0]; 3]);
+    }
+
+    #[test]
+    fn the_letters_of_an_angle_are_heeded() {
+        assert_eq!(Pointing::parse_lines("3h30s +54d43s").unwrap()[0].packed(), [30030.0, 540043.0]);
+        for line in ["30m 0", "0 30m", "0 1d2s3m", "0 1d2d", "3d4h 0", "0 1:2:3:4"] {
+            assert!(Pointing::parse_lines(line).is_err(), "{line}");
+        }
     }
 
     #[test]

@@ -34,6 +34,12 @@ pub struct Contents {
     pub is_inverted: Option<bool>,
     /// In hertz, of either sign.
     pub bandwidth: Option<f64>,
+    /// In hertz, from headers that do not say in which order the channels are.
+    pub unsigned_bandwidth: Option<f64>,
+    /// Whether they are complex voltages whose headers make each channel a lower sideband.
+    pub has_inverted_channels: bool,
+    /// Whether the headers list frequencies that are not evenly spaced.
+    pub has_uneven_channels: bool,
     /// Whether a part of a sample comes before the first token, and is left out.
     pub begins_inside_sample: bool,
     /// What is left out or assumed, for the user to read.
@@ -77,11 +83,18 @@ impl Contents {
             && !frequencies.is_sorted_by(|one, next| (next < one) == is_inverted)
         {
             Some("channels in the order of their frequencies".into())
-        } else if let Some(width) = self.bandwidth.filter(|it| (it.abs() / (count * step) - 1.0).abs() > 1e-4)
+        } else if self.has_uneven_channels {
+            Some("channels that are not evenly spaced".into())
+        } else if let Some(width) = self
+            .bandwidth
+            .or(self.unsigned_bandwidth)
+            .filter(|it| (it.abs() / (count * step) - 1.0).abs() > 1e-4)
         {
             Some(format!("a width of {} MHz", width.abs() / 1e6))
         } else if let Some(found) = self.stated.frequency.filter(|it| (it - middle).abs() > slack) {
             Some(format!("their middle at {} MHz", found / 1e6))
+        } else if self.has_inverted_channels && band.sideband.sign() > 0.0 {
+            Some("voltages with a negative bandwidth, which need `sideband = \"lower\"`".into())
         } else {
             self.unusual_band.filter(|_| self.is_inverted != Some(true)).map(String::from)
         }

@@ -20,8 +20,12 @@ pub(crate) struct Reader {
     token_bytes: u64,
 }
 
-/// The keys that have numbers.
-struct Header(BTreeMap<String, f64>);
+struct Header {
+    /// The keys that have numbers.
+    numbers: BTreeMap<String, f64>,
+    /// Each channel's `fchannel`, in megahertz. It takes the place of `fch1` and `foff`.
+    table: Vec<f64>,
+}
 
 impl Reader {
     pub fn open(path: &Path, shape: &Shape) -> Result<(Reader, Contents), Problem> {
@@ -46,13 +50,15 @@ impl Reader {
             }
             _ => {}
         }
-        let bandwidth = header.get("foff").zip(header.get("nchans")).map(|(step, count)| 1e6 * step * count);
+        let bandwidth =
+            header.first_and_step().1.zip(header.get("nchans")).map(|(step, count)| 1e6 * step * count);
         let contents = Contents {
             tokens,
             token_bytes: shape.bytes(),
             stated: header.stated(),
             is_inverted: bandwidth.filter(|it| it.is_normal()).map(|it| it < 0.0),
             bandwidth: bandwidth.filter(|it| it.is_normal()),
+            has_uneven_channels: header.has_uneven_channels(),
             notes,
             ..Contents::default()
         };
@@ -73,11 +79,11 @@ impl Header {
             b"\0\0\0\x0cHEADER_START" => return unfit("it is big-endian; rewrite it as little-endian"),
             _ => return unfit("this is not a SIGPROC filterbank, which begins with HEADER_START"),
         }
-        let mut numbers = BTreeMap::new();
+        let (mut numbers, mut table) = (BTreeMap::new(), Vec::new());
         loop {
             let key = text(file)?;
             let number = match &key[..] {
-                "HEADER_END" => return Ok(Header(numbers)),
+                "HEADER_END" => return Ok(Header { numbers, table }),
                 "FREQUENCY_START" | "FREQUENCY_END" => continue,
                 "source_name" | "rawdatafile" => {
                     text(file)?;
@@ -95,15 +101,33 @@ impl Header {
                     return unfit(format!("its header has the key {key:?}, whose value is of no known size"));
                 }
             };
-            let earlier = numbers.insert(key.clone(), number);
-            if key != "fchannel" && earlier.is_some_and(|it| it != number) {
+            if key == "fchannel" {
+                table.push(number);
+            } else if numbers.insert(key.clone(), number).is_some_and(|it| it != number) {
                 return unfit(format!("its header has two values for {key}"));
             }
         }
     }
 
     fn get(&self, key: &str) -> Option<f64> {
-        self.0.get(key).copied()
+        self.numbers.get(key).copied()
+    }
+
+    /// The first channel's frequency and the mean step to the next, in megahertz.
+    fn first_and_step(&self) -> (Option<f64>, Option<f64>) {
+        match self.table[..] {
+            [] => (self.get("fch1"), self.get("foff")),
+            [only] => (Some(only), self.get("foff").or(Some(0.0))),
+            [first, .., last] => (Some(first), Some((last - first) / (self.table.len() - 1) as f64)),
+        }
+    }
+
+    fn has_uneven_channels(&self) -> bool {
+        let (Some(first), Some(step)) = self.first_and_step() else { return false };
+        self.table
+            .iter()
+            .zip(0..)
+            .any(|(it, at)| (it - first - step * f64::from(at)).abs() > step.abs() / 10.0)
     }
 
     /// The axis of `nifs` has the name that `wanted` gives it, if that is `stokes`.
@@ -141,7 +165,8 @@ impl Header {
         let is_topocentric =
             ["barycentric", "pulsarcentric"].iter().all(|it| self.get(it).unwrap_or(0.0) == 0.0);
         let start = self.get("tstart").filter(|&it| it > 0.0 && is_topocentric);
-        let middle = || Some(self.get("fch1")? + self.get("foff")? * (self.get("nchans")? - 1.0) / 2.0);
+        let (first, step) = self.first_and_step();
+        let middle = || Some(first? + step? * (self.get("nchans")? - 1.0) / 2.0);
         Stated {
             sample_rate: self.get("tsamp").map(f64::recip).filter(|&it| it.is_finite() && it > 0.0),
             frequency: middle().map(|megahertz| 1e6 * megahertz).filter(|it| it.is_normal()),

@@ -88,9 +88,38 @@ pub(crate) fn elapsed_seconds(time: Timestamp) -> i64 {
     time.as_second() + leaps().filter(|&it| it <= time.as_second()).count() as i64
 }
 
+/// How long after `start` a time is, with the leap seconds between them.
+pub(crate) fn elapsed_between(start: Timestamp, time: Timestamp) -> SignedDuration {
+    let leaps = |it: Timestamp| elapsed_seconds(it) - it.as_second();
+    time.duration_since(start) + SignedDuration::from_secs(leaps(time) - leaps(start))
+}
+
+/// The inverse of [`elapsed_between`]. As in Unix time, a leap second repeats the second before it.
+pub(crate) fn time_after(start: Timestamp, elapsed: SignedDuration) -> Option<Timestamp> {
+    let earlier = SignedDuration::from_secs(elapsed_seconds(start) - start.as_second());
+    let time = start.checked_add(elapsed.checked_add(earlier)?).ok()?;
+    let begun = leaps().zip(0..).filter(|(unix, before)| unix + before <= time.as_second()).count();
+    time.checked_sub(SignedDuration::from_secs(begun as i64)).ok()
+}
+
 /// The inverse of [`elapsed_seconds`]. A leap second has no time.
 pub(crate) fn time_of_elapsed(seconds: u64) -> Option<Timestamp> {
     let seconds = seconds.cast_signed();
     let passed = leaps().zip(1..).filter(|(unix, count)| unix + count <= seconds).count();
     Timestamp::from_second(seconds - passed as i64).ok().filter(|&it| elapsed_seconds(it) == seconds)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn durations_count_leap_seconds_in_both_directions() {
+        let [before, after] =
+            ["2016-12-31T23:59:59.5Z", "2017-01-01T00:00:00.5Z"].map(|it| parse_time(it).unwrap());
+        let later = |start, seconds| time_after(start, SignedDuration::from_secs(seconds)).unwrap();
+        assert_eq!([0, 1, 2].map(|it| later(before, it)), [before, before, after]);
+        assert_eq!(later(after, -2), before);
+        assert_eq!(elapsed_between(before, after).as_secs(), 2);
+    }
 }

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{Error, Failure, Feed as Feeding, FeedPosition, FlagFeed, Samples, SourceOptions};
+use retune_formats::Stated;
+use retune_graph::{CHANNEL, Slice, Stream};
 use retune_stages::expected_of;
 
 use crate::cluster::ClusterArgs;
@@ -35,6 +37,28 @@ fn out_of_place_help(at: i128, end: u64) -> String {
         }
         _ => format!("to add only what is new, give --at {at}; to append it all, add --again"),
     }
+}
+
+/// Refuses files whose rate or frequency is not that with which the program labels its outputs.
+fn refuse_other_labels(samples: &Samples, stated: Stated, stream: &Stream, slice: &Slice) -> Result<()> {
+    let Some(contents) = samples.contents() else { return Ok(()) };
+    let found = Stated {
+        sample_rate: contents
+            .stated
+            .sample_rate
+            .map(|it| it * stream.rate.per as f64 / stream.rate.count as f64),
+        // With no declared band, the frequencies of only some channels are unknown.
+        frequency: contents.stated.frequency.filter(|_| !slice.0.contains_key(CHANNEL)),
+        start: None,
+    };
+    let corrections = stated.corrections(found, 0).join(" -D ");
+    if !corrections.is_empty() {
+        bail!(
+            help = format!("submit with -D {corrections}, or add --relabel to keep the program's labels"),
+            "the headers of these files contradict the program, so its outputs would get wrong labels"
+        );
+    }
+    Ok(())
 }
 
 #[derive(clap::Args)]
@@ -85,6 +109,12 @@ pub struct Feed {
     // journal/refusals.md.
     #[arg(long, requires = "from", conflicts_with_all = ["at", "sky"])]
     again: bool,
+    /// Feed files whose rate or frequency is not the program's. Outputs get the program's labels all the same
+    // Lets files with wrong headers be fed; there is nothing to measure. Off because a forgotten -D would silently
+    // label every output wrongly. Turn it on if the headers are wrong, or no label matters. See
+    // journal/bugs/, under A70.
+    #[arg(long, requires = "from")]
+    relabel: bool,
     /// The --host of the node on this machine, which keeps the first copy of each block [default: the machine's name]
     #[arg(long)]
     host: Option<String>,
@@ -123,6 +153,7 @@ impl Feed {
             if !self.burst.is_empty() {
                 samples = samples.with_bursts(&self.burst, &stated).into_diagnostic()?;
             }
+            let has_labels = stated.sample_rate.is_some() && stated.frequency.is_some();
             if let Some(band) = graph[graph.inputs[input].stream].band {
                 refuse_other_band(samples.contradiction(&band), &self.input, &band)?;
                 // The checks that follow are for a band that is not declared.
@@ -133,6 +164,9 @@ impl Feed {
                     help = "mirror or shift the spectrum and correct the header, or take `frequency` out of the program",
                     "these files have {keys}, but the program's `frequency` is the middle of an upper sideband"
                 );
+            }
+            if has_labels && !self.relabel {
+                refuse_other_labels(&samples, stated, &graph[graph.inputs[input].stream], &slice)?;
             }
             let source = waiting(&client, client.source(&self.input, options)).await;
             let source = source.into_diagnostic()?;

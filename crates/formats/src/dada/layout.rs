@@ -17,6 +17,8 @@ const AXES: [(char, &str, &[&str]); 4] = [
 /// These pack their samples in ways that no key describes. dspsr picks an unpacker for each by its name.
 const PACKING_INSTRUMENTS: [&str; 11] =
     ["APSR", "Apollo", "BPSR", "CASPSR", "CPSR2", "LFAASPEAD", "Medusa", "MKBF", "MKBFRo", "SKA1", "UWB"];
+/// These store voltages in heaps, which have many samples of one channel in a row.
+const HEAP_INSTRUMENTS: [&str; 6] = ["Boreas", "KPSR", "LFAASP", "LowCBF", "MeerKAT", "MidCBF"];
 /// Bounds the memory that a header can make a read take.
 const MAX_BLOCK_BYTES: usize = 1 << 30;
 
@@ -24,7 +26,7 @@ const MAX_BLOCK_BYTES: usize = 1 << 30;
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Layout {
     pub block_bytes: usize,
-    elem: Elem,
+    pub elem: Elem,
     is_offset_binary: bool,
     /// How a block is copied to give tokens. It is empty if the block is in their order already.
     transposition: Vec<Axis>,
@@ -51,6 +53,9 @@ impl Layout {
         let times = ordered.iter().find(|axis| axis.0 == Some('T')).map_or(1, |axis| axis.1);
         if times > 1 && times > MAX_BLOCK_BYTES / shape.bytes() {
             return Err(header.refuse("INNER_T", "such a block would be larger than 1 GiB"));
+        }
+        if times == 1 && !counts.is_empty() {
+            check_no_heaps(header, shape)?;
         }
         let letter = |name: &str| AXES.iter().find(|axis| axis.2.contains(&name)).map(|axis| axis.0);
         let wanted = shape.axes.iter().map(|axis| (letter(&axis.name), axis.len));
@@ -98,6 +103,24 @@ pub(super) fn bits_and_parts(elem: Elem) -> Result<(i64, u64), Problem> {
         }
         _ => Err(Problem::Unfit(format!("DADA cannot hold {elem}; use a .npy file"))),
     }
+}
+
+/// Fails if the header has a sign of heaps, which its `ORDER` does not describe.
+fn check_no_heaps(header: &Header, shape: &Shape) -> Result<(), Problem> {
+    let advice = "give their layout, as with ORDER TFPT and INNER_T 256";
+    if shape.elem.is_complex()
+        && header.text("INSTRUMENT").is_some_and(|name| is_among(name, &HEAP_INSTRUMENTS))
+    {
+        return Err(header.refuse("INSTRUMENT", &format!("it packs samples in heaps, so {advice}")));
+    }
+    let has_several = |bytes: usize| bytes > shape.bytes() && bytes.is_multiple_of(shape.bytes());
+    let resolution = header.text("RESOLUTION").and_then(|it| it.parse().ok());
+    if header.text("ORDER").is_none() && resolution.is_some_and(has_several) {
+        let why =
+            format!("that is several samples; if they are in heaps, {advice}, and otherwise add ORDER T");
+        return Err(header.refuse("RESOLUTION", &why));
+    }
+    Ok(())
 }
 
 fn check_sizes(header: &Header, counts: &[Lettered], shape: &Shape) -> Result<(), Problem> {

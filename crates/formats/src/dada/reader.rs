@@ -108,6 +108,8 @@ impl Reader {
             unusual_band: first.and_then(|it| it.observed.unusual_band),
             is_inverted: bandwidth.map(|it| it < 0.0),
             bandwidth,
+            has_inverted_channels: bandwidth.is_some_and(|it| it < 0.0)
+                && first.is_some_and(|it| it.layout.elem.is_complex()),
             begins_inside_sample,
             notes,
             ..Contents::default()

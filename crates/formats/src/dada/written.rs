@@ -12,8 +12,8 @@ use crate::labels::CHANNEL;
 use crate::time::{DADA_FORMAT, Mjd, seconds_in_day};
 use crate::{Observation, Problem, Timestamp};
 
-/// The header of `count` tokens from number `first` on. A last axis `channel` is written as NCHAN, and
-/// all others as NPOL, which all readers know.
+/// The header of `count` tokens from number `first` on. The axis `channel` is written as NCHAN, and all others
+/// as NPOL, which all readers know. Only if `channel` lies between `antenna` and `pol` does it take NANT too.
 pub(super) fn encode(
     shape: &Shape,
     observation: &Observation,
@@ -22,11 +22,20 @@ pub(super) fn encode(
     count: u64,
 ) -> Result<Vec<u8>, Problem> {
     let (nbit, ndim) = bits_and_parts(shape.elem)?;
-    let nchan = shape.axes.last().filter(|axis| axis.name == CHANNEL).map_or(1, |axis| axis.len);
-    let (npol, token_bytes) = (shape.elements() / nchan, shape.bytes() as u64);
+    let axes =
+        Vec::from_iter(shape.axes.iter().filter(|axis| axis.len > 1).map(|axis| (&*axis.name, axis.len)));
+    let nchan = shape.axis(CHANNEL).map_or(1, |axis| shape.axes[axis].len);
+    let (order, nant) = match axes[..] {
+        _ if nchan == 1 => ("TFP", 1),
+        [(CHANNEL, _), ..] => ("TFP", 1),
+        [.., (CHANNEL, _)] => ("TPF", 1),
+        [("antenna", antennas), (CHANNEL, _), ("pol", _)] => ("TAFP", antennas),
+        _ => return Err(Problem::Unfit(format!("a DADA header cannot describe {shape}; write a .npy file"))),
+    };
+    let (npol, token_bytes) = (shape.elements() / nchan / nant, shape.bytes() as u64);
     let megahertz = observation.sample_rate / 1e6;
-    let lines = [
-        ("INSTRUMENT", instrument(nbit == 32 && npol.min(nchan) == 1)),
+    let mut lines = vec![
+        ("INSTRUMENT", instrument(nbit == 32 && order == "TFP")),
         ("SOURCE", "unset".into()),
         ("FREQ", (observation.frequency / 1e6).to_string()),
         (
@@ -38,8 +47,9 @@ pub(super) fn encode(
         ("NDIM", ndim.to_string()),
         ("NPOL", npol.to_string()),
         ("NCHAN", nchan.to_string()),
-        ("ORDER", if npol.min(nchan) == 1 { "TFP" } else { "TPF" }.into()),
+        ("ORDER", order.into()),
     ];
+    lines.extend((nant > 1).then(|| ("NANT", nant.to_string())));
     Ok(text(observation.start, first..first + count, token_bytes, &lines))
 }
 

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufReader, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 
 use jiff::SignedDuration;
 use retune_graph::{Elem, Shape};
@@ -38,8 +39,20 @@ pub(super) struct Format {
     pub packet_bytes: Option<u64>,
 }
 
+/// Whether the file has only zeros from `offset` on, as one has whose room was reserved before it was written.
+pub(super) fn is_blank_from(file: &File, mut offset: u64) -> std::io::Result<bool> {
+    let mut bytes = [0; 8192];
+    while let len @ 1.. = file.read_at(&mut bytes, offset)? {
+        if bytes[..len].iter().any(|&it| it != 0) {
+            return Ok(false);
+        }
+        offset += len as u64;
+    }
+    Ok(true)
+}
+
 impl Header {
-    /// It is `None` if the file ends first.
+    /// It is `None` if the file ends first, or has only zeros from there on.
     pub fn read(file: &File, offset: u64) -> Result<Option<Header>, Problem> {
         let (mut file, mut cards) = (BufReader::new(file), Vec::new());
         file.seek(SeekFrom::Start(offset))?;
@@ -48,6 +61,11 @@ impl Header {
             match file.read_exact(&mut card) {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
                 outcome => outcome?,
+            }
+            if card.ends_with(&[0])
+                && is_blank_from(file.get_ref(), offset + ((cards.len() + 1) * CARD_BYTES) as u64)?
+            {
+                return Ok(None);
             }
             let is_text = card.iter().all(|it| (b' '..=b'~').contains(it));
             let Some(card) = str::from_utf8(&card).ok().filter(|_| is_text) else { break };

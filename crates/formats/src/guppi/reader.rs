@@ -10,7 +10,7 @@ use retune_buffer::Buffer;
 use retune_graph::{Shape, overlap};
 use retune_strided::{self as strided, Axis};
 
-use super::header::{Format, Header, SECTOR_BYTES};
+use super::header::{Format, Header, SECTOR_BYTES, is_blank_from};
 use crate::error::on_file;
 use crate::recording::{Contents, Recording, expect_token, unfit};
 use crate::{Error, Problem};
@@ -39,6 +39,8 @@ struct Block {
     index: u64,
     start_index: u64,
     has_dropped_packets: bool,
+    /// `NPKT`.
+    packets: Option<u64>,
     /// The token that its first sample is, and those that are taken from it. Of an overlap, the earlier copy counts.
     start: u64,
     tokens: Range<u64>,
@@ -71,8 +73,9 @@ impl Scan {
                 offset,
                 index: header.count("PKTIDX")?.unwrap_or(0),
                 start_index: header.count("PKTSTART")?.unwrap_or(0),
-                has_dropped_packets: header.number("NDROP")? > Some(0.0)
-                    || header.number("DROPBLK")? > Some(0.0),
+                // `DROPBLK` is copied from the recorder's status, and may be that of an earlier block.
+                has_dropped_packets: header.number("NDROP")?.or(header.number("DROPBLK")?) > Some(0.0),
+                packets: header.count("NPKT")?,
                 start: 0,
                 tokens: 0..0,
             });
@@ -82,9 +85,14 @@ impl Scan {
                 start = start.next_multiple_of(SECTOR_BYTES);
             }
         }
-        if start == 0 {
-            return unfit("it is cut short, and has no whole block of GUPPI RAW");
-        } else if let rest @ 1.. = file_bytes.saturating_sub(start) {
+        if let rest @ 1.. = file_bytes.saturating_sub(start) {
+            // Zeros that a crash has left may begin inside the last block.
+            if let Some((block, format)) =
+                self.blocks.last_mut().zip(self.format.as_ref()).filter(|_| start > 0)
+            {
+                let end = block.offset + format.samples * format.token().bytes() as u64;
+                block.has_dropped_packets |= is_blank_from(&file, end - 16)?;
+            }
             let name = path.display();
             self.notes.push(format!(
                 "the last {rest} bytes of {name} are left out, since they are not a whole block"
@@ -99,7 +107,11 @@ impl Reader {
     pub fn open(paths: &[&Path], shape: &Shape) -> Result<(Reader, Contents), Error> {
         let mut scan = Scan::default();
         paths.iter().try_for_each(|&path| on_file(path, || scan.add_file(path.into(), shape)))?;
-        let mut reader = Reader { format: scan.format.expect("each file has a block"), blocks: scan.blocks };
+        let Some(format) = scan.format.filter(|_| !scan.blocks.is_empty()) else {
+            return on_file(paths[0], || unfit("it is cut short, and has no whole block of GUPPI RAW"));
+        };
+        let mut reader = Reader { format, blocks: scan.blocks };
+        let is_inverted = reader.format.bandwidth.map(|it| it < 0.0);
         let since_start = reader.place_blocks(paths.len())?;
         let (holes, mut stated) = (reader.holes(), reader.format.stated);
         let place = since_start.map(|it| (stated.observation_name(), it));
@@ -110,14 +122,16 @@ impl Reader {
             stated,
             tokens_since_start: since_start.unwrap_or(0),
             place,
-            is_inverted: reader.format.bandwidth.map(|it| it < 0.0),
+            is_inverted,
+            has_inverted_channels: is_inverted == Some(true),
+            unusual_band: (is_inverted == Some(true)).then_some("a negative OBSBW"),
             bandwidth: reader.format.bandwidth,
             notes: scan.notes,
             damage: holes.first().map(|first| {
                 let (count, first) = (holes.iter().map(|it| it.end - it.start).sum::<u64>(), first.start);
                 format!(
                     "{count} samples, from number {first} on, are in blocks that are missing (by PKTIDX) \
-                     or have dropped packets (by NDROP or DROPBLK)"
+                     or have dropped packets (by NDROP, NPKT or DROPBLK)"
                 )
             }),
             holes: vec![holes],
@@ -132,6 +146,7 @@ impl Reader {
         blocks.sort_by_key(|it| it.index);
         let least = blocks.windows(2).map(|it| it[1].index - it[0].index).filter(|&it| it > 0).min();
         let (step, first) = (format.index_step(least), blocks[0].index);
+        mark_short_blocks(blocks, format, step);
         blocks[0].tokens = 0..format.samples;
         for next in 1..blocks.len() {
             let [before, after] = &mut blocks[next - 1..=next] else { unreachable!("these are two") };
@@ -220,6 +235,21 @@ impl Reader {
             );
         }
         Ok(())
+    }
+}
+
+/// Some recorders count a lost packet only when a later one of its block comes. So only `NPKT` shows a block that has
+/// lost its last packets.
+fn mark_short_blocks(blocks: &mut [Block], format: &Format, step: Option<u64>) {
+    let most = blocks.iter().filter_map(|it| it.packets).max();
+    let (Some(most @ 1..), Some(packet_bytes)) = (most, format.packet_bytes) else { return };
+    let packets = |samples: u64| samples * format.token().bytes() as u64 / packet_bytes;
+    // Unless `PKTIDX` bears `PKTSIZE` out, a block may have been made of packets of another form.
+    let least = step.filter(|&it| it == packets(format.advance())).unwrap_or(0);
+    let whole = most.clamp(least, packets(format.samples));
+    for block in blocks {
+        // They do not count packet 0.
+        block.has_dropped_packets |= block.packets.is_some_and(|it| it + u64::from(block.index == 0) < whole);
     }
 }
 

@@ -13,6 +13,9 @@ use crate::recording::unfit;
 /// So much is worth a system call, and is still in a cache when it is searched for fills.
 const READ_BYTES: usize = 256 << 10;
 
+/// A longer silence of all threads is taken for a wrong time.
+pub(super) const MAX_GAP_SECONDS: u64 = 600;
+
 /// Consecutive frames of one thread that lie evenly spaced in one file.
 #[derive(Clone, Debug)]
 pub(super) struct Run {
@@ -39,11 +42,42 @@ pub(super) struct Index {
     /// By id.
     pub threads: BTreeMap<u16, Thread>,
     pub notes: Vec<String>,
+    /// Of each file, without a last frame that is cut short.
+    pub file_bytes: Vec<u64>,
+    /// How many frames would fit into the bytes that have no header of the stream's format.
+    pub unreadable_frames: u64,
+    /// That of the last valid frame.
+    second: Option<u64>,
+}
+
+/// A file that is read in large pieces.
+struct Window {
+    file: File,
+    file_bytes: u64,
+    start: u64,
+    bytes: Vec<u8>,
+}
+
+impl Window {
+    /// So many bytes, unless the file ends first.
+    fn read(&mut self, offset: u64, len: usize) -> std::io::Result<&[u8]> {
+        let end = self.file_bytes.min(offset + len as u64);
+        if offset < self.start || end > self.start + self.bytes.len() as u64 {
+            self.bytes.resize((self.file_bytes - offset).min(len.max(READ_BYTES) as u64) as usize, 0);
+            self.file.read_exact_at(&mut self.bytes, offset)?;
+            self.start = offset;
+        }
+        Ok(&self.bytes[(offset - self.start) as usize..(end - self.start) as usize])
+    }
 }
 
 impl Run {
     pub fn offset_of(&self, frame: u64) -> u64 {
         self.offset + (frame - self.frames.start) * self.stride
+    }
+
+    pub fn last_offset(&self) -> u64 {
+        self.offset_of(self.frames.end - 1)
     }
 
     /// Leaves out the frames outside `bounds`.
@@ -67,8 +101,8 @@ impl Run {
 }
 
 impl Index {
-    /// An empty index for the format of the file's first valid frame.
-    pub fn like(path: &Path) -> Result<Index, Problem> {
+    /// An empty index for the format of the file's first valid frame, if it has one.
+    pub fn like(path: &Path) -> Result<Option<Index>, Problem> {
         let (file, mut offset, mut bytes) = (File::open(path)?, 0, [0; HEADER_BYTES]);
         while let len = file.read_at(&mut bytes, offset)?
             && let Some(Header { is_valid, format, .. }) = Header::parse(&bytes[..len])
@@ -76,48 +110,99 @@ impl Index {
             offset +=
                 match bytes[..len].chunks(FILL_PATTERN.len()).take_while(|it| *it == FILL_PATTERN).count() {
                     0 if is_valid || format.frame_bytes == 0 => {
-                        return Ok(Index { format, threads: BTreeMap::new(), notes: Vec::new() });
+                        return Ok(Some(Index {
+                            format,
+                            threads: BTreeMap::new(),
+                            notes: Vec::new(),
+                            file_bytes: Vec::new(),
+                            unreadable_frames: 0,
+                            second: None,
+                        }));
                     }
                     0 => format.frame_bytes as u64,
                     filled => (filled * FILL_PATTERN.len()) as u64,
                 };
         }
-        unfit("it has no valid frame of VDIF")
+        Ok(None)
     }
 
+    /// A frame is added only once what follows it is known, since only that shows whether it was cut short.
     pub fn add_file(&mut self, number: usize, path: &Path) -> Result<(), Problem> {
-        let (file, Format { frame_bytes, .. }) = (File::open(path)?, self.format);
+        let (file, frame_bytes, name) = (File::open(path)?, self.format.frame_bytes as u64, path.display());
         let file_bytes = file.metadata()?.len();
-        let end = file_bytes - file_bytes % frame_bytes as u64;
-        let mut buffer = vec![0; READ_BYTES.next_multiple_of(frame_bytes)];
-        for start in (0..end).step_by(buffer.len()) {
-            let len = buffer.len().min((end - start) as usize);
-            file.read_exact_at(&mut buffer[..len], start)?;
-            for (bytes, offset) in buffer[..len].chunks(frame_bytes).zip((start..).step_by(frame_bytes)) {
-                self.add_frame(bytes, number, offset)?;
+        let mut window = Window { file, file_bytes, start: 0, bytes: Vec::new() };
+        let (mut offset, mut stray_bytes, mut last) = (0, 0, None::<(Header, u64)>);
+        while offset < file_bytes {
+            let bytes = window.read(offset, self.format.frame_bytes)?;
+            let header =
+                Header::parse(bytes).map(|it| Header { is_valid: it.is_valid && !has_fill(bytes), ..it });
+            let is_whole = bytes.len() == self.format.frame_bytes;
+            if let Some(header) = header.filter(|it| it.format == self.format) {
+                if !is_whole {
+                    break;
+                }
+                self.second = header.is_valid.then(|| header.elapsed()).or(self.second);
+                last.replace((header, offset)).map_or(Ok(()), |it| self.add_frame(number, it))?;
+                offset += frame_bytes;
+                continue;
+            }
+            let is_blank = bytes.iter().all(|&it| it == 0);
+            let next = self.next_header(&mut window, last.map_or(offset, |it| it.1))?;
+            if let Some(odd) = header.filter(|it| it.is_valid && !is_blank)
+                && (self.is_near(&odd) || (next.is_none() && is_whole))
+            {
+                let (format, first) = (odd.format, self.format);
+                return unfit(format!("its frame at byte {offset} has {format}, but the first has {first}"));
+            }
+            let is_shifted = next.is_some_and(|it| it.abs_diff(offset) % frame_bytes != 0);
+            if let Some((header, start)) = &mut last {
+                // Zeros that a crash has left may begin inside a frame.
+                header.is_valid &= !(is_shifted || (is_blank && window.read(offset - 8, 8)? == [0; 8]));
+                stray_bytes += next.filter(|_| is_shifted).map_or(0, |it| it - *start);
+            }
+            let skipped = next.unwrap_or(file_bytes).saturating_sub(offset) / frame_bytes;
+            self.unreadable_frames += skipped;
+            offset = next.unwrap_or(offset + skipped * frame_bytes);
+            if next.is_none() {
+                break;
             }
         }
-        if end == 0 {
-            return unfit(format!("it is cut short, and has no whole frame of {frame_bytes} bytes"));
-        } else if let rest @ 1.. = file_bytes - end {
-            let name = path.display();
+        if stray_bytes > 0 {
+            self.notes.push(format!(
+                "{stray_bytes} bytes inside {name} are left out, since they are not whole frames"
+            ));
+        }
+        if let rest @ 1.. = file_bytes - offset {
             self.notes.push(format!(
                 "the last {rest} bytes of {name} are left out, since they are not a whole frame"
             ));
         }
-        Ok(())
+        self.file_bytes.push(offset);
+        last.map_or(Ok(()), |it| self.add_frame(number, it))
     }
 
-    fn add_frame(&mut self, bytes: &[u8], file: usize, offset: u64) -> Result<(), Problem> {
-        let Some(header @ Header { thread: id, station, format, .. }) = Header::parse(bytes) else {
-            return unfit(format!("its frame at byte {offset} has no legacy header, unlike the first"));
-        };
-        let is_valid = header.is_valid && !has_fill(bytes);
-        if format != self.format {
-            let first = self.format;
-            let why = || unfit(format!("its frame at byte {offset} has {format}, but the first has {first}"));
-            return if is_valid { why() } else { Ok(()) };
+    /// Where the first header of the stream's format lies after the frame that begins at `start`.
+    fn next_header(&self, window: &mut Window, start: u64) -> Result<Option<u64>, Problem> {
+        let length = &(self.format.frame_bytes as u32 / 8).to_le_bytes()[..3];
+        for offset in start + 1..window.file_bytes {
+            let bytes = window.read(offset, HEADER_BYTES)?;
+            if bytes.get(8..11) == Some(length)
+                && let Some(header) = Header::parse(bytes).filter(|it| it.format == self.format)
+                && ((offset - start).is_multiple_of(self.format.frame_bytes as u64) || self.is_near(&header))
+            {
+                return Ok(Some(offset));
+            }
         }
+        Ok(None)
+    }
+
+    /// Whether its time shows it to be a header, and not samples that are read as one.
+    fn is_near(&self, header: &Header) -> bool {
+        self.second.is_some_and(|it| it.abs_diff(header.elapsed()) <= MAX_GAP_SECONDS)
+    }
+
+    fn add_frame(&mut self, file: usize, (header, offset): (Header, u64)) -> Result<(), Problem> {
+        let Header { thread: id, station, is_valid, .. } = header;
         let thread = self.threads.entry(id).or_default();
         if is_valid {
             thread.is_lower_sideband = thread.is_lower_sideband.max(header.is_lower_sideband);

@@ -4,6 +4,7 @@ mod coding;
 mod decoder;
 mod header;
 mod index;
+mod invalid;
 mod reader;
 
 pub use decoder::Decoder;

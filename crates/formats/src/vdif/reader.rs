@@ -1,6 +1,6 @@
 //! The frames of some files as one stream, in which each frame has the place that its own header gives it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -11,14 +11,13 @@ use retune_graph::Shape;
 use retune_strided::interleave;
 
 use super::coding::Coding;
-use super::index::{Index, Run, Thread};
+use super::index::{Index, MAX_GAP_SECONDS, Run, Thread};
+use super::invalid;
 use crate::error::on_file;
 use crate::recording::{Contents, Recording, expect_token, read_at, unfit};
 use crate::time::time_of_elapsed;
 use crate::{Error, Expected, Problem, Stated};
 
-/// A longer silence of all threads is taken for a wrong time.
-const MAX_GAP_SECONDS: u64 = 600;
 /// So much of all threads is still in a cache when it is interleaved. Each gets enough to be worth a system call.
 const TILE_BYTES: usize = 512 << 10;
 const MIN_ROW_BYTES: usize = 32 << 10;
@@ -36,7 +35,9 @@ pub(crate) struct Reader {
 impl Reader {
     /// The files may hold different times or threads.
     pub fn open(paths: &[&Path], shape: &Shape, expected: &Expected) -> Result<(Reader, Contents), Error> {
-        let mut index = on_file(paths[0], || Index::like(paths[0]))?;
+        let index = paths.iter().find_map(|path| on_file(path, || Index::like(path)).transpose());
+        let mut index =
+            index.unwrap_or_else(|| on_file(paths[0], || unfit("it has no valid frame of VDIF")))?;
         let coding = on_file(paths[0], || Coding::new(index.format, shape, expected).or_else(unfit))?;
         for (number, path) in paths.iter().enumerate() {
             on_file(path, || index.add_file(number, path))?;
@@ -48,7 +49,8 @@ impl Reader {
     }
 
     fn place(&mut self, index: Index, shape: &Shape, token_rate: Option<f64>) -> Result<Contents, Problem> {
-        let (Index { mut threads, mut notes, .. }, frame_tokens) = (index, self.coding.frame_tokens());
+        let (Index { mut threads, mut notes, file_bytes, unreadable_frames, format, .. }, frame_tokens) =
+            (index, self.coding.frame_tokens());
         let seconds = seconds(threads.values())?;
         let highest = threads.values().flat_map(|it| &it.valid).map(|it| it.frames.end).max().unwrap_or(0);
         // An invalid frame counts only if it is near the valid ones, in time and in its number.
@@ -58,7 +60,7 @@ impl Reader {
             thread.invalid.retain(|it| near.contains(&it.second) && it.frames.end <= highest + count);
             !(thread.valid.is_empty() && thread.invalid.is_empty())
         });
-        self.check_token(threads.len(), shape)?;
+        invalid::drop_out_of_order(&mut threads);
         let runs = || threads.values().flat_map(|it| it.valid.iter().chain(&it.invalid));
         let first_second = runs().map(|it| it.second).min().unwrap_or(0);
         let is_one_second = runs().all(|it| it.second == first_second);
@@ -69,6 +71,10 @@ impl Reader {
             let before = (run.second - first_second) * frame_rate.unwrap_or(0);
             run.frames = before + run.frames.start..before + run.frames.end;
         }
+        invalid::drop_distant(&mut threads, unreadable_frames);
+        invalid::drop_stale_threads(&mut threads);
+        self.check_token(threads.len(), shape)?;
+        notes.extend(self.unplaced_ends(&threads, &file_bytes));
 
         let (any, all) = extents(threads.values());
         // A recorder may begin or end between the frames of one time.
@@ -103,12 +109,38 @@ impl Reader {
             }),
             is_inverted: are_lower.first().copied().filter(|_| are_lower.len() == 1),
             unusual_band: are_lower.contains(&true).then_some("threads of a lower sideband"),
+            unsigned_bandwidth: rate.filter(|_| format.sample_rates().next().is_some()).map(|rate| {
+                let samples = rate / frame_tokens * format.samples() * format.channels as u64;
+                samples as f64 / if format.is_complex { 1.0 } else { 2.0 }
+            }),
             begins_inside_sample: is_start_cut,
             notes,
             damage: damage(&ids, &holes, frame_tokens),
             holes,
             ..Contents::default()
         })
+    }
+
+    /// Says what lies before the stream's first frame in its file, and after its last.
+    fn unplaced_ends(&self, threads: &BTreeMap<u16, Thread>, file_bytes: &[u64]) -> Vec<String> {
+        let frame_bytes = self.coding.format.frame_bytes as u64;
+        let runs = || threads.values().flat_map(|it| it.valid.iter().chain(&it.invalid));
+        let of = |file| runs().filter(move |it| it.file == file);
+        let first = runs().min_by_key(|it| it.frames.start).map(|it| it.file);
+        let last = runs().max_by_key(|it| it.frames.end).map(|it| it.file);
+        let ends = [
+            first.and_then(|file| Some(("first", file, of(file).map(|it| it.offset).min()?))),
+            last.and_then(|file| {
+                Some(("last", file, file_bytes[file] - of(file).map(Run::last_offset).max()? - 1))
+            }),
+        ];
+        let note = |(end, file, bytes): (&str, usize, u64)| {
+            let (count, name) = (bytes / frame_bytes, self.paths[file].display());
+            format!(
+                "the {end} {count} frames of {name} are left out, since they have neither samples nor a true time"
+            )
+        };
+        ends.into_iter().flatten().filter(|it| it.2 >= frame_bytes).map(note).collect()
     }
 
     fn check_token(&self, threads: usize, shape: &Shape) -> Result<(), Problem> {
@@ -135,7 +167,7 @@ impl Reader {
         if let Some(likeliest) = format.sample_rates().next() {
             let whole = format.sample_rates().filter(|it| it.is_multiple_of(format.samples()));
             let stated = Vec::from_iter(whole.map(|it| it / format.samples()).filter(|&it| it >= least));
-            let confirmed = expected.filter(|it| stated.contains(it) && counted == Some(*it));
+            let confirmed = expected.filter(|it| stated.contains(it));
             return confirmed.or(stated.first().copied()).map(Some).ok_or_else(|| {
                 Problem::Unfit(format!(
                     "its headers state {likeliest} samples a second, which does not fit frames of {} samples \
@@ -266,7 +298,10 @@ fn seconds<'a>(threads: impl Iterator<Item = &'a Thread>) -> Result<Range<u64>, 
         ));
     }
     let ends = seconds.first().zip(seconds.last());
-    ends.map_or_else(|| unfit("it has no whole valid frame"), |(&first, &last)| Ok(first..last + 1))
+    ends.map_or_else(
+        || unfit("it is cut short or invalid, and has no whole valid frame"),
+        |(&first, &last)| Ok(first..last + 1),
+    )
 }
 
 /// The frames from the start of the earliest thread to the end of the latest, and those within every thread's reach.
