@@ -4,6 +4,8 @@
 
 Open. The fixes that are suggested below are untried.
 
+The VDIF and GUPPI recordings are fixed, as suggested below. A frame or block in which trailing zeros may have begun is flagged.
+
 ## Who found it
 
 An independent test of file formats, and one of the gateway, at d8f0b98b.
@@ -35,9 +37,6 @@ The first test is in `test_gateway_salvage.py`, and the others are in `test_gate
 ## Tests
 
 - [test_the_next_file_of_a_dead_antenna_is_not_taken_for_the_last](../../checks/finds/files/test_files_joining.py)
-- [test_vdif_files_are_joined_though_the_first_has_only_invalid_frames](../../checks/finds/files/test_files_joining.py)
-- [test_a_last_piece_that_is_cut_short_is_left_out_though_it_is_alone_in_its_file](../../checks/finds/files/test_files_joining.py)
-- [test_zeros_after_the_last_guppi_block_are_left_out](../../checks/finds/files/test_files_recorders.py)
-- [test_bytes_that_are_no_frame_do_not_cost_the_whole_file](../../checks/finds/files/test_files_vdif.py)
 - [test_a_digitiser_that_changes_to_an_unknown_item_is_named](../../checks/finds/gateway/test_gateway_senders.py)
 - [test_cf32_samples_that_are_described_as_the_manual_says_are_taken](../../checks/finds/gateway/test_gateway_senders.py)
+- [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py), for what is fixed in files
