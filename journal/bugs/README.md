@@ -19,8 +19,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ends the run. Later acknowledged samples are out of reach |  | [test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B54](B54-the-trigger-gives-up-a-bursts.md) | The trigger gives up a burst's voltages, or releases them before it has saved them |  | [test_a_burst_is_saved_although_the_controller_is_dead_for_20_seconds](../../checks/finds/science/test_science_lost_voltages.py) | No fix yet |
 | [B55](B55-the-trigger-lists-empty-or-partial.md) | The trigger lists empty or partial files as the dump, or dumps another input |  | [test_a_trigger_that_is_killed_as_it_names_a_dump_leaves_no_empty_file_that_passes_for_it](../../checks/finds/science/test_science_trigger_dumps.py) | No fix yet |
-| [B56](B56-an-8-bit-filterbank-of-a.md) | An 8-bit filterbank of a beam that begins late is all 255, and is confirmed |  | [test_a_beam_that_begins_late_gets_levels_of_its_own](../../checks/finds/files/test_files_written.py) | No fix yet |
-| [B57](B57-a-repeated-read-and-demo-overwrite.md) | A repeated `read`, and `demo`, overwrite another file with no `--force` |  | [test_k79_the_demo_keeps_a_picture_that_it_did_not_write](../../checks/finds/record/test_record_files.py) | No fix yet |
 | [B59](B59-a-guest-frees-output-that-is.md) | A guest frees output that is held for the first subscription. Ending the only subscription frees nothing |  | [test_ending_the_only_subscription_lets_the_stream_go_on](../../checks/finds/changes/test_changes_last_subscription.py) | No fix yet |
 | [B60](B60-a-close-or-a-kill-leaves.md) | A close or a kill leaves acknowledged samples without their flags |  | [test_closing_a_live_vdif_stream_leaves_no_sample_without_its_flag](../../checks/finds/gateway/test_gateway_beside_feed.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_a_restarted_trigger_does_not_lose_a_burst_that_follows_a_rise_in_gain](../../checks/finds/science/test_science_trigger_restart.py) | No fix yet |
@@ -33,9 +31,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A65](A65-slices-of-different-times-or-rates.md) | Slices of different times or rates are put side by side |  | [test_a_file_of_another_time_is_still_refused_after_its_feed_was_killed](../../checks/finds/files/test_files_joining.py) | No fix yet |
 | [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna |  | [test_losing_the_last_frame_of_a_second_does_not_double_the_rate_of_edv_1](../../checks/finds/files/test_files_vdif.py) | No fix yet |
 | [A67](A67-gaps-between-files-are-closed-up.md) | Gaps between files are closed up, and parts are appended backwards |  | [test_k74_a_gap_between_vdif_files_is_seen](../../checks/finds/record/test_record_files.py) | No fix yet |
-| [A68](A68-dada-files-of-three-instruments-are.md) | DADA files of three instruments are scrambled |  | [test_a_dada_file_that_is_packed_in_heaps_is_not_misread](../../checks/finds/files/test_files_recorders.py) | No fix yet |
 | [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros are flagged as real, and real samples as missing |  | [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py) | No fix yet |
-| [A70](A70-labels-are-wrong-a-mirrored-sideband.md) | Labels are wrong: a mirrored sideband, the default frequency, channels as polarisations, a leap second, a pointing |  | [test_k75_a_filterbank_has_the_frequency_of_the_file_that_was_fed](../../checks/finds/record/test_record_files.py) | No fix yet |
 | [A71](A71-snr-is-wrong-after-several-stages.md) | `snr` is wrong after several stages. Outages and sidelobes give false candidates |  | [test_a_burst_is_found_after_channels_were_summed](../../checks/finds/science/test_science_snr.py) | No fix yet |
 | [A72](A72-calibrate-gives-a-gain-of-10.md) | `calibrate` gives a gain of 10 to an antenna that is off target |  | [test_an_antenna_that_sees_a_tenth_of_a_bright_source_gets_no_gain](../../checks/finds/science/test_science_calibrate.py) | No fix yet |
 | [A73](A73-one-flipped-bit-in-one-member.md) | One flipped bit in one member of etcd changes the output. The control store has no checksums |  | [test_a_flipped_bit_in_one_member_of_etcd_changes_no_output_after_down_and_up](../../checks/finds/guards/test_guards_flipped_bits.py) | No fix yet |
@@ -97,6 +93,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A68](A68-dada-files-of-three-instruments-are.md) | DADA files of three instruments are scrambled | with its tests | [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py) | A file with such a `RESOLUTION` and no heaps needs `ORDER T` |
+| [A70](A70-labels-are-wrong-a-mirrored-sideband.md) | Labels are wrong: a mirrored sideband, the default frequency, channels as polarisations, a leap second, a pointing | with its tests | [test_true_labels.py](../../tests/formats/test_true_labels.py) | Scripts that feed files under a program's default labels need the `-D` settings, or `--relabel` |
+| [B56](B56-an-8-bit-filterbank-of-a.md) | An 8-bit filterbank of a beam that begins late is all 255, and is confirmed | with its tests | [test_kept_data.py](../../tests/formats/test_kept_data.py) | When a beam begins, its zeros are written again with the new levels, at each sync during its first 256 spectra |
+| [B57](B57-a-repeated-read-and-demo-overwrite.md) | A repeated `read`, and `demo`, overwrite another file with no `--force` | with its tests | [test_kept_data.py](../../tests/formats/test_kept_data.py) | One more sync at the start of a recording |
 | [A60](A60-a-guest-counts-the-time-of.md) | A guest counted the time of tracking from its own start | with its tests | [test_one_clock.py](../../tests/guests/test_one_clock.py) | A guest with `max_delay` is refused until the cluster is at version 30 |
 | [C82](C82-the-only-program-was-evicted.md) | a best-effort reader got the run's only program evicted | with its tests | on its page | on its page |
 | [B46](B46-false-acknowledgement.md) | A replaced or filled source was told that samples were acknowledged which no node took | with its tests | [test_replaced_source.py](../../tests/ingest/test_replaced_source.py) | None |
