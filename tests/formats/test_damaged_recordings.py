@@ -1,6 +1,9 @@
 """Whatever a recorder loses or garbles, each sample keeps its place and gets a true flag."""
 
+import re
 import struct
+import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -141,3 +144,28 @@ def test_dada_of_which_nothing_was_committed_is_refused(tmp_path):
     copying(tmp_path, {"x": "ci8[antenna=1]"})
     (tmp_path / "x.dada").write_bytes(dada(voltages(320, 2), WRITER="retune", FILE_SIZE=0))
     assert "committed none" in Shell(tmp_path).tries("run p.toml --input x=x.dada")[1]
+
+
+def run_mixed_threads(folder, times):
+    """The peak memory in MiB, for four threads whose frames of each time are in a random order."""
+    random, count = np.random.default_rng(times), np.arange(times)[:, None]
+    words, values = np.zeros((times, 4, 10), "<u4"), random.integers(0, 256, (times, 4, 8), np.uint8)
+    words[..., 0], words[..., 1], words[..., 2] = count // 100_000, 40 << 24 | count % 100_000, 5
+    words[..., 3], words[..., 8:] = 7 << 26 | np.arange(4) << 16, values.view("<u4")
+    frames = words[count, random.permuted(np.tile(np.arange(4), (times, 1)), axis=1)].reshape(-1, 10)
+    frames.repeat(1 + (random.random(len(frames)) < 1e-4), 0).tofile(folder / "x.vdif")
+    copying(folder, {"x": "i8[antenna=4]"}, frame=65536)
+    with Shell(folder).start("run p.toml --input x=x.vdif --output out_x=x.npy --threads 1") as child:
+        while found := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{child.pid}/status").read_text()):
+            peak = int(found[1]) / 1024
+            time.sleep(0.002)
+        assert child.wait() == 0
+    (folder / "x.vdif").unlink()
+    assert np.array_equal(
+        np.load(folder / "x.npy").view(np.uint8) ^ 128, values.transpose(0, 2, 1).reshape(-1, 4)
+    )
+    return peak
+
+
+def test_the_memory_of_a_run_does_not_grow_with_a_file_whose_threads_come_in_any_order(tmp_path):
+    assert run_mixed_threads(tmp_path, 1_000_000) < run_mixed_threads(tmp_path, 250_000) + 30

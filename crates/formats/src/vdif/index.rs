@@ -7,16 +7,20 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::header::{FILL_PATTERN, Format, HEADER_BYTES, Header, has_fill};
+use super::scatter::Scatter;
 use crate::Problem;
 use crate::recording::unfit;
 
 /// So much is worth a system call, and is still in a cache when it is searched for fills.
 const READ_BYTES: usize = 256 << 10;
 
+/// These take a few megabytes. Later frames are kept in runs that take less room, but are slower to read.
+const MAX_EXACT_RUNS: usize = 1 << 16;
+
 /// A longer silence of all threads is taken for a wrong time.
 pub(super) const MAX_GAP_SECONDS: u64 = 600;
 
-/// Consecutive frames of one thread that lie evenly spaced in one file.
+/// Consecutive frames of one thread in one file. They lie evenly spaced, unless they have a `scatter`.
 #[derive(Clone, Debug)]
 pub(super) struct Run {
     /// Their numbers: at first within `second`, and once they are placed, within the stream.
@@ -25,7 +29,9 @@ pub(super) struct Run {
     pub file: usize,
     /// Where the first begins, and how far the next is from it.
     pub offset: u64,
-    pub stride: u64,
+    stride: u64,
+    /// With how many of its frames come before the first.
+    scatter: Option<Box<(Scatter, u64)>>,
 }
 
 #[derive(Default)]
@@ -48,6 +54,8 @@ pub(super) struct Index {
     pub unreadable_frames: u64,
     /// That of the last valid frame.
     second: Option<u64>,
+    /// How many runs have ended only because their next frame lay out of step.
+    broken_runs: usize,
 }
 
 /// A file that is read in large pieces.
@@ -72,24 +80,44 @@ impl Window {
 }
 
 impl Run {
-    pub fn offset_of(&self, frame: u64) -> u64 {
+    /// Where a frame is in the run's `file`.
+    pub fn find(&self, file: &File, frame: u64) -> Result<u64, Problem> {
+        let Some((scatter, before)) = self.scatter.as_deref() else { return Ok(self.offset_of(frame)) };
+        let found = scatter.find(file, before + frame - self.frames.start).next().transpose()?;
+        found.map_or_else(|| unfit("it has changed while it was read"), Ok)
+    }
+
+    /// The same, with any repeats that [`Run::find`] could take for it.
+    pub fn find_all(&self, file: &File, frame: u64) -> std::io::Result<Vec<u64>> {
+        let Some((scatter, before)) = self.scatter.as_deref() else { return Ok(vec![self.offset_of(frame)]) };
+        scatter.find(file, before + frame - self.frames.start).collect()
+    }
+
+    fn offset_of(&self, frame: u64) -> u64 {
         self.offset + (frame - self.frames.start) * self.stride
     }
 
     pub fn last_offset(&self) -> u64 {
-        self.offset_of(self.frames.end - 1)
+        self.scatter.as_ref().map_or_else(|| self.offset_of(self.frames.end - 1), |it| it.0.last_offset())
     }
 
     /// Leaves out the frames outside `bounds`.
     pub fn clip(&mut self, bounds: Range<u64>) {
         let start = bounds.start.clamp(self.frames.start, self.frames.end);
+        self.scatter.iter_mut().for_each(|it| it.1 += start - self.frames.start);
         (self.offset, self.frames) = (self.offset_of(start), start..bounds.end.clamp(start, self.frames.end));
     }
 
-    /// Adds a run of one frame, if that continues it.
+    fn is_followed_by(&self, next: &Run) -> bool {
+        (self.second, self.file, self.frames.end) == (next.second, next.file, next.frames.start)
+    }
+
+    /// Adds a run of the one frame that follows, if that lies in step.
     fn extend(&mut self, next: &Run) -> bool {
-        if (self.second, self.file, self.frames.end) != (next.second, next.file, next.frames.start) {
-            return false;
+        if let Some(scatter) = &mut self.scatter {
+            let fits = scatter.0.extend(next.offset);
+            self.frames.end += u64::from(fits);
+            return fits;
         }
         if self.frames.end == self.frames.start + 1 {
             self.stride = next.offset - self.offset;
@@ -117,6 +145,7 @@ impl Index {
                             file_bytes: Vec::new(),
                             unreadable_frames: 0,
                             second: None,
+                            broken_runs: 0,
                         }));
                     }
                     0 => format.frame_bytes as u64,
@@ -203,6 +232,7 @@ impl Index {
 
     fn add_frame(&mut self, file: usize, (header, offset): (Header, u64)) -> Result<(), Problem> {
         let Header { thread: id, station, is_valid, .. } = header;
+        let slack = 2 * self.threads.len() as u64;
         let thread = self.threads.entry(id).or_default();
         if is_valid {
             thread.is_lower_sideband = thread.is_lower_sideband.max(header.is_lower_sideband);
@@ -213,11 +243,18 @@ impl Index {
             }
         }
         let frames = header.number.into()..u64::from(header.number) + 1;
-        let run = Run { frames, second: header.elapsed(), file, offset, stride: 0 };
+        let mut run = Run { frames, second: header.elapsed(), file, offset, stride: 0, scatter: None };
         let runs = if is_valid { &mut thread.valid } else { &mut thread.invalid };
-        if !runs.last_mut().is_some_and(|last| last.extend(&run)) {
-            runs.push(run);
+        if let Some(last) = runs.last_mut().filter(|it| it.is_followed_by(&run)) {
+            if last.extend(&run) {
+                return Ok(());
+            }
+            self.broken_runs += 1;
+            if is_valid && self.broken_runs > MAX_EXACT_RUNS {
+                run.scatter = Some(Box::new((Scatter::new(header, offset, slack), 0)));
+            }
         }
+        runs.push(run);
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ mod header;
 mod index;
 mod invalid;
 mod reader;
+mod scatter;
 
 pub use decoder::Decoder;
 pub(crate) use reader::Reader;

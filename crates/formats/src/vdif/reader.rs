@@ -14,7 +14,7 @@ use super::coding::Coding;
 use super::index::{Index, MAX_GAP_SECONDS, Run, Thread};
 use super::invalid;
 use crate::error::on_file;
-use crate::recording::{Contents, Recording, expect_token, read_at, unfit};
+use crate::recording::{Contents, Recording, expect_token, unfit};
 use crate::time::time_of_elapsed;
 use crate::{Error, Expected, Problem, Stated};
 
@@ -190,11 +190,13 @@ impl Reader {
 
     /// Sorts a thread's runs. A network may repeat a frame, but two that differ cannot both be right.
     fn without_repeats(&self, id: u16, mut runs: Vec<Run>) -> Result<Vec<Run>, Problem> {
-        let bytes = |run: &Run, frame| {
-            let mut bytes = vec![0; self.coding.format.frame_bytes];
-            read_at(&self.paths[run.file], run.offset_of(frame), &mut bytes)
-                .map(|()| bytes)
-                .map_err(|it| it.problem)
+        let copies = |run: &Run, frame| {
+            let file = File::open(&self.paths[run.file])?;
+            let read = |offset| {
+                let mut bytes = vec![0; self.coding.format.frame_bytes];
+                file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+            };
+            run.find_all(&file, frame)?.into_iter().map(read).collect::<std::io::Result<BTreeSet<_>>>()
         };
         runs.sort_by_key(|it| it.frames.start);
         let mut kept: Vec<Run> = Vec::new();
@@ -202,10 +204,10 @@ impl Reader {
             run.clip(self.frames.clone());
             let end = kept.last().map_or(0, |it| it.frames.end);
             for frame in run.frames.start..run.frames.end.min(end) {
-                if bytes(&kept[kept.partition_point(|it| it.frames.end <= frame)], frame)?
-                    != bytes(&run, frame)?
-                {
-                    let (offset, name) = (run.offset_of(frame), self.paths[run.file].display());
+                let earlier = copies(&kept[kept.partition_point(|it| it.frames.end <= frame)], frame)?;
+                if earlier.len() > 1 || earlier != copies(&run, frame)? {
+                    let path = &self.paths[run.file];
+                    let (offset, name) = (run.find(&File::open(path)?, frame)?, path.display());
                     return unfit(format!(
                         "thread {id} has two different frames for one time, of which one is at byte {offset} of {name}"
                     ));
@@ -253,7 +255,7 @@ impl Reader {
                         Some((number, file)) if *number == run.file => file,
                         _ => &mut open.insert((run.file, File::open(&self.paths[run.file])?)).1,
                     };
-                    let offset = run.offset_of(frame) + self.coding.format.header_bytes as u64 + skipped;
+                    let offset = run.find(file, frame)? + self.coding.format.header_bytes as u64 + skipped;
                     file.read_exact_at(&mut payload[..len], offset)?;
                     self.coding.decode(&payload[..len], cells);
                     Ok(())
