@@ -1,5 +1,7 @@
 # Going on without a whole host
 
+When the rule is waived has [since changed](two-hosts.md).
+
 ## The problem
 
 An independent tester killed both nodes of one of three hosts. No source could restart after that, and no standby could take over ([C61](bugs/C61-lost-host-stops-sources.md)).

@@ -30,7 +30,8 @@ A late block that has reached the limit may still be offered to one more node on
 
 ## Tests
 
-`test_input_goes_on_under_a_waiver_while_all_disks_of_the_other_host_hang` in `tests/storage/test_lost_host.py`. It fails without the fix.
+The waiver after 1.5 s lost data ([B45](B45-the-rule-of-two-hosts-is.md)), so it has gone, and this fix with it. Input now waits until the hung nodes are marked down.
+`test_input_waits_for_a_host_whose_disks_hang_until_it_is_marked_down` in `tests/storage/test_lost_host.py` checks that it goes on then.
 
 ## Cost
 

@@ -259,7 +259,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C56](C56-numpy-in-a-node.md) | A node that the Python package started held NumPy in its memory | 7f5d7b87, 1c8d3a53 | [test_no_node_holds_numpy_however_it_was_started](../../tests/memory/test_node_memory.py) | Pip's command starts Python twice |
 | [C58](C58-absent-beside-a-long-period.md) | An absent source was never filled beside a sparse one whose period exceeds the disks | bf7d0a7f, 10f9fa0f | [test_an_absent_source_is_filled_beside_one_whose_period_is_longer_than_the_disks_hold](../../tests/ingest/test_sparse_inputs.py) | None |
 | [C61](C61-lost-host-stops-sources.md) | After the loss of one host with several nodes, no source could restart | 2b6f07bf | [test_a_source_goes_on_after_the_loss_of_a_host](../../tests/storage/test_lost_host.py) | A block needs two hosts, by a committed rule. To count hosts without that rule would lose input |
-| [C62](C62-waiver-with-no-offer-left.md) | Input waited for a host with a hung disk, although the rule of two hosts had been waived | e19f8659 | [test_input_goes_on_under_a_waiver_while_all_disks_of_the_other_host_hang](../../tests/storage/test_lost_host.py) | The hung host had used up the block's offers. The host that has stored it may now get one more |
+| [C62](C62-waiver-with-no-offer-left.md) | Input waited for a host with a hung disk, although the rule of two hosts had been waived | e19f8659 | [test_input_waits_for_a_host_whose_disks_hang_until_it_is_marked_down](../../tests/storage/test_lost_host.py) | The hung host had used up the block's offers. The host that has stored it may now get one more |
 | [C63](C63-witness-deleted-by-a-neighbour.md) | A node deleted the witnesses of nodes with other mounts | 01b9a79e | [a_process_with_other_mounts_keeps_the_witness_of_a_store_that_it_cannot_see](../../crates/store/src/tests/witness.rs) | It took a folder that it could not see to be gone. A witness now names its mount namespace |
 | [C64](C64-slow-takeover-after-a-lost-machine.md) | A standby could take over a second to replace a source whose machine had died | 44271935 | [a_standby_takes_over_within_a_second_of_the_death_of_its_machine](../../crates/sim/tests/main/machines.rs) | Protocol |
 | [C65](C65-unsynced-blocks-undercounted.md) | Blocks that waited for a sync were counted short, and input stopped for good | 0163593d | [blocks_that_wait_for_a_sync_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | None |

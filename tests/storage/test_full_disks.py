@@ -1,4 +1,4 @@
-"""When a cluster shrinks behind a full backlog, restored copies must leave room for the floor to rise."""
+"""The limit outlasts the nodes that it was set for. Input that then fills the disks must leave room for the floor to rise."""
 
 import subprocess
 import time
@@ -57,38 +57,37 @@ def wait_until(what, condition):
         time.sleep(0.1)
 
 
-def shrink_to_two_full_nodes(cluster):
-    def is_held():
-        run = cluster.status()["run"]
-        return any(source["acknowledged"] >= run["limit"] > 0 for source in run["sources"])
+def shrink_to_two_nodes(cluster):
+    wait_until("the limit to count on six nodes", lambda: cluster.status()["run"]["limit"] > 700)
+    nodes = [f"node{index}" for index in range(4)]
+    subprocess.run([*COMMAND, "-c", cluster.file, "drain", *nodes], check=True, timeout=TIMEOUT)
 
+
+def wait_until_full(cluster):
     def stored():
         return [node["stored_bytes"] for node in cluster.status()["nodes"] if node["state"] == "up"]
 
     def are_full():
-        """Whether both have stopped taking copies, for longer than a sender shuns a node that refused one."""
+        """Whether both have stopped taking blocks, for longer than a sender shuns a node that refused one."""
         before = stored()
         if len(before) != 2 or min(before) < FULL:
             return False
         time.sleep(4)
         return stored() == before
 
-    wait_until("a source to reach the limit", is_held)
-    # Draining nodes keep their blocks, so nothing is lost however far the copying gets.
-    command = [*COMMAND, "-c", cluster.file, "drain"]
-    drains = [subprocess.Popen([*command, f"node{index}"], stderr=subprocess.DEVNULL) for index in range(4)]
     wait_until("the last two nodes to fill up", are_full)
-    assert None in [drain.poll() for drain in drains], "there was room for every copy"
-    return drains
+    run = cluster.status()["run"]
+    assert all(source["acknowledged"] < run["limit"] for source in run["sources"]), "there was room for all"
 
 
 def test_there_is_still_room_for_a_snapshot(cluster, pool):
     x = submit(cluster, accumulate)
-    pool.submit(cluster.feed, "x", x, close=True)
-    drains = shrink_to_two_full_nodes(cluster)
+    source = cluster.source("x")
+    shrink_to_two_nodes(cluster)
+    pool.submit(lambda: (source.send(x), source.close()))
+    wait_until_full(cluster)
     output = pool.submit(cluster.read("y").all)
     np.testing.assert_array_equal(output.result(TIMEOUT), x.cumsum(axis=0))
-    assert [drain.wait(TIMEOUT) for drain in drains] == [0] * 4
 
 
 def test_there_is_still_room_for_a_source_that_lags(cluster, pool):
@@ -99,13 +98,13 @@ def test_there_is_still_room_for_a_source_that_lags(cluster, pool):
 
     x = submit(cluster, negate)
     wide, narrow = range(3072), range(3072, LANES)
-    late = cluster.source("x", narrow)
-    pool.submit(feed, cluster.source("x", wide), wide)
-    drains = shrink_to_two_full_nodes(cluster)
+    early, late = cluster.source("x", wide), cluster.source("x", narrow)
+    shrink_to_two_nodes(cluster)
+    pool.submit(feed, early, wide)
+    wait_until_full(cluster)
     pool.submit(feed, late, narrow)
     output = pool.submit(cluster.read("y").all)
     np.testing.assert_array_equal(output.result(TIMEOUT), -x)
-    assert [drain.wait(TIMEOUT) for drain in drains] == [0] * 4
 
 
 def test_the_smallest_disks_that_are_accepted_are_enough(tmp_path):

@@ -1,4 +1,4 @@
-"""A cluster shrinks behind a full backlog, while one source of a program with state lags."""
+"""A cluster shrinks and its disks fill up, while one source of a program with state lags."""
 
 import time
 
@@ -36,27 +36,23 @@ def shrink_while_a_source_lags(bed, *, nodes, early_lanes, zeros, least_fill):
         source.send(np.ascontiguousarray(tokens[first:, lanes]))
         source.close()
 
-    def is_held():
-        run = cluster.status()["run"]
-        return any(source["acknowledged"] >= run["limit"] > 0 for source in run["sources"])
-
     def stored():
         return [node["stored_bytes"] for node in bed.nodes().values() if node["state"] == "up"]
 
     def are_full():
-        """Whether both have stopped taking copies, for longer than a sender shuns a node that refused one."""
+        """Whether both have stopped taking blocks, for longer than a sender shuns a node that refused one."""
         before = stored()
         if len(before) != 2 or min(before) < least_fill * 2**24:
             return False
         time.sleep(4)
         return stored() == before
 
+    require(eventually(lambda: cluster.status()["run"]["limit"] > 1500, 20), "the limit to count on all nodes")
+    drain = bed.run("drain", *bed.names[:-2])
+    require(drain.returncode == 0, f"the drain to succeed: {drain.stderr}")
     Call(feed, early, wide)
     if zeros:
         late.send(np.ascontiguousarray(tokens[:zeros, narrow]))
-    require(eventually(is_held, 60), "a source to reach the limit")
-    for name in bed.names[:-2]:
-        bed.spawn(f"drain-{name}", bed.command("drain", name))
     require(eventually(are_full, 60), "the last two nodes to fill up")
 
     reader = Reader(cluster, expected=tokens.cumsum(axis=0, dtype=np.int32))

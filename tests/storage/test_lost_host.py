@@ -7,7 +7,7 @@ source must wait for it instead.
 import time
 
 import pytest
-from durability_kit import await_all_clear, await_state, disk_fault, kill, restart, start
+from durability_kit import allow, await_all_clear, await_state, disk_fault, kill, restart, start
 from testbed import Call, Reader, eventually, noise, require
 
 import retune
@@ -117,14 +117,21 @@ def test_on_a_single_host_a_source_goes_on_without_one_node_but_not_without_two(
     assert_stream_is_completed(bed, feed, Reader(cluster, expected=TOKENS))
 
 
-def test_input_goes_on_under_a_waiver_while_all_disks_of_the_other_host_hang(bed):
+def test_input_waits_for_a_host_whose_disks_hang_until_it_is_marked_down(bed):
     """Host b has enough nodes for all the offers that a block may have. Its nodes are marked down only after 30 s."""
+    allow(120)
     cluster, b = begin(bed, "aabbb", faulty_disks=True), ["n2", "n3", "n4"]
     source = cluster.source("x")
     await_all_clear(bed)
     for name in b:
         disk_fault(bed, name, "hung").touch()
     source.send(TOKENS[:FRAME])
-    source.flush()
+    flush = Call(source.flush)
+    while True:
+        has_returned = flush.ends_within(0.2)
+        if sorted(bed.nodes_that_are("down")) == b:
+            break
+        assert not has_returned, "the block was acknowledged on one host, while another was in service"
     require(bed.disk_shim.hits() > 0, "a sync to hang")
-    assert bed.nodes_that_are("down") == [], "the block waited until the hung nodes were marked down"
+    assert flush.ends_within(5), "the block still waits for nodes that are down"
+    flush.result()

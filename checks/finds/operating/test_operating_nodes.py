@@ -1,6 +1,5 @@
 """Adding nodes, and putting them back."""
 
-import numpy as np
 import pytest
 from operating_kit import COPY, Plant, noise
 from testbed import eventually, require
@@ -52,46 +51,3 @@ def test_nodes_can_be_added_after_one_with_an_empty_name(tmp_path):
 
 def test_control_nodes_can_be_added(tmp_path):
     add_after(tmp_path, "first")
-
-
-def replace_a_lost_rack(folder, frames):
-    """Three equal racks hold a backlog. One dies, and a larger, empty one takes its place."""
-    with Plant(folder) as plant:
-        plant.start_racks(3, 3, disk="32MiB")
-        plant.write("copy.toml", COPY)
-        plant.save("x.npy", samples := noise(frames * 4096))
-        plant.run("submit copy.toml")
-        plant.run("feed x --from x.npy --close")
-        require(eventually(plant.is_all_clear, 30), "every block to be on two hosts")
-        plant.kill(*plant.of_host("h0"))
-        require(eventually(lambda: plant.nodes()["n0"]["state"] == "down", 30), "the rack to be marked down")
-        for name in "new0", "new1", "new2":
-            plant.node(name, host="h3", memory="128MiB", disk="256MiB")
-        plant.await_up("new0", "new1", "new2")
-        eventually(plant.is_all_clear, 30)
-        nodes = plant.nodes()
-        counts = {
-            name: (node["blocks"], node["single_copies"])
-            for name, node in nodes.items()
-            if node["state"] == "up"
-        }
-
-        plant.kill(
-            *plant.of_host(
-                max((nodes[f"n{index}"] for index in range(3, 9)), key=lambda it: it["single_copies"])["host"]
-            )
-        )
-        is_read = plant.attempt("read out --to out.npy", 25)[0] == 0
-        assert is_read and np.array_equal(plant.load("out.npy"), samples), (
-            f"30 s after the new rack came, the nodes had these (blocks, single copies): {counts}. "
-            f"After the loss of one more, {len(plant.load('out.npy'))} of {len(samples)} tokens can be read"
-        )
-
-
-@pytest.mark.open_bug("B51", timing=True, only=AssertionError)
-def test_a_new_rack_gets_the_copies_that_a_lost_one_had(tmp_path):
-    replace_a_lost_rack(tmp_path, 340)
-
-
-def test_control_the_old_racks_do_if_they_have_much_room(tmp_path):
-    replace_a_lost_rack(tmp_path, 150)

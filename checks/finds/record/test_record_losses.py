@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 
-import durability_kit as kit
 import numpy as np
 import pytest
 from array_site import ROOT
@@ -54,41 +53,6 @@ def test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder(tmp_
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_control_k24_the_loss_of_a_nodes_folder(tmp_path, disk):
     assert not read_after_losing(tmp_path, "node0", disk)
-
-
-def read_after_losing_a_host(bed, hosts):
-    """Nobody reads, and a source sends until it is held. Host `a` then dies with its disks. Gives (acknowledged, read)."""
-    cluster = kit.start(bed, list(hosts), disk="64MiB")
-    cluster.submit(copying(bed.folder, "u32[lane=16]", 8192))
-    tokens = np.random.default_rng(0).integers(0, 2**32, (8192 * 400, 16), np.uint32)
-    source = cluster.source("x")
-    for _ in range(10):
-        before = source.acknowledged
-        with contextlib.suppress(retune.Blocked):
-            source.send(tokens[source.position :], timeout=4)
-            source.flush(timeout=4)
-        if source.acknowledged == before:
-            break
-    acknowledged = source.acknowledged
-    del source
-    require(bed.nodes_that_are("up") == bed.names, "all nodes to be in service")
-    print("status before the loss:", {key: cluster.status()[key] for key in ("single_copies", "stale_nodes")})
-    kit.kill(bed, *(name for name, host in zip(bed.names, hosts, strict=False) if host == "a"), wipe=True)
-    reader = Reader(cluster, expected=tokens)
-    eventually(lambda: reader.tokens >= acknowledged, 25)
-    assert reader.is_exact
-    return acknowledged, reader.tokens
-
-
-@pytest.mark.open_bug("B45")
-def test_k54_acknowledged_input_survives_the_loss_of_the_largest_host(bed):
-    acknowledged, read = read_after_losing_a_host(bed, "aaaaaabc")
-    assert read >= acknowledged, bed.cluster.status()["waiting_for"]
-
-
-def test_control_k54_hosts_of_one_size(bed):
-    acknowledged, read = read_after_losing_a_host(bed, "aabbccdd")
-    assert read >= acknowledged
 
 
 THREE_TASKS = """while [[ $1 == --* ]]; do shift; done

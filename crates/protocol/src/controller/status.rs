@@ -58,16 +58,12 @@ impl Controller {
             node.single_copies = node.single_copies.max(node.blocks);
         }
         let figures = run.map(|run| self.run_status(run));
-        let is_apart = |a, b| {
-            !view.roster.share_a_host(a, b)
-                || view.roster.serving().all(|node| view.roster.share_a_host(a, node))
-        };
         Status {
             confirmed: false,
             epoch: view.plans.log.last().map_or(Epoch(0), |entry| entry.epoch),
             state: self.observed().state().into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
-                + scarce(self.observed(), view.roster.alive(), is_apart),
+                + scarce(self.observed(), view.roster.alive()),
             stale_nodes: nodes.iter().filter(|node| node.stale).count(),
             unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
             waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| {

@@ -111,8 +111,13 @@ fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
     if view.plans.log.is_empty() {
         lines.push("the tables to reach the nodes".into());
     }
-    if view.roster.serving().filter(|&node| !seen.is_quiet(node)).count() < 2 {
+    let answering = view.roster.serving().filter(|&node| !seen.is_quiet(node));
+    if answering.clone().count() < 2 {
         lines.push("a second node, because input is acknowledged only on two".into());
+    } else if !view.roster.is_safe_on(answering) {
+        lines.push(
+            "a second host to answer or be marked down, because input is acknowledged only on two".into(),
+        );
     }
     let is_scanning =
         view.sources.iter().any(|source| source.adoptions.latest().is_some() && !source.is_decided());

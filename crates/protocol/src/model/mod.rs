@@ -8,6 +8,7 @@ pub mod deals;
 pub(crate) mod footprint;
 pub mod frames;
 pub(crate) mod homes;
+mod host_rooms;
 pub(crate) mod ids;
 pub(crate) mod kernels;
 pub(crate) mod resolved_view;

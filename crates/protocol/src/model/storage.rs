@@ -8,6 +8,7 @@ use retune_graph::Graph;
 use crate::Footprint;
 use crate::model::block::TABLE_CHUNK;
 use crate::model::frames::{input_shape, input_width};
+use crate::model::host_rooms::HostRooms;
 use crate::model::view::{Profile, TableEntry, View};
 use crate::wire::request::RequestError;
 
@@ -36,8 +37,12 @@ pub(crate) struct StorageNeeds {
     /// For one copy of each position of input.
     disk_per_position: f64,
     memory_per_position: f64,
+    /// The part of that disk that each source of the view takes.
+    disk_by_source: Vec<f64>,
     /// For tables and snapshots, on each node.
     fixed_disk: f64,
+    /// For tables alone.
+    pub table_disk: f64,
     /// What a disk may lose since blocks come whole: a frame of each input that often has none.
     rare: f64,
     /// The most that a frame takes.
@@ -87,6 +92,7 @@ impl StorageNeeds {
         let footprints = view.roster.0.iter().map(|member| member.profile.footprint);
         let footprint = footprints.fold(Footprint::default(), Footprint::max);
         let (mut disk, mut blocks, mut rare, mut frame_bytes, mut largest_block) = (0.0, 0.0, 0.0, 0_u64, 0);
+        let mut disk_by_source = vec![0.0; view.sources.len()];
         for (input, endpoint) in graph.inputs.iter().enumerate() {
             let stream = &graph[endpoint.stream];
             let row = stream.shape.elements() / input_width(graph, input);
@@ -94,6 +100,11 @@ impl StorageNeeds {
             let bytes_per_element = stream.shape.elem.bytes() * tokens_per_frame.ceil() as usize;
             // A slow input has no block in the frames where it has no token.
             let blocks_per_source = tokens_per_frame.min(1.0) / graph.frame as f64;
+            for (disk, (_, width)) in
+                disk_by_source.iter_mut().zip(sources.clone()).filter(|(_, it)| it.0 == input)
+            {
+                *disk = blocks_per_source * footprint.on_disk(width * bytes_per_element) as f64;
+            }
 
             let widths = sources.clone().filter(|&(of, _)| of == input).map(|(_, width)| width);
             let rest = stream.shape.elements().saturating_sub(widths.clone().sum());
@@ -119,6 +130,8 @@ impl StorageNeeds {
         StorageNeeds {
             disk_per_position: disk,
             memory_per_position: blocks * f64::from(footprint.index_bytes),
+            disk_by_source,
+            table_disk: tables,
             fixed_disk: tables + footprint.of_snapshots(graph) as f64,
             rare,
             frame_bytes,
@@ -128,13 +141,15 @@ impl StorageNeeds {
 
     /// How many positions of input the nodes can hold twice over, and still restore the copies of any one of them.
     ///
-    /// Each node takes its share, which the dealer sees to. Input that has yet to come may not pack at all, so only
-    /// the `saved_bytes` that packing has saved on the disks so far are counted on.
+    /// Each node takes its share, which the dealer sees to, and one copy must fit outside the largest host.
+    /// Input that has yet to come may not pack at all, so only the `saved_bytes` of packing so far are counted on.
     pub fn window<'a>(
         &self,
         nodes: impl Iterator<Item = (&'a Profile, u32)> + Clone,
+        serving: impl Iterator<Item = &'a Profile> + Clone,
         saved_bytes: f64,
     ) -> u64 {
+        let saved = saved_bytes / 2.0 / self.disk_per_position;
         let mut shares: Vec<f64> = nodes.clone().map(|(_, share)| f64::from(share)).collect();
         shares.sort_by(|a, b| b.total_cmp(a));
         let total: f64 = shares.iter().sum();
@@ -143,25 +158,48 @@ impl StorageNeeds {
         let windows = nodes.clone().map(|(profile, share)| {
             let held = (2.0 * f64::from(share) / left).min(1.0 / (1.0 - MIN_RESERVE));
             let on_disk = self.on_disk(profile.disk_bytes as f64 * DISK_SHARE) / held;
-            (on_disk + saved_bytes / 2.0 / self.disk_per_position).min(self.in_memory(profile) / held) as u64
+            (on_disk + saved).min(self.in_memory(profile) / held) as u64
         });
-        windows.min().unwrap_or(0)
+        let apart = |room: &dyn Fn(&Profile) -> f64| {
+            rooms(serving.clone(), room).despite_a_loss(HostRooms::outside_the_largest) * (1.0 - MIN_RESERVE)
+        };
+        let on_disk = apart(&|profile| self.on_disk(profile.disk_bytes as f64 * DISK_SHARE)) + saved;
+        windows.min().unwrap_or(0).min(on_disk.min(apart(&|profile| self.in_memory(profile))) as u64)
     }
 
-    /// Fails with advice unless `nodes` can take two copies of so many positions, however those are spread, and
-    /// after the loss of the `lost` largest. Two nodes are always taken to remain.
+    /// The disk that one unpacked copy takes of so many `positions` from each source of the view.
+    pub fn bytes_of_sources(&self, positions: impl Iterator<Item = u64>) -> f64 {
+        self.disk_by_source.iter().zip(positions).map(|(disk, positions)| disk * positions as f64).sum()
+    }
+
+    /// How many bytes of input `nodes` can hold twice, with nothing to spare for a loss.
+    pub fn bytes_that_fit<'a>(&self, nodes: impl Iterator<Item = &'a Profile>) -> f64 {
+        rooms(nodes, |profile| (profile.disk_bytes as f64 * DISK_SHARE - self.fixed_disk).max(0.0)).at_best()
+    }
+
+    /// Whether a node that stores so much has filled the part of its disk that is meant for blocks.
+    pub fn is_filled(&self, node: &Profile, stored_bytes: u64) -> bool {
+        // It takes a block only if that leaves room to replace one.
+        let with_a_block = stored_bytes as f64 + 2.0 * self.largest_block as f64;
+        let (disk, snapshots) = (node.disk_bytes as f64, self.fixed_disk - self.table_disk);
+        with_a_block + snapshots > disk * DISK_SHARE
+    }
+
+    /// Fails with advice unless `nodes` can take two copies of so many positions, however those are spread. If they
+    /// `may_lose` a node, that must hold without any one of them too.
     pub fn check<'a>(
         &self,
         positions: u64,
         nodes: impl Iterator<Item = &'a Profile> + Clone,
-        lost: usize,
+        may_lose: bool,
     ) -> Result<(), NoRoom> {
         let positions = positions as f64;
-        let filled = self.rooms_to_fill(positions, nodes.clone(), lost);
-        let two_hold_all = filled.first().is_some_and(|&second| second >= positions);
-        if !two_hold_all && filled.iter().sum::<f64>() < 2.0 * positions {
-            let share = self.bytes(positions * share_of_copies(filled.len()))
-                + WHOLE_FRAMES * self.frame_bytes as f64;
+        let fits = |rooms: HostRooms| {
+            if may_lose { rooms.despite_a_loss(HostRooms::at_worst) } else { rooms.at_worst() }
+        };
+        if fits(rooms(nodes.clone(), |profile| self.room(positions, profile))) < positions {
+            let disks = fits(rooms(nodes, |_| 1.0)).max(1.0);
+            let share = self.bytes(positions / disks) + WHOLE_FRAMES * self.frame_bytes as f64;
             let each = share.min(self.bytes(positions));
             let megabytes = ((each + self.fixed_disk) / ADVISED_FILL / 1e6).ceil();
             return Err(NoRoom::Disks { megabytes });
@@ -172,25 +210,27 @@ impl StorageNeeds {
         Ok(())
     }
 
-    /// The disk that one of `nodes` must have for its share of so many positions, if two of them are always to have
+    /// The disk that one of `nodes` must have for its share of so many positions, if two hosts are always to have
     /// room left. As far as its disk allows, that provides for the loss of a node.
-    pub fn share<'a>(&self, positions: u64, node: &Profile, nodes: impl Iterator<Item = &'a Profile>) -> f64 {
-        let positions = positions as f64;
-        let (room, filled) = (self.room(positions, node), self.rooms_to_fill(positions, nodes, 1));
-        (positions * (2.0 * room / filled.iter().sum::<f64>()).min(1.0)).min(room) * self.disk_per_position
-    }
-
-    /// A block needs two nodes, so ingress is stuck once all but one are full, however empty that one is.
-    /// Returns the room of those, without the `lost` largest, from large to small.
-    fn rooms_to_fill<'a>(
+    pub fn share<'a>(
         &self,
-        positions: f64,
-        nodes: impl Iterator<Item = &'a Profile>,
-        lost: usize,
-    ) -> Vec<f64> {
-        let mut rooms: Vec<f64> = nodes.map(|profile| self.room(positions, profile)).collect();
-        rooms.sort_by(|a, b| b.total_cmp(a));
-        rooms.split_off(rooms.len().min(1 + lost.min(rooms.len().saturating_sub(2))))
+        positions: u64,
+        node: &Profile,
+        nodes: impl Iterator<Item = &'a Profile> + Clone,
+    ) -> f64 {
+        let positions = positions as f64;
+        let room_of = |profile: &Profile| self.room(positions, profile);
+        let (room, filled) =
+            (room_of(node), rooms(nodes.clone(), room_of).despite_a_loss(HostRooms::outside_the_largest));
+        let mut part = (2.0 * room / filled).min(1.0);
+        // A host needs only one copy, unless a loss can leave it alone.
+        if nodes.clone().filter(|it| it.host != node.host).count() >= 2 {
+            let neighbours = nodes.filter(|it| it.host == node.host && it.name != node.name).map(room_of);
+            let (all, largest) =
+                neighbours.fold((0.0, 0.0), |(all, largest), it| (all + it, it.max(largest)));
+            part = part.min(room / (room + all - largest));
+        }
+        (positions * part).min(room) * self.disk_per_position
     }
 
     /// How large a share of `positions` a node can take. One that has room for them all needs no whole frames beside them.
@@ -217,9 +257,8 @@ impl StorageNeeds {
     }
 }
 
-/// The part of some input that each of so many equal disks must have room for, if they are to hold it twice.
-fn share_of_copies(disks: usize) -> f64 {
-    2.0 / disks.max(2) as f64
+fn rooms<'a>(nodes: impl Iterator<Item = &'a Profile>, room: impl Fn(&Profile) -> f64) -> HostRooms {
+    HostRooms::new(nodes.map(|profile| (&*profile.host, room(profile))))
 }
 
 /// The disk that one version of a table takes.
@@ -238,13 +277,16 @@ mod tests {
         let needs = StorageNeeds {
             disk_per_position: 1.0,
             memory_per_position: 0.0,
+            disk_by_source: Vec::new(),
+            table_disk: 0.0,
             fixed_disk: 0.0,
             rare: 0.0,
             frame_bytes: 0,
             largest_block: 0,
         };
         let (profile, total) = (Profile { disk_bytes: 1 << 30, ..Profile::default() }, (nodes << 30) as f64);
-        needs.window(std::iter::repeat_n((&profile, 1000), nodes), saved * total) as f64 / total
+        let all = std::iter::repeat_n(&profile, nodes);
+        needs.window(all.clone().map(|it| (it, 1000)), all, saved * total) as f64 / total
     }
 
     #[test]

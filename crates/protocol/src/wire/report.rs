@@ -35,7 +35,7 @@ pub struct NodeReport {
     pub awaited_state: Option<AwaitedState>,
     /// Every block that it had before it learned of this roster version has a second copy under that roster.
     pub repaired: ViewVersion,
-    /// Whether that has long been held up only by blocks whose second copy is on the same host.
+    /// Only builds of cluster version 29 set this. It is ignored.
     pub needs_waiver: bool,
     pub blocks: u64,
     /// The last frame of which it holds any input.
@@ -207,7 +207,7 @@ pub struct SourceReport {
     pub is_busy: bool,
     /// The first frame that it has not begun to send.
     pub next_frame: u64,
-    /// A node that has long had its oldest block, for which no other host has stored a copy.
+    /// Only builds of cluster version 29 set this. It is ignored.
     pub needs_waiver_for: Option<NodeId>,
 }
 

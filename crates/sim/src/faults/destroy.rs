@@ -160,6 +160,7 @@ impl World {
             self.tally.drains += 1;
             if is_only_damage {
                 self.must_be_dispensable(node, "it was drained");
+                super::lost_host::check_hosts_without(self, node);
             }
             self.crash_node(node, true, Return::Empty, ms(500));
         }

@@ -6,6 +6,7 @@ mod draw;
 mod forget;
 mod garble;
 mod lie;
+mod lost_host;
 mod machine;
 mod replay;
 pub(crate) mod upgrade;
@@ -23,6 +24,7 @@ pub use self::forget::Absence;
 use self::forget::PendingForget;
 pub(crate) use self::garble::garble;
 pub(crate) use self::lie::falsify;
+pub(crate) use self::lost_host::{check_hosts, check_hosts_of_commit};
 pub use self::machine::Outage;
 pub(crate) use self::machine::{check_spread, machine_of, machine_of_client, machine_of_node};
 pub use self::replay::replayed_sender;
@@ -196,6 +198,7 @@ pub struct Mischief {
     pub healed_at: Time,
     pub rolled_back: Option<Time>,
     pub rollout: upgrade::Rollout,
+    pub(crate) hosts: lost_host::HostCheck,
     /// The node processes that knew more than the store does after it was rolled back.
     witnesses: Vec<Pid>,
     steps: BTreeMap<Step, usize>,

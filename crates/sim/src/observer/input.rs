@@ -286,15 +286,24 @@ impl Observer {
         }
     }
 
-    pub fn acknowledged(&mut self, run: usize, feed: usize, tokens: Range<u64>, variant: u8) {
+    /// Returns the nodes that have synced these tokens, for each frame.
+    pub fn acknowledged(
+        &mut self,
+        run: usize,
+        feed: usize,
+        tokens: Range<u64>,
+        variant: u8,
+    ) -> Vec<BTreeSet<usize>> {
+        let mut all_holders = Vec::new();
         if tokens.is_empty() {
-            return;
+            return all_holders;
         }
         if let Some(token) = self.runs[run].fix(feed, tokens.clone(), variant) {
-            return self.violate(
+            self.violate(
                 Promise::OneContent,
                 format!("token {token} of source {feed} was acknowledged with other bytes"),
             );
+            return all_holders;
         }
         let record = &self.runs[run];
         let source = record.feeds[feed].id.unwrap_or(usize::MAX);
@@ -318,13 +327,16 @@ impl Observer {
                 let what = format!(
                     "tokens {within:?} of source {feed} were acknowledged, but synced only on {holders:?}"
                 );
-                return self.violate(Promise::TwoCopies, what);
+                self.violate(Promise::TwoCopies, what);
+                return all_holders;
             }
+            all_holders.push(holders);
             frame += 1;
         }
         let fed = &mut self.runs[run].feeds[feed];
         fed.acknowledged = fed.acknowledged.max(tokens.end);
         self.check_plain_stop(run);
+        all_holders
     }
 
     pub fn computed_from(&mut self, run: RunId, parts: &[Part]) {

@@ -11,8 +11,8 @@ use retune_protocol::{Time, ViewVersion};
 use super::trace::BriefView;
 use super::{Event, Host, World};
 use crate::chance::ms;
-use crate::faults::check_spread;
 use crate::faults::upgrade::check_finished;
+use crate::faults::{check_hosts_of_commit, check_spread};
 use crate::observer::{Promise, check_leads, check_proposal};
 use crate::process::{Input, Pid, start_fillers};
 use crate::scenario::Step;
@@ -168,6 +168,9 @@ impl World {
         };
         let ((was_proposed, was_last), (proposed, last)) = (epochs(&old), epochs(&plans));
         self.check_tables();
+        if is_checked {
+            check_hosts_of_commit(self);
+        }
         check_leads(self);
         if is_upgrade {
             check_finished(self);

@@ -174,6 +174,7 @@ impl World {
         disk.ghosts.clear();
         disk.store(label, bytes.clone());
         self.observer.synced(node, label, &bytes);
+        self.mischief.hosts.synced(node, label.run, label.key);
         Ok(())
     }
 
@@ -201,6 +202,7 @@ impl World {
             if self.chance.odds(0.5) {
                 disk.store(label, bytes.clone());
                 self.observer.synced(node, label, &bytes);
+                self.mischief.hosts.synced(node, label.run, label.key);
             }
         }
     }

@@ -102,15 +102,40 @@ fn a_source_that_is_cut_off_with_its_machine_has_nothing_acknowledged_there() {
     }
 }
 
-/// While the other machine can store nothing, blocks are acknowledged on the first alone. Then the first goes away.
+/// Returns how long a standby waits when the first of two machines goes away, after `trouble` of the other.
+fn wait_after(trouble: &[(f64, Fault)]) -> Duration {
+    let then = [(6.9, lose(Target::Node(0), Outage::Crash, Some(15.0))), (6.91, RESTART_SOURCE)];
+    survives((4, 2), 8, &[trouble, &then].concat()).longest_takeover
+}
+
 #[test]
 fn a_standby_waits_for_a_machine_that_has_acknowledged_blocks_alone() {
-    let while_away = [(1.0, lose(Target::Node(2), Outage::CutOff, Some(6.0)))];
-    let while_full = [2, 3].map(|node| (1.0, Fault::FullDisk(node, seconds(6.0))));
-    for cause in [&while_away[..], &while_full] {
-        let then = [(6.9, lose(Target::Node(0), Outage::Crash, Some(15.0))), (6.91, RESTART_SOURCE)];
-        let took = survives((4, 2), 8, &[cause, &then].concat()).longest_takeover;
-        assert!(took > seconds(14.0), "no standby had to wait");
+    let took = wait_after(&[(1.0, lose(Target::Node(2), Outage::CutOff, Some(6.0)))]);
+    assert!(took > seconds(14.0), "no standby had to wait");
+}
+
+#[test]
+fn a_machine_acknowledges_nothing_alone_while_the_other_is_full() {
+    let took = wait_after(&[2, 3].map(|node| (1.0, Fault::FullDisk(node, seconds(6.0)))));
+    assert!(took < seconds(14.0), "a standby waited {took:?} for the machine");
+}
+
+/// The observer takes each host away in thought. Odd seeds have state, and so snapshots.
+#[test]
+fn input_tables_and_snapshots_wait_for_a_second_host_that_is_slow_or_full() {
+    let troubles =
+        [Fault::StuckDisk, Fault::FullDisk, |node, time| Fault::SlowLinks(Target::Node(node), time)];
+    for (nodes, neighbours) in [(4, 2), (4, 3), (6, 2)] {
+        for trouble in troubles {
+            holds(0..6, |seed| {
+                let mut scenario = Scenario::without_faults(seed, Some(nodes), true);
+                scenario.programs.truncate(1);
+                scenario.programs[0].lengthen(100, seconds(0.1));
+                let begins = When::After(seconds((seed / 2) as f64));
+                let faults = (neighbours..nodes).map(|node| (begins, trouble(node, seconds(5.0)))).collect();
+                Scenario { neighbours, is_calm: false, faults, ..scenario }
+            });
+        }
     }
 }
 

@@ -23,13 +23,12 @@ use crate::machine::ms;
 use crate::model::block::{Key, Label, Receipt, Refusal};
 use crate::model::view::{CANDIDATES, Dealing, Jury};
 use crate::rng::mix;
-use crate::settings::{MAX_OFFERS, OTHER_HOST_TIMEOUT, TRANSFER_TIMEOUT};
+use crate::settings::{MAX_OFFERS, TRANSFER_TIMEOUT};
 use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote};
 
 /// A block remembers so many of the nodes that have refused it.
 const MAX_REFUSERS: usize = 16;
-/// However late they all are, a block is on offer to no more nodes than this, since every copy takes room. The one
-/// exception is a second copy on the host that has stored it.
+/// However late they all are, a block is on offer to no more nodes than this, since every copy takes room.
 const MAX_COPIES: usize = CANDIDATES + 1;
 /// No block is offered while both of these are exceeded. Were seconds of a full link granted at once, the oldest
 /// block would be no sooner than the youngest.
@@ -82,8 +81,6 @@ struct Block {
     next_look: Time,
     /// Since when one of its copies, or a younger block, has been stored.
     overtaken: Option<Time>,
-    /// Since when it has had a copy that is stored.
-    first_stored: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -245,7 +242,6 @@ impl Copies {
                 offered: Time::ZERO,
                 next_look: Time::ZERO,
                 overtaken: None,
-                first_stored: Time::ZERO,
             },
         );
     }
@@ -276,13 +272,6 @@ impl Copies {
     pub fn lacks_original(&self, now: Time) -> bool {
         let since = self.blocks.first_key_value().and_then(|(_, block)| block.no_copy_since);
         since.is_some_and(|since| now > since + TRANSFER_TIMEOUT)
-    }
-
-    /// A node that stored the oldest block long ago, if that block still lacks a second copy that counts.
-    pub fn stranded_on(&self, now: Time) -> Option<NodeId> {
-        let (_, block) = self.blocks.first_key_value()?;
-        let holder = block.copies.iter().find(|copy| copy.is_stored())?;
-        (now > block.first_stored + OTHER_HOST_TIMEOUT).then_some(holder.node)
     }
 
     /// Gets votes for the blocks of the frames before `limit`.
@@ -326,9 +315,6 @@ impl Copies {
         self.credit.answered(node, frame);
         self.note_answer(now, node, label);
         let Some((_, block)) = self.find(label) else { return };
-        if !block.copies.iter().any(Copy::is_stored) {
-            block.first_stored = now;
-        }
         let partner = block.copies.iter().find(|copy| copy.node == node).and_then(|copy| copy.partner);
         block.copies.retain(|copy| copy.node != node);
         block.copies.push(Copy { node, state: State::Stored(receipt), since: now, partner });
@@ -530,20 +516,9 @@ impl Copies {
         }
         let needs_spare = is_late || (has_spare && view.count_copies(&expected) < 2);
         let wanted = if under_way < 2 { 2 - under_way } else { usize::from(needs_spare) };
-        if wanted == 0 {
+        if wanted == 0 || under_way >= MAX_COPIES {
             return;
         }
-
-        // Until the rule of two hosts is waived, every offer goes to the other hosts, and they may use up the limit. The
-        // waiver would then have no effect, so the host with the only stored copy may always be offered a second.
-        let is_at_limit = under_way >= MAX_COPIES;
-        let copies_beside =
-            |holder| possible.iter().filter(|&&it| view.roster.share_a_host(it, holder)).count();
-        let lone_holder = stored.first().copied().filter(|&holder| is_at_limit && copies_beside(holder) == 1);
-        if is_at_limit && lone_holder.is_none() {
-            return;
-        }
-        let is_allowed = |node| lone_holder.is_none_or(|holder| view.roster.share_a_host(node, holder));
 
         // A further copy is of use only if it completes a pair with the copies that we are counting on.
         let unpaired =
@@ -556,7 +531,7 @@ impl Copies {
             refusers: &block.refusers,
             may_overflow: under_way < 2 || is_late,
         };
-        let chosen = self.chooser.choose(agent, vacancy, |node| is_new(node) && is_allowed(node));
+        let chosen = self.chooser.choose(agent, vacancy, is_new);
         let is_pushed = agent.view().run.as_ref().is_some_and(|run| run.dealing == Dealing::Push);
         let Key::Input { source, .. } = block.label.key else { unreachable!("a source writes only input") };
         let is_timed = mix(frame ^ mix(source as u64)).is_multiple_of(TIMED_BLOCKS);

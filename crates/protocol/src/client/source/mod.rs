@@ -412,10 +412,7 @@ impl Client for Source {
                 || self.predecessor.is_some()
                 || self.writer().is_some_and(Writer::is_sending),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
-            needs_waiver_for: match &self.phase {
-                Phase::Writing(writer) => writer.copies.stranded_on(self.agent.now),
-                _ => None,
-            },
+            needs_waiver_for: None,
         };
         if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
         {

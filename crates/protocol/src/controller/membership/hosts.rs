@@ -1,37 +1,15 @@
 //! Decides for which hosts a block needs a copy elsewhere. See [`Separation`].
 //!
-//! The rule lets a restarted source go on without a host, but it must never be what stops a stream. So it is waived
-//! for a host whose blocks have nowhere else to go, or would have after the loss of one more node. It applies again
-//! once repair has copied those blocks to another host. A wrong decision here costs time, and never input, except
-//! for the step to [`Separation::Verified`].
+//! The rule is waived for a host only while no other host has a node in service. A host that is slow, full or quiet is
+//! still in service, and input waits for it. See journal/two-hosts.md.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use retune_compiler::NodeId;
 
-use crate::Time;
 use crate::controller::observed::Observed;
-use crate::machine::ms;
 use crate::model::view::{Roster, Separation};
 use crate::wire::report::NodeReport;
-
-/// A waiver outlasts the request for it by this long, so that a lasting fault holds up input only now and then.
-const WAIVER_LIFETIME: Duration = ms(5000);
-
-/// When a block on each node was last said to have waited too long for a copy on another host.
-#[derive(Default)]
-pub(super) struct WaiverRequests(BTreeMap<NodeId, Time>);
-
-impl WaiverRequests {
-    pub fn record(&mut self, now: Time, node: NodeId) {
-        self.0.insert(node, now);
-    }
-
-    fn is_recent(&self, now: Time, node: NodeId) -> bool {
-        self.0.get(&node).is_some_and(|&asked| now < asked + WAIVER_LIFETIME)
-    }
-}
 
 /// The nodes whose separation is to change now, each with its new one.
 pub fn separation_changes(seen: Observed) -> Vec<(NodeId, Separation)> {
@@ -39,10 +17,10 @@ pub fn separation_changes(seen: Observed) -> Vec<(NodeId, Separation)> {
     Host::all_shared(seen).into_iter().flat_map(changes).collect()
 }
 
-/// The live nodes that are not verified yet, although there are enough nodes on other hosts.
+/// The live nodes that are not verified yet, although another host is in service.
 pub fn unverified_nodes(seen: Observed) -> BTreeSet<NodeId> {
     let hosts = Host::all_shared(seen);
-    let nodes = hosts.iter().filter(|host| host.serving_elsewhere >= 2).flat_map(Host::alive);
+    let nodes = hosts.iter().filter(|host| !host.is_alone).flat_map(Host::alive);
     nodes.filter(|&node| seen.view().spread.of(node) != Separation::Verified).collect()
 }
 
@@ -50,9 +28,8 @@ pub fn unverified_nodes(seen: Observed) -> BTreeSet<NodeId> {
 struct Host<'a> {
     seen: Observed<'a>,
     nodes: Vec<NodeId>,
-    /// How many nodes of other hosts are in service, and how many of those have not gone quiet.
-    serving_elsewhere: usize,
-    usable_elsewhere: usize,
+    /// Whether no other host has a node in service.
+    is_alone: bool,
 }
 
 /// Whether a node is in service and has not gone quiet. One that has yet to find this leader counts as usable.
@@ -68,11 +45,9 @@ impl<'a> Host<'a> {
             by_name.entry(&member.profile.host).or_default().push(node);
         }
         let serving = roster.serving().count();
-        let usable = roster.serving().filter(|&node| is_usable(seen, node)).count();
         let host = |nodes: Vec<NodeId>| Host {
             seen,
-            serving_elsewhere: serving - nodes.iter().filter(|&&node| roster.serves(node)).count(),
-            usable_elsewhere: usable - nodes.iter().filter(|&&node| is_usable(seen, node)).count(),
+            is_alone: serving == nodes.iter().filter(|&&node| roster.serves(node)).count(),
             nodes,
         };
         by_name.into_values().filter(|nodes| nodes.len() >= 2).map(host).collect()
@@ -90,14 +65,13 @@ impl<'a> Host<'a> {
     fn changes(&self) -> impl Iterator<Item = (NodeId, Separation)> {
         let view = self.seen.view();
         let (needs_waiver, is_verified) = (self.needs_waiver(), self.has_spread_older_blocks());
-        let can_comply = self.all_report(|report| report.single_copies == 0);
         self.alive().filter_map(move |node| {
             let old = view.spread.of(node);
             let new = match old {
                 _ if needs_waiver => Separation::Waived,
                 // Without a run there are no blocks.
                 _ if view.run.is_none() => Separation::Verified,
-                Separation::Waived if can_comply && self.usable_elsewhere >= 2 => Separation::Required,
+                Separation::Waived if !self.is_alone => Separation::Required,
                 Separation::Required if is_verified => Separation::Verified,
                 _ => old,
             };
@@ -106,13 +80,8 @@ impl<'a> Host<'a> {
     }
 
     fn needs_waiver(&self) -> bool {
-        let Host { seen, nodes, .. } = self;
-        let is_requested = |&node: &NodeId| seen.membership.waiver_requests.is_recent(seen.now, node);
-        // The last node elsewhere may be lost while there is no controller to waive the rule.
-        let has_no_choice = self.serving_elsewhere < 2 || self.usable_elsewhere == 0;
         // A waiver for a host that has gone quiet would gain nothing, and would make sources wait for it.
-        let could_use_it = nodes.iter().filter(|&&node| is_usable(*seen, node)).count() >= 2;
-        could_use_it && (has_no_choice || nodes.iter().any(is_requested))
+        self.is_alone && self.nodes.iter().filter(|&&node| is_usable(self.seen, node)).count() >= 2
     }
 
     /// Whether each node has found a copy on another host for all that it had before it learned of the rule.

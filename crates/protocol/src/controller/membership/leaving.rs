@@ -7,6 +7,7 @@ use retune_compiler::NodeId;
 
 use super::Membership;
 use super::doubts::{is_all_input_freed, is_repaired};
+use crate::controller::ingest::disks::{are_disks_filled, check_room_without};
 use crate::controller::observed::Observed;
 use crate::model::view::{PlanEntry, Standing, State};
 use crate::wire::report::NodeReport;
@@ -15,6 +16,8 @@ use crate::{Time, ViewVersion};
 
 /// How long `forget` waits for a lost node's blocks to be copied again.
 const FORGET_TIMEOUT: Duration = Duration::from_secs(8);
+/// A drain is undone once the disks that are left have been full for this long. Third copies are freed sooner.
+const FULL_DISKS_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The next step in draining some nodes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,6 +40,23 @@ impl Membership {
             DrainStep::Wait | DrainStep::Finish | DrainStep::AlreadyDone => {}
         }
     }
+
+    /// The nodes whose drain is to be undone for want of room. The backlog fitted when it began, but may have grown.
+    pub fn drains_without_room(&mut self, now: Time, blocked: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        self.drains_blocked = (!blocked.is_empty()).then(|| self.drains_blocked.unwrap_or(now));
+        let is_due = self.drains_blocked.is_some_and(|since| now >= since + FULL_DISKS_TIMEOUT);
+        if is_due { blocked } else { BTreeSet::new() }
+    }
+}
+
+/// The draining nodes, if blocks have yet to be copied and the other disks are full.
+pub fn blocked_drains(seen: Observed) -> BTreeSet<NodeId> {
+    let roster = &seen.view().roster;
+    let draining = BTreeSet::from_iter(roster.alive().filter(|&node| roster[node].state == State::Draining));
+    let is_blocked = !draining.is_empty()
+        && !is_repaired(seen, roster.changed)
+        && seen.log.draft.run.as_ref().is_some_and(|run| are_disks_filled(seen, run));
+    if is_blocked { draining } else { BTreeSet::new() }
 }
 
 /// The nodes of a selection, or why it is mistaken.
@@ -79,7 +99,10 @@ pub fn next_drain_step(seen: Observed, nodes: &BTreeSet<NodeId>) -> Result<Drain
     }
     match up[..] {
         [] => {}
-        _ if view.roster.serving().count() >= up.len() + 2 => return Ok(DrainStep::Begin),
+        _ if view.roster.serving().count() >= up.len() + 2 => {
+            check_room_without(seen, nodes).map_err(|why| format!("without {} {why}", seen.names(up)))?;
+            return Ok(DrainStep::Begin);
+        }
         [node] => {
             let name = view.roster.name(node);
             return Err(format!(
@@ -98,8 +121,8 @@ pub fn next_drain_step(seen: Observed, nodes: &BTreeSet<NodeId>) -> Result<Drain
     if draining.is_empty() {
         return Ok(DrainStep::AlreadyDone);
     }
-    let is_needed = draining.iter().any(|&node| has_work(seen, node))
-        || scarce(seen, view.roster.serving(), |_, _| true) > 0;
+    let is_needed =
+        draining.iter().any(|&node| has_work(seen, node)) || scarce(seen, view.roster.serving()) > 0;
     if is_needed || !is_repaired(seen, view.roster.changed) {
         return Ok(DrainStep::Wait);
     }
@@ -183,16 +206,10 @@ fn check_dispensable(seen: Observed, node: NodeId) -> Result<(), RequestError> {
     .into())
 }
 
-/// How many of the tables in force, and of the snapshot at the floor, are not on two of `nodes` that
-/// together are enough.
-pub fn scarce(
-    seen: Observed,
-    nodes: impl Iterator<Item = NodeId> + Clone,
-    is_enough: impl Fn(NodeId, NodeId) -> bool,
-) -> u64 {
+/// How many of the tables in force, and of the snapshot at the floor, are not safe on `nodes` alone.
+pub fn scarce(seen: Observed, nodes: impl Iterator<Item = NodeId> + Clone) -> u64 {
     count_tables_and_snapshot(seen, |has| {
-        let mut holders = nodes.clone().filter(|&node| seen.report(node).is_some_and(has));
-        holders.next().is_none_or(|first| !holders.any(|node| is_enough(first, node)))
+        !seen.view().roster.is_safe_on(nodes.clone().filter(|&node| seen.report(node).is_some_and(has)))
     })
 }
 

@@ -21,7 +21,6 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use self::detector::FailureDetector;
-use self::hosts::WaiverRequests;
 use crate::model::view::{Profile, Roster};
 use crate::wire::report::NodeReport;
 use crate::{Link, Time, ViewVersion};
@@ -31,10 +30,11 @@ pub struct Membership {
     detector: FailureDetector,
     /// The last report from each node's present process.
     reports: BTreeMap<NodeId, NodeReport>,
-    waiver_requests: WaiverRequests,
     is_roster_limited: bool,
     /// When the last drain began.
     drain_began: Time,
+    /// Since when the drains have waited for room.
+    drains_blocked: Option<Time>,
     /// The version of the roster that was made once the draining nodes had handed over their blocks.
     handed_over: ViewVersion,
 }
@@ -45,9 +45,9 @@ impl Membership {
         Membership {
             detector: FailureDetector::new(now, roster.iter().map(|(node, _)| node)),
             reports: BTreeMap::new(),
-            waiver_requests: WaiverRequests::default(),
             is_roster_limited: true,
             drain_began: now,
+            drains_blocked: None,
             handed_over: ViewVersion(0),
         }
     }
@@ -93,15 +93,7 @@ impl Membership {
     pub fn hear(&mut self, now: Time, node: NodeId, as_of: Option<Time>, report: NodeReport) {
         self.detector.date_report(now, node, as_of);
         self.detector.heartbeat(now, node, report.silent.clone());
-        if report.needs_waiver {
-            self.request_waiver(now, node);
-        }
         self.reports.insert(node, report);
-    }
-
-    /// A block on `node` has waited too long for a copy on another host.
-    pub fn request_waiver(&mut self, now: Time, node: NodeId) {
-        self.waiver_requests.record(now, node);
     }
 
     /// Returns whether a node that is down, and has just been heard, is to be marked up.

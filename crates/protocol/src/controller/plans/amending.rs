@@ -272,14 +272,14 @@ pub fn can_start_at(seen: Observed, from: Position, replaces: bool) -> bool {
     from >= seen.view().marks.floor && (is_ahead_of_work || from >= earliest_live_cut(seen))
 }
 
-/// Whether these staged versions are on two nodes. Fails if one has been displaced.
+/// Whether these staged versions are safely stored. Fails if one has been displaced.
 pub fn are_stored(seen: Observed, updates: &[u64]) -> Result<bool, RequestError> {
     let view = seen.view();
     let report = |node| seen.report(node).filter(|report| report.version >= view.tables.changed);
     updates.iter().try_fold(true, |are_stored, &update| {
         let hash = &staged_table(seen, update)?.hash;
-        let holders = view.roster.serving().filter_map(report).filter(|it| it.tables.contains(hash));
-        Ok(are_stored && holders.count() >= 2)
+        let has_it = |&node: &_| report(node).is_some_and(|it| it.tables.contains(hash));
+        Ok(are_stored && view.roster.is_safe_on(view.roster.serving().filter(has_it)))
     })
 }
 

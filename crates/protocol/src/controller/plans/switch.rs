@@ -148,8 +148,9 @@ impl Switcher {
                 (false, _) => readiness.gone += 1,
             }
         }
-        // A node is ready only when it has the tables, which must be on two before anything is computed.
-        let is_safe = !is_first || seen.view().roster.serving().filter(is_ready).count() >= 2;
+        // A node is ready only when it has the tables, which must be safe before anything is computed.
+        let roster = &seen.view().roster;
+        let is_safe = !is_first || roster.is_safe_on(roster.serving().filter(is_ready));
         let may_commit = is_safe
             && !awaits_links(seen, switching)
             && !awaits_clients(seen, switching.preparation.proposed_at());

@@ -132,7 +132,7 @@ pub fn passed_tables(seen: Observed, floor: Position) -> Vec<usize> {
     kept().filter(|(_, entry)| entry.from < oldest_use && is_passed(entry)).map(|(index, _)| index).collect()
 }
 
-/// Whether a staged version is on enough nodes to be given its position. `safe_since` is when it was first on two.
+/// Whether a staged version is on enough nodes to be given its position. `safe_since` is when its copies were first safe.
 pub fn is_ready_to_set(
     seen: Observed,
     hash: Hash,
@@ -142,12 +142,13 @@ pub fn is_ready_to_set(
     let view = seen.view();
     // A node that has yet to hear of this version may have the same contents from an expired one, and drop them.
     let report = |node| seen.report(node).filter(|report| report.version >= view.tables.changed);
-    let reports = || view.roster.serving().filter(|&node| seen.is_expected(node)).map(report);
-    if reports().flatten().filter(|report| report.tables.contains(&hash)).count() < 2 {
+    let nodes = || view.roster.serving().filter(|&node| seen.is_expected(node));
+    let has_it = |&node: &_| report(node).is_some_and(|report| report.tables.contains(&hash));
+    if !view.roster.is_safe_on(nodes().filter(has_it)) {
         return false;
     }
     let is_everywhere =
-        reports().all(|report| report.is_some_and(|report| report.tables_prepared.contains(&hash)));
+        nodes().all(|node| report(node).is_some_and(|report| report.tables_prepared.contains(&hash)));
     let is_closing = at.is_some_and(|at| at < horizon_after(seen, TIME_TO_ASK_AGAIN / 2));
     is_everywhere || is_closing || seen.now >= *safe_since.get_or_insert(seen.now) + TABLE_TIMEOUT
 }

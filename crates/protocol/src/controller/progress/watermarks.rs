@@ -6,6 +6,7 @@ use std::time::Duration;
 use retune_compiler::{Circuit, Compiled, NodeId, SNAPSHOT_FRAMES};
 use retune_graph::{Graph, Position, StageId, StreamId};
 
+use crate::controller::ingest::disks::{capacity, savings};
 use crate::controller::observed::Observed;
 use crate::controller::plans::cut::reach_of_state;
 use crate::machine::ms;
@@ -161,11 +162,6 @@ fn next_window(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> u64 {
     if window.abs_diff(old) * 8 > old { window } else { old }
 }
 
-/// The nodes that get new input, each with its share.
-fn input_shares(seen: Observed<'_>) -> &[(NodeId, u32)] {
-    seen.view().placements.0.last().map_or(&[], |placement| &placement.shares)
-}
-
 /// A punctual reader of state stays live for as long as it is the cluster that keeps it waiting. As replay it would
 /// get a quarter of a core, and share no work with the readers ahead of it, so it would never catch up.
 pub fn move_live(seen: Observed, graph: &Graph, marks: &mut Watermarks) {
@@ -239,7 +235,7 @@ fn reach_of_last_reader(seen: Observed, graph: &Graph, marks: &Watermarks) -> Po
     reach_of_state(seen).unwrap_or_default().min(asked).max(marks.passed)
 }
 
-/// State cannot run backwards, so the floor moves only to a snapshot that is whole on two nodes. A new one lies at `due`.
+/// State cannot run backwards, so the floor moves only to a snapshot that is whole on two hosts. A new one lies at `due`.
 fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, due: Position) {
     let roster = &seen.view().roster;
     let holders = |position| -> Vec<NodeId> {
@@ -260,8 +256,9 @@ fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, du
         let is_fit = |node: &NodeId| have.contains(node) || (can_save(seen, *node) && !is_late(node));
         if position > confirmed.max(marks.floor)
             || !nodes.iter().all(|node| roster.serves(*node) && is_fit(node))
+            || !roster.is_safe_on(nodes.iter().copied())
         {
-            // A consumer has gone back, or a saver has failed. Another is chosen below.
+            // A consumer has gone back, a saver has failed, or a second host has come. Others are chosen below.
         } else if nodes.iter().all(|node| have.contains(node)) {
             (marks.floor, marks.snapshot) = (position, nodes);
             return;
@@ -275,12 +272,8 @@ fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, du
     }
     let is_sound =
         |node: NodeId| roster.serves(node) && (have.contains(&node) || seen.report(node).is_none());
-    let sound: Vec<NodeId> = marks.snapshot.iter().copied().filter(|&node| is_sound(node)).collect();
-    let is_apart = |node: NodeId| !roster.share_a_host(sound[0], node);
-    let is_safe = marks.floor.0 == 0
-        || (sound.len() >= 2
-            && (sound.iter().any(|&node| is_apart(node))
-                || !roster.serving().any(|node| is_apart(node) && can_save(seen, node))));
+    let sound = marks.snapshot.iter().copied().filter(|&node| is_sound(node));
+    let is_safe = marks.floor.0 == 0 || roster.is_safe_on(sound);
     let position = begun.unwrap_or(due.max(marks.floor));
     if position > marks.floor || !is_safe {
         let frame = position.0 / seen.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
@@ -300,8 +293,10 @@ fn move_snapshot(seen: Observed, marks: &mut Watermarks, confirmed: Position, du
         fit.sort_by_key(is_late);
         let mut all = fit.iter().chain(&troubled).copied();
         marks.saving = all.next().and_then(|first| {
-            let apart = fit.iter().copied().find(|&node| !roster.share_a_host(first, node));
-            Some((position, vec![first, apart.or_else(|| all.find(|&node| node != first))?]))
+            Some((
+                position,
+                vec![first, all.find(|&node| node != first && roster.is_safe_on([first, node]))?],
+            ))
         });
     }
 }
@@ -326,14 +321,6 @@ fn can_save(seen: Observed, node: NodeId) -> bool {
     !seen.is_quiet(node) && seen.report(node).is_some_and(|report| report.disk_trouble.is_none())
 }
 
-/// How many positions those nodes can hold.
-fn capacity(seen: Observed, needs: &StorageNeeds, saved_bytes: f64) -> u64 {
-    let roster = &seen.view().roster;
-    let nodes =
-        input_shares(seen).iter().filter_map(|&(node, share)| Some((&roster.get(node)?.profile, share)));
-    needs.window(nodes, saved_bytes).min(1 << 50)
-}
-
 /// How many more positions can surely be taken in before the floor must rise.
 fn room_left(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds) -> u64 {
     if seen.flow().arrivals.lull(seen.now) > LULL {
@@ -343,7 +330,7 @@ fn room_left(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds) -> u64 {
     capacity(seen, needs, 0.0).saturating_sub(frames * run.graph.frame)
 }
 
-/// Whether no two nodes have room for another block, although they have freed all that they were told to.
+/// Whether another block has no room for safe copies, although the nodes have freed all that they were told to.
 fn is_out_of_room(seen: Observed) -> bool {
     let view = seen.view();
     let is_full = |&node: &NodeId| {
@@ -351,26 +338,24 @@ fn is_out_of_room(seen: Observed) -> bool {
             it.is_full && it.run == view.run_id() && it.first_frame == view.marks.first_frame
         })
     };
-    let full = view.roster.serving().filter(is_full).count();
-    full > 0 && view.roster.serving().count() < full + 2
+    view.roster.serving().any(|node| is_full(&node))
+        && !view.roster.is_safe_on(view.roster.serving().filter(|node| !is_full(node)))
 }
 
 /// Whether the input above the floor takes half of its room. The limit never falls, so it overstates that after a loss.
 pub fn is_half_full(seen: Observed, run: &ResolvedRun) -> bool {
     let (marks, needs) =
         (&seen.view().marks, StorageNeeds::new(&run.graph, seen.view(), None, Unopened::SourcePerIndex));
-    let reports = input_shares(seen).iter().filter_map(|&(node, _)| seen.report(node));
-    let fits = capacity(seen, &needs, reports.map(|report| report.saved_bytes as f64).sum());
+    let fits = capacity(seen, &needs, savings(seen, run, &needs).bytes);
     let [held, admitted] = [marks.ingested, marks.limit].map(|it| it.0.saturating_sub(marks.floor.0));
     2 * held >= admitted.min(fits)
 }
 
 /// Ingress is admitted by position and not by free space, or one lagging source would find the disks full.
 fn move_limit(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds, marks: &mut Watermarks) {
-    let (graph, view, shares) = (&run.graph, seen.view(), input_shares(seen));
+    let (graph, view, saved) = (&run.graph, seen.view(), savings(seen, run, needs));
     let window = |saved_bytes| capacity(seen, needs, saved_bytes);
-    let reports = shares.iter().filter_map(|&(node, _)| seen.report(node)).filter(|it| it.saved_bytes > 0);
-    let fits = window(reports.clone().map(|report| report.saved_bytes as f64).sum());
+    let fits = window(saved.bytes);
 
     let wanted_from = seen.flow().trail.kept_from(view.run.as_ref().map_or(Duration::ZERO, |run| run.keep));
     // Input that is only kept for its own sake gives way to what the floor needs.
@@ -389,8 +374,7 @@ fn move_limit(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds, marks: &m
     marks.first_frame = marks.first_frame.max(needed_from.min(kept_from));
 
     // What packing had saved goes with the input that is freed, so it counts from where the reports begin.
-    let saved_from = reports.map(|report| report.first_frame).fold(marks.first_frame, u64::min);
-    let room = (saved_from * graph.frame + fits).max(marks.first_frame * graph.frame + window(0.0));
+    let room = (saved.from_frame * graph.frame + fits).max(marks.first_frame * graph.frame + window(0.0));
     marks.limit = marks.limit.max(Position(room.max(least_limit)));
 }
 

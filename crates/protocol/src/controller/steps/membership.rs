@@ -13,7 +13,7 @@ use crate::controller::membership::failed_disks::failed_disks;
 use crate::controller::membership::hosts::separation_changes;
 use crate::controller::membership::joining::{Joining, judge_join};
 use crate::controller::membership::leaving::{
-    DrainStep, next_drain_step, selected_nodes, standing_once_forgotten,
+    DrainStep, blocked_drains, next_drain_step, selected_nodes, standing_once_forgotten,
 };
 use crate::controller::observed::observed;
 use crate::controller::requests::Pending;
@@ -108,6 +108,7 @@ impl Controller {
             (member.since, member.standing) = (since, Standing::Member);
             // The same process still lists every block that it had, also those that it can no longer read.
             member.doubt.take_if(|doubt| !doubt.has_restarted);
+            self.review_hosts();
         }
     }
 
@@ -127,9 +128,11 @@ impl Controller {
         }
         self.name_chairs();
         self.clear_doubts();
+        self.undo_drains_without_room();
         self.review_hosts();
     }
 
+    /// Call whenever a node comes into service, so that no commit has a waiver beside a second host.
     fn review_hosts(&mut self) {
         for (node, separation) in separation_changes(self.observed()) {
             self.set_separation(node, separation);
@@ -201,6 +204,7 @@ impl Controller {
         member.was_drained = false;
         if member.state != State::Down {
             member.state = State::Up;
+            self.review_hosts();
         }
     }
 
@@ -219,22 +223,39 @@ impl Controller {
              `retune switch --without {first} --stop-the-world`{others}"
         );
         let refusal = match cause {
-            RequestError::Unprepared(_) => RequestError::Unprepared(why.clone()),
-            _ => RequestError::Other(why.clone()),
+            RequestError::Unprepared(_) => RequestError::Unprepared(why),
+            _ => RequestError::Other(why),
         };
-        // A request is refused as a whole, so its other nodes stay in service too.
+        self.undo_drains(&refused, &refusal);
+    }
+
+    fn undo_drains_without_room(&mut self) {
+        let blocked = blocked_drains(self.observed());
+        let refused = self.membership.drains_without_room(self.now, blocked);
+        if !refused.is_empty() {
+            let names = self.observed().names(refused.clone());
+            let why = format!(
+                "the drain of {names} was undone, since the other disks are full; add nodes, or wait until more has been read"
+            );
+            self.undo_drains(&refused, &why.into());
+        }
+    }
+
+    /// A request is refused as a whole, so its other nodes stay in service too.
+    fn undo_drains(&mut self, refused: &BTreeSet<NodeId>, refusal: &RequestError) {
+        let is_draining = |node: &NodeId| self.view().roster[*node].state == State::Draining;
         let seen = observed!(self);
         let nodes_if_refused = |pending: &Pending| match &pending.request {
             Request::Drain { selection, undo: false } => {
-                selected_nodes(seen, selection).ok().filter(|nodes| !nodes.is_disjoint(&refused))
+                selected_nodes(seen, selection).ok().filter(|nodes| !nodes.is_disjoint(refused))
             }
             _ => None,
         };
         let others = self.callers.pending().iter().filter_map(nodes_if_refused).flatten();
         let undone = BTreeSet::from_iter(others.filter(is_draining).chain(refused.clone()));
-        self.callers.refuse(&refusal, |pending| nodes_if_refused(pending).is_some());
+        self.callers.refuse(refusal, |pending| nodes_if_refused(pending).is_some());
         undone.into_iter().for_each(|node| self.undo_drain(node));
-        self.decide(None, why);
+        self.decide(None, refusal.to_string());
     }
 
     /// Returns whether all the nodes are drained by now.
@@ -263,6 +284,7 @@ mod tests {
 
     use super::*;
     use crate::controller::Effect;
+    use crate::controller::observed::Scene;
     use crate::model::deals::DealLog;
     use crate::model::view::{Head, View};
     use crate::{Message, StateMachine};
@@ -434,5 +456,69 @@ mod tests {
         cluster.report_all();
         assert_eq!([N0, N1].map(|node| cluster.0.drain(&[node].into())), [Ok(false), Ok(false)]);
         assert_eq!(cluster.finish_drain(N1), Some(2));
+    }
+
+    fn on_hosts(hosts: &str) -> Cluster {
+        let mut cluster = Cluster::new(0).running();
+        for (node, host) in (0..).zip(hosts.chars()) {
+            cluster.join(
+                node,
+                Profile { name: format!("n{node}"), host: host.into(), ..Profile::default() },
+                1,
+            );
+        }
+        cluster
+    }
+
+    #[test]
+    fn the_rule_of_two_hosts_is_waived_exactly_while_no_other_host_is_in_service() {
+        let (mut cluster, other) = (on_hosts("aab"), NodeId(2));
+        cluster.report_all();
+        cluster.0.heartbeat(N0, None, NodeReport { needs_waiver: true, ..NodeReport::default() });
+        cluster.0.lost(Time::ZERO, Link::Caller(2));
+        cluster.0.review_hosts();
+        assert!(!cluster.0.view().may_pair(N0, N1));
+
+        cluster.0.drain(&[other].into()).unwrap();
+        cluster.0.review_hosts();
+        assert!(cluster.0.view().may_pair(N0, N1));
+        cluster.0.undo_drain(other);
+        assert!(!cluster.0.view().may_pair(N0, N1));
+    }
+
+    #[test]
+    fn a_drain_waits_until_the_snapshot_is_on_two_of_the_hosts_that_stay() {
+        for (holders, is_done) in [([0, 1, 2], false), ([0, 1, 3], true)] {
+            let mut cluster = on_hosts("abbc");
+            edit!(cluster.0, marks).snapshot = vec![N0, N1];
+            let mut rounds = (0..5).map(|_| {
+                cluster.commit();
+                let (run, repaired) = (cluster.0.view().run_id(), cluster.0.view().roster.changed);
+                for node in 0..4 {
+                    let snapshots = Vec::from_iter(holders.contains(&node).then_some(Position(0)));
+                    let report = NodeReport { run, repaired, snapshots, ..NodeReport::default() };
+                    cluster.0.heartbeat(NodeId(node), None, report);
+                }
+                cluster.0.drain(&[N0].into()).unwrap()
+            });
+            assert_eq!(rounds.any(|is_drained| is_drained), is_done);
+        }
+    }
+
+    #[test]
+    fn a_drain_is_undone_once_the_other_disks_have_long_been_full() {
+        for (stored_bytes, state) in [(0, State::Draining), (1 << 30, State::Up)] {
+            let mut cluster = on_hosts("abbc");
+            cluster.0.drain(&[N0].into()).unwrap();
+            cluster.0.log.draft.run = Scene::new(crate::fixture::view()).log.draft.run;
+            edit!(cluster.0, roster).0.iter_mut().for_each(|member| member.profile.disk_bytes = 1 << 30);
+            let report = NodeReport { run: cluster.0.view().run_id(), stored_bytes, ..NodeReport::default() };
+            cluster.0.heartbeat(NodeId(3), None, report);
+            for (seconds, expected) in [(0, State::Draining), (7, State::Draining), (8, state)] {
+                cluster.0.now = Time::ZERO + Duration::from_secs(seconds);
+                cluster.0.undo_drains_without_room();
+                assert_eq!(cluster.0.view().roster[N0].state, expected);
+            }
+        }
     }
 }

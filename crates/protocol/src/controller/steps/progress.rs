@@ -41,9 +41,6 @@ impl Controller {
                 self.ingest.hear_source(self.now, source, has_advanced);
                 let frame = self.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
                 self.progress.note_next_frame(source.next_frame, frame);
-                if let Some(node) = source.needs_waiver_for.filter(|&node| self.view().roster.serves(node)) {
-                    self.membership.request_waiver(self.now, node);
-                }
             }
             ClientReport::Consumer(consumer) if self.view().run_id() == Some(consumer.run) => {
                 self.confirm(&consumer.subscription, consumer.output, consumer.confirmed, version);

@@ -196,6 +196,15 @@ impl Roster {
         self.get(a).zip(self.get(b)).is_some_and(|(a, b)| a.profile.host == b.profile.host)
     }
 
+    /// Whether copies on `holders`, which must all differ, are as safe as the cluster can make them: on two hosts, or on
+    /// two nodes if no other host is in service.
+    pub(crate) fn is_safe_on(&self, holders: impl IntoIterator<Item = NodeId>) -> bool {
+        let mut holders = holders.into_iter().peekable();
+        let (Some(first), Some(_)) = (holders.next(), holders.peek()) else { return false };
+        let is_apart = |node| !self.share_a_host(first, node);
+        holders.any(is_apart) || !self.serving().any(is_apart)
+    }
+
     /// Sorts `nodes` so that those in service come first, and hosts take turns. They keep their order otherwise.
     pub(crate) fn interleave_hosts(&self, nodes: &mut [NodeId]) {
         let mut seen = BTreeMap::new();

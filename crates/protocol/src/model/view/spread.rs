@@ -2,7 +2,7 @@
 //!
 //! A restarted source can go on without a whole host only if no block was ever acknowledged on that host alone. A mere
 //! preference for two hosts proves nothing, so the view makes it a rule, and records where the rule is known to hold.
-//! The controller waives it for a host whose blocks have nowhere else to go.
+//! The controller waives it for a host while no other is in service.
 //!
 //! Every change here also gives the roster a new version. Receipts and answers carry that version, so whoever counts
 //! copies knows a rule that is at least as new as the holders' own.

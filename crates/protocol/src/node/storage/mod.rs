@@ -411,7 +411,6 @@ impl Storage {
     pub fn fill_report(&mut self, agent: &Agent, report: &mut NodeReport) {
         let index = &self.block_index;
         (report.repaired, report.single_copies) = self.repair.report(agent, index);
-        report.needs_waiver = self.repair.needs_waiver(agent.now);
         report.blocks = index.held.len() as u64;
         if self.disk.is_out_of_reach() {
             report.single_copies += report.blocks;

@@ -18,7 +18,7 @@ use crate::machine::ms;
 use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::model::view::State;
 use crate::node::send_budget::SendBudget;
-use crate::settings::{MAX_ITEMS_PER_TICK, OTHER_HOST_TIMEOUT, RETRY_INTERVAL};
+use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
 use crate::{Link, Message, Nodes, Time, ViewVersion};
 
 /// How long a new block's source has to say that it is replicated.
@@ -38,9 +38,9 @@ pub(super) struct Repair {
     pub sender: CopySender,
     /// The oldest frame that each node has refused. A full node keeps room for older ones, so those are still offered.
     backoff: Backoff<u64>,
+    /// When each node last refused a copy.
+    last_refusals: BTreeMap<NodeId, Time>,
     repaired: ViewVersion,
-    /// Since when `repaired` has waited only for blocks whose partners are on our own host.
-    stranded_since: Option<Time>,
 }
 
 struct RepairTask {
@@ -61,7 +61,9 @@ enum Worth {
     Nothing,
     /// The partner is being drained.
     Passing,
-    /// Readers would not look for it there, or it shares our host although it need not.
+    /// It shares our host although it need not.
+    TooNear,
+    /// Readers would not look for it there first.
     Misplaced,
     Safe,
 }
@@ -70,9 +72,8 @@ fn worth(agent: &Agent, partner: Option<Holder>, candidates: &[NodeId]) -> Worth
     match partner.filter(|&partner| agent.view().roster.vouches_for(partner)) {
         None => Worth::Nothing,
         Some(Holder { node, .. }) if !agent.view().roster.serves(node) => Worth::Passing,
-        Some(Holder { node, .. }) if candidates.contains(&node) && !is_too_near(agent, node, candidates) => {
-            Worth::Safe
-        }
+        Some(Holder { node, .. }) if is_too_near(agent, node, candidates) => Worth::TooNear,
+        Some(Holder { node, .. }) if candidates.contains(&node) => Worth::Safe,
         Some(_) => Worth::Misplaced,
     }
 }
@@ -101,13 +102,19 @@ fn is_safe(agent: &Agent, held: &Held, candidates: &[NodeId]) -> bool {
 
 /// Whether a copy on `partner` *settles* ours, which then counts as replicated. A recovery scan relies on a second
 /// copy of every replicated block, so it must be on a node in service, or else on one whose drain has to
-/// wait for this block.
+/// wait for this block. Its host matters only until the view shows that the frame was acknowledged. From then on, a
+/// block that waits for room on another host must be read, or that room might never come.
 fn can_settle(agent: &Agent, held: &Held, partner: NodeId) -> bool {
     let roster = &agent.view().roster;
     let is_awaited = roster[partner].state == State::Draining && held.arrived < roster[partner].changed;
     agent.me.is_some_and(|me| roster.serves(me))
         && (roster.serves(partner) || is_awaited)
-        && may_pair(agent, partner)
+        && (may_pair(agent, partner) || is_acknowledged(agent, held.item.label.key))
+}
+
+fn is_acknowledged(agent: &Agent, key: Key) -> bool {
+    let frames = agent.resolved.run.as_ref().map_or(0, |run| agent.view().marks.ingested.0 / run.graph.frame);
+    frame(key).is_some_and(|frame| frame < frames)
 }
 
 /// Whether nobody can compute from the block until it is repaired.
@@ -242,6 +249,7 @@ impl Repair {
 
     pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
         self.sender.answered(key);
+        self.last_refusals.insert(node, now);
         if let Some(oldest) = frame(key).into_iter().chain(self.backoff.reason(node).copied()).min() {
             self.backoff.begin(node, now + REFUSAL_TIMEOUT, oldest);
         }
@@ -254,22 +262,33 @@ impl Repair {
         let candidates = agent.resolved.holders_of(held.item.label.key);
         let apart = willing.clone().find(|&node| !is_too_near(agent, node, &candidates));
         let is_candidate = |node: Option<NodeId>| node.is_some_and(|node| candidates.contains(&node));
+        let worth = worth(agent, held.partner, &candidates);
+        let is_fit =
+            |node: NodeId| Some(node) != agent.me && is_willing(&node) && !agent.peers.is_silent(node);
+        // A copy in the wrong place is far better than none on a second host, or than one that holds up a drain.
+        let elsewhere = || {
+            let is_fit = |node| is_fit(node) && !is_too_near(agent, node, &candidates);
+            (worth <= Worth::TooNear).then(|| self.any_node(agent, frame, is_fit))?
+        };
         let chosen = match held.live_partner(agent) {
             // Only the host is wrong, which another copy on this one would not mend.
-            partner if is_candidate(partner) => apart,
+            partner if is_candidate(partner) => apart.or_else(elsewhere),
             // Two holders that both hand over choose different candidates.
             Some(partner) if !is_candidate(agent.me) => {
-                willing.take(1 + usize::from(Some(partner) < agent.me)).last()
+                willing.take(1 + usize::from(Some(partner) < agent.me)).last().or_else(elsewhere)
             }
-            _ => apart.or(willing.next()),
+            Some(_) => apart.or_else(elsewhere),
+            None => apart.or_else(elsewhere).or(willing.next()),
         };
-        // A second copy in the wrong place is far better than none, or than one that holds up a drain.
-        chosen.or_else(|| {
-            let mut anywhere = agent.view().placements.order(&agent.view().roster, frame);
-            let is_fit =
-                |node: &NodeId| Some(*node) != agent.me && is_willing(node) && !agent.peers.is_silent(*node);
-            (worth(agent, held.partner, &candidates) <= Worth::Passing).then(|| anywhere.find(is_fit))?
-        })
+        chosen.or_else(|| (worth == Worth::Nothing).then(|| self.any_node(agent, frame, is_fit))?)
+    }
+
+    /// A serving node that `is_fit`. Those that have refused copies take turns, after all others. Many full nodes could
+    /// otherwise hide an empty one for good, as the first would be tried again before the last had been.
+    fn any_node(&self, agent: &Agent, frame: u64, is_fit: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let (view, refusal) = (agent.view(), |node| self.last_refusals.get(&node));
+        let oldest = view.roster.serving().filter(|&node| is_fit(node)).map(refusal).min()?;
+        view.placements.order(&view.roster, frame).find(|&node| refusal(node) == oldest && is_fit(node))
     }
 
     pub fn tick(
@@ -348,19 +367,14 @@ impl Repair {
         let roster = agent.view().roster.changed;
         let under_repair = || self.repair_tasks.keys().filter_map(|key| block_index.held.get(key));
         // A copy that waits for room on a candidate is in the wrong place, but it is a second copy.
-        let serves = |node: Option<NodeId>| node.is_some_and(|node| agent.view().roster.serves(node));
-        let is_double = |held: &Held| serves(agent.me) && serves(held.live_partner(agent));
+        let counts = |node| agent.view().roster.serves(node) && may_pair(agent, node);
+        let is_double = |held: &Held| held.live_partner(agent).is_some_and(counts);
         // The controller counts the copies of tables and snapshots itself.
         let unreadable =
             block_index.quarantine().items().filter(|item| frame(item.label.key).is_some()).count();
-        let older = || under_repair().filter(|held| held.arrived < roster);
-        let are_double = unreadable == 0 && older().all(is_double);
-        let is_stranded =
-            are_double && older().any(|held| held.live_partner(agent).is_some_and(|it| !may_pair(agent, it)));
-        if are_double && !is_stranded {
+        if unreadable == 0 && under_repair().filter(|held| held.arrived < roster).all(is_double) {
             self.repaired = roster;
         }
-        self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(agent.now));
         let is_overdue = |held: &&Held| held.item.replicated > 0 || held.arrived < roster;
         let is_single = |held: &&Held| {
             let candidates = agent.resolved.holders_of(held.item.label.key);
@@ -368,11 +382,6 @@ impl Repair {
         };
         let singles = under_repair().filter(is_overdue).filter(is_single).count();
         (self.repaired, (singles + unreadable) as u64)
-    }
-
-    /// Whether repair has long been held up only by the rule of two hosts, as of the last report.
-    pub fn needs_waiver(&self, now: Time) -> bool {
-        self.stranded_since.is_some_and(|since| now > since + OTHER_HOST_TIMEOUT)
     }
 }
 
@@ -514,5 +523,21 @@ mod tests {
         let label = node.store(b"samples");
         node.set_state(0, State::Down);
         assert!(!node.hear_of_copy(1, label));
+    }
+
+    #[test]
+    fn a_block_on_one_host_goes_beyond_its_candidates_and_past_full_nodes_to_an_empty_one() {
+        let mut node = Holder0::new(&["a", "a", "b", "c", "c", "d"]);
+        let (label, full) = (node.store(b"samples"), [2, 3].map(NodeId));
+        node.hear_of_copy(1, label);
+        node.repair.refused(Time::ZERO, NodeId(4), KEY);
+        node.repair.backoff.expire(Time::ZERO + 2 * REFUSAL_TIMEOUT);
+        full.iter().for_each(|&it| node.repair.refused(Time::ZERO + 2 * REFUSAL_TIMEOUT, it, KEY));
+        let destination = node.repair.destination(&node.agent, &node.block_index.held[&KEY], 0, &full);
+        assert_eq!(destination, Some(NodeId(5)));
+
+        // The neighbour's word does not displace that copy.
+        [5, 1].into_iter().for_each(|holder| _ = node.hear_of_copy(holder, label));
+        assert_eq!(node.report().1, 0);
     }
 }

@@ -1,0 +1,81 @@
+//! Takes each host away in thought: while two hosts are in service, nothing that is relied on may be on one alone.
+//!
+//! It goes by the disks and by the nodes' states, and never by what the view says of the rule of two hosts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use retune_protocol::block::Key;
+use retune_protocol::view::{RunId, View};
+
+use super::machine_of_node;
+use crate::observer::Promise;
+use crate::world::World;
+
+#[derive(Default)]
+pub(crate) struct HostCheck {
+    /// The hosts that have been alone in service during a run. They are not judged for the rest of it.
+    excused: BTreeSet<(RunId, String)>,
+    /// The nodes that have ever synced each chunk of a table or a snapshot.
+    synced: BTreeMap<(RunId, Key), BTreeSet<usize>>,
+}
+
+impl HostCheck {
+    pub fn synced(&mut self, node: usize, run: RunId, key: Key) {
+        if !matches!(key, Key::Input { .. }) {
+            self.synced.entry((run, key)).or_default().insert(node);
+        }
+    }
+
+    fn holders(&self, run: RunId, is_it: impl Fn(Key) -> bool) -> BTreeSet<usize> {
+        let found = self.synced.iter().filter(|&(&(of, key), _)| of == run && is_it(key));
+        found.flat_map(|(_, nodes)| nodes).copied().collect()
+    }
+}
+
+fn only_host(view: &View) -> Option<&String> {
+    let mut hosts = view.roster.serving().map(|node| &view.roster[node].profile.host);
+    hosts.next().filter(|&first| hosts.all(|host| host == first))
+}
+
+/// Checks one thing that `run` relies on, and that only `holders` have.
+pub(crate) fn check_hosts(world: &mut World, run: RunId, holders: &BTreeSet<usize>, what: &str) {
+    let machines = Vec::from_iter(holders.iter().map(|&node| machine_of_node(world, node)));
+    let Some(first) = machines.first().filter(|&first| machines.iter().all(|it| it == first)) else { return };
+    let (mischief, host) = (&world.mischief, (run, format!("host{first}")));
+    let is_promised =
+        mischief.moved.is_empty() && mischief.rolled_back.is_none() && !world.scenario.is_garbled;
+    if is_promised && !mischief.hosts.excused.contains(&host) {
+        world.observer.violate(Promise::TwoCopies, format!("{what} would be lost with {}", host.1));
+    }
+}
+
+/// Checks the tables in force and the snapshot at the floor, as of the commit that has just been made.
+pub(crate) fn check_hosts_of_commit(world: &mut World) {
+    let (view, check) = (&world.control.records.view, &mut world.mischief.hosts);
+    let Some(run) = view.run_id() else { return };
+    check.excused.extend(only_host(view).map(|host| (run, host.clone())));
+    let in_force =
+        view.tables.iter().filter(|it| it.from.is_some() && !it.expired && !view.plans.log.is_empty());
+    let tables = in_force.map(|it| check.synced.get(&(run, Key::Table { hash: it.hash, chunk: 0 })));
+    let tables = Vec::from_iter(tables.flatten().cloned());
+    let is_snapshot = |key| matches!(key, Key::Snapshot { position, .. } if position == view.marks.floor);
+    if !view.marks.snapshot.is_empty() {
+        let holders = check.holders(run, is_snapshot);
+        check_hosts(world, run, &holders, "the snapshot at the floor");
+    }
+    tables.iter().for_each(|holders| check_hosts(world, run, holders, "a table in force"));
+}
+
+/// Checks all input that is still needed, without the copies of a node whose drain has just returned.
+pub(super) fn check_hosts_without(world: &mut World, drained: usize) {
+    let view = &world.control.records.view;
+    let kept = world.disks[drained].image.blocks.keys().copied().filter(|label| {
+        view.run_id() == Some(label.run)
+            && matches!(label.key, Key::Input { frame, .. } if frame >= view.marks.first_frame)
+    });
+    for label in Vec::from_iter(kept) {
+        let mut holders = world.observer.holders_if_needed(label);
+        holders.remove(&drained);
+        check_hosts(world, label.run, &holders, "after a drain, acknowledged input");
+    }
+}
