@@ -10,12 +10,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [B45](B45-the-rule-of-two-hosts-is.md) | The rule of two hosts is waived for a full link or unequal hosts, so one lost machine loses acknowledged input |  | [test_a_file_that_was_fed_survives_the_loss_of_one_host](../../checks/finds/storage/test_storage_busy_uplink.py) | No fix yet |
-| [B47](B47-drain-says-that-a-host-can.md) | `drain` says that a host can be turned off while blocks have both other copies on one host |  | [test_a_drained_host_can_be_lost_together_with_one_more](../../checks/finds/operating/test_operating_drain.py) | No fix yet |
 | [B48](B48-the-loss-of-the-controllers-folder.md) | The loss of the controller's folder leaves all acknowledged input unreadable, with the defaults of `up` |  | [test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder](../../checks/finds/record/test_record_losses.py) | No fix yet |
 | [B50](B50-after-a-replacements-stage-fails-acknowledged.md) | After a replacement's stage fails, acknowledged input is freed with no output |  | [test_input_that_a_failed_scan_leaves_is_not_freed_unasked](../../checks/finds/record/test_record_requests.py) | No fix yet |
-| [B51](B51-a-lost-hosts-copies-are-never.md) | A lost host's copies are never restored to a new, empty host |  | [test_copies_are_spread_once_new_nodes_have_room](../../checks/finds/storage/test_storage_copies_stay_on_one_host.py) | No fix yet |
-| [B52](B52-a-nodes-restart-raises-the-limit.md) | A node's restart raises the limit on ingress, so a later loss cannot be repaired |  | [test_copies_are_restored_in_a_full_store_although_a_node_once_restarted](../../checks/finds/storage/test_storage_third_copies_raise_the_limit.py) | No fix yet |
 | [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ends the run. Later acknowledged samples are out of reach |  | [test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B54](B54-the-trigger-gives-up-a-bursts.md) | The trigger gives up a burst's voltages, or releases them before it has saved them |  | [test_a_burst_is_saved_although_the_controller_is_dead_for_20_seconds](../../checks/finds/science/test_science_lost_voltages.py) | No fix yet |
 | [B55](B55-the-trigger-lists-empty-or-partial.md) | The trigger lists empty or partial files as the dump, or dumps another input |  | [test_a_trigger_that_is_killed_as_it_names_a_dump_leaves_no_empty_file_that_passes_for_it](../../checks/finds/science/test_science_trigger_dumps.py) | No fix yet |
@@ -42,7 +38,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
 | [C76](C76-output-stops-if-a-source-or.md) | Output stops if a source, or all clients, lose only their way to the leader |  | [test_output_goes_on_while_the_source_is_cut_off_from_the_leader](../../checks/finds/changes/test_changes_source_without_leader.py) | No fix yet |
 | [C77](C77-nodes-with-the-default-disk-on.md) | Nodes with the default `--disk` on one file system, and a late source, stop the stream for good |  | [test_a_late_source_finds_room_on_nodes_with_the_default_allowance](../../checks/finds/storage/test_storage_full_file_system.py) | No fix yet |
-| [C78](C78-a-drain-with-too-little-room.md) | A drain with too little room stops the stream, whether or not it returns |  | [test_a_drain_that_returns_leaves_disks_that_can_carry_the_program](../../checks/finds/operating/test_operating_drain.py) | No fix yet |
 | [C79](C79-a-refused-feed-has-ended-the.md) | A refused `feed` has ended the running source, ended a fill or claimed the slice |  | [test_a_refused_feed_does_not_end_the_running_source](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace` and `set` are neither done nor refused |  | [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py) | No fix yet |
@@ -93,6 +88,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [B45](B45-the-rule-of-two-hosts-is.md) | The rule of two hosts is waived for a full link or unequal hosts, so one lost machine loses acknowledged input | with its tests | [test_room_by_host.py](../../tests/storage/test_room_by_host.py) | A slow, full or silent second host holds input up |
+| [B47](B47-drain-says-that-a-host-can.md) | `drain` says that a host can be turned off while blocks have both other copies on one host | with its tests | [test_room_by_host.py](../../tests/storage/test_room_by_host.py) | Some drains that used to return are refused |
+| [B51](B51-a-lost-hosts-copies-are-never.md) | A lost host's copies are never restored to a new, empty host | with its tests | [repair.rs](../../crates/protocol/src/node/storage/repair.rs) | Such a block can have three copies until it is read, or a candidate has room |
+| [B52](B52-a-nodes-restart-raises-the-limit.md) | A node's restart raises the limit on ingress, so a later loss cannot be repaired | with its tests | [test_room_by_host.py](../../tests/storage/test_room_by_host.py) | While there are third copies, packing raises the limit later |
+| [C78](C78-a-drain-with-too-little-room.md) | A drain with too little room stops the stream, whether or not it returns | with its tests | [test_room_by_host.py](../../tests/storage/test_room_by_host.py) | Such a drain must be repeated once there is room |
 | [A68](A68-dada-files-of-three-instruments-are.md) | DADA files of three instruments are scrambled | with its tests | [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py) | A file with such a `RESOLUTION` and no heaps needs `ORDER T` |
 | [A70](A70-labels-are-wrong-a-mirrored-sideband.md) | Labels are wrong: a mirrored sideband, the default frequency, channels as polarisations, a leap second, a pointing | with its tests | [test_true_labels.py](../../tests/formats/test_true_labels.py) | Scripts that feed files under a program's default labels need the `-D` settings, or `--relabel` |
 | [B56](B56-an-8-bit-filterbank-of-a.md) | An 8-bit filterbank of a beam that begins late is all 255, and is confirmed | with its tests | [test_kept_data.py](../../tests/formats/test_kept_data.py) | When a beam begins, its zeros are written again with the new levels, at each sync during its first 256 spectra |
