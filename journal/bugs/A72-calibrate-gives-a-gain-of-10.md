@@ -1,8 +1,4 @@
-# A72: `calibrate` gives a gain of 10 to an antenna that is off target
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# A72: `calibrate` gave a gain of 10 to an antenna that was off target
 
 ## Who found it
 
@@ -10,17 +6,17 @@ An independent test of the burst search and calibration, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### `calibrate` gives an antenna that is off target a gain of 10, and not 0
+One of twelve antennas saw a tenth of a bright source's voltage. The solver compared the source with each antenna's whole power. That ratio cannot pass 1, so all antennas looked alike.
+Nothing was compared with the noise of the visibilities, so channels of noise got random gains.
 
-- **Kind.** Wrong answer. It breaks P230.
-- **It takes** plain use, with a source that is brighter than the receivers' noise.
-- **What happens.** Twelve antennas have equal noise. One sees a tenth of the source's voltage, so it should get 0. It gets 10.0, which gives it a hundred times the noise power of any other.
-  With a faint source it gets 0.
-- **Repeats** 4 of 4.
-- **Cause.** `_source_voltages` in `calibration.py` compares the source with each antenna's whole power, and not with its noise. That ratio cannot pass 1.
-- **Untried fix.** With c the part of an antenna's power that is the source's, compare √(c / (1 − c)).
-- **Test.** `test_science_calibrate.py::test_an_antenna_that_sees_a_tenth_of_a_bright_source_gets_no_gain`
+## Fix
+
+The source is compared with the rest of the power. A channel, and each antenna in it, must also stand out from what noise alone would give.
 
 ## Tests
 
-- [test_an_antenna_that_sees_a_tenth_of_a_bright_source_gets_no_gain](../../checks/finds/science/test_science_calibrate.py)
+[test_calibration.py](../../tests/python/test_calibration.py)
+
+## Cost
+
+An antenna whose gain would be uncertain by over about 30% gets 0, so a faint source needs a longer `integrate`.

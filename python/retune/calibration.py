@@ -14,6 +14,10 @@ _MAX_ITERATIONS = 200
 _TOLERANCE = 1e-6
 _WEAKEST = 0.2
 """An antenna is left out if the source stands out from its noise less than this much of what is usual."""
+_LEAST_SNR = 3.5
+"""Complex noise passes so many times its rms once in 200,000 tries."""
+_LEAST_NOISE = 1e-4
+"""The smallest part of an antenna's power that counts as its noise, well above the solver's own error."""
 
 
 def calibrate(
@@ -70,20 +74,22 @@ def calibrate(
             raise ClusterError(f"the input ended before {every} more spectra, so the gains are unchanged")
     finally:
         cluster.remove(name, discard_unread=True)
-    gains = solve_gains(visibilities[-1], response)
+    gains = solve_gains(visibilities[-1], response, integrate=integrate)
     return gains, cluster.set_table(table, gains)
 
 
-def solve_gains(visibilities: ArrayLike, response: ArrayLike = 1) -> Array:
+def solve_gains(visibilities: ArrayLike, response: ArrayLike = 1, *, integrate: int | None = None) -> Array:
     """The table for `correct` that makes all antennas alike, as complex64 [antennas, channels].
 
     One source must outshine all others. In each channel the median gain has modulus 1, and the first working
-    antenna keeps its phase. An antenna that hardly sees the source gets 0.
+    antenna keeps its phase. An antenna or a channel that hardly sees the source gets 0.
 
     Args:
         visibilities: One output of `correlate`, as integers [channels, baselines, 2], taken with gains of 1.
         response: What perfect antennas would receive from the source, as complex [antennas] or
             [antennas, channels]. The default is a source that reaches all of them in phase.
+        integrate: How many spectra were summed, which gives the noise. Without it, all that one source does not
+            explain counts as noise.
     """
     sums = np.asarray(visibilities)
     antennas = int(np.sqrt(2 * sums.shape[1])) if sums.ndim == 3 else 0
@@ -91,13 +97,15 @@ def solve_gains(visibilities: ArrayLike, response: ArrayLike = 1) -> Array:
         raise ValueError(f"expected [channels, baselines, 2] for three antennas or more, not {sums.shape}")
     if not np.isfinite(sums).all():
         raise ValueError("the visibilities must be finite")
+    if integrate is not None and integrate < 1:
+        raise ValueError(f"`integrate` must be 1 or more, not {integrate}")
     expected = _for_each_channel(response, (antennas, len(sums)))
 
     gains, lower = np.zeros(expected.shape, np.complex64), np.tril_indices(antennas)
     for channel, baselines in enumerate(sums):
         matrix = np.zeros((antennas, antennas), complex)
         matrix[lower] = baselines[:, 0] + 1j * baselines[:, 1]
-        seen = _source_voltages(matrix + np.tril(matrix, -1).conj().T)
+        seen = _source_voltages(matrix + np.tril(matrix, -1).conj().T, integrate)
         if (works := seen != 0).any():
             gain = expected[works, channel] / seen[works]
             gains[works, channel] = gain / np.median(np.abs(gain)) * np.exp(-1j * np.angle(gain[0]))
@@ -113,7 +121,7 @@ def _for_each_channel(response: ArrayLike, shape: tuple[int, ...]) -> Array:
     return np.broadcast_to(values[:, None] if values.ndim == 1 else values, shape)
 
 
-def _source_voltages(matrix: Array) -> Array:
+def _source_voltages(matrix: Array, integrate: int | None) -> Array:
     """How the brightest source reaches each antenna, up to a factor, from one channel's correlation matrix.
 
     That is the leading eigenvector, found by power iteration. The measured diagonal is mostly receiver noise,
@@ -132,5 +140,24 @@ def _source_voltages(matrix: Array) -> Array:
         np.fill_diagonal(coherence, eigenvalue * np.abs(vector) ** 2)
         if np.linalg.norm(vector - previous) < _TOLERANCE:
             break
-    strength = np.abs(vector)
+    # The source's part of the power cannot pass 1, so a bright source is compared with the rest, the noise.
+    source = eigenvalue * np.abs(vector) ** 2
+    strength = np.sqrt(source / (1 - source).clip(min=_LEAST_NOISE))
+    strength *= _is_detected(coherence, vector, float(eigenvalue), integrate)
+    if np.count_nonzero(strength) < 2:
+        return np.zeros(len(matrix), complex)
     return np.where(strength < _WEAKEST * np.median(strength[strength > 0]), 0, vector * levels)
+
+
+def _is_detected(coherence: Array, vector: Array, eigenvalue: float, integrate: int | None) -> Array:
+    """Which antennas have more in common with the source than noise alone would give them."""
+    antennas = np.count_nonzero(vector)
+    if integrate is None:
+        residual = coherence - eigenvalue * np.outer(vector, vector.conj())
+        noise = np.linalg.norm(residual) / np.sqrt(max(1, antennas * (antennas - 3) + 1))
+    else:
+        noise = integrate**-0.5
+    shared = coherence @ vector - coherence.diagonal() * vector
+    # The eigenvalues of noise reach 2 * sqrt(antennas) times its rms, by Wigner's semicircle law.
+    has_source = np.vdot(vector, shared).real > (2 * np.sqrt(antennas) + _LEAST_SNR) * noise
+    return np.asarray(has_source & (np.abs(shared) > _LEAST_SNR * noise))

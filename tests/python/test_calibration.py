@@ -106,3 +106,28 @@ def test_a_running_beam_reaches_its_ideal_power(cluster):
     reached = star(beams[change + 1 :]) / ideal
     print(f"the beam reaches {reached.min():.3f} to {reached.max():.3f} of its ideal power")
     assert reached.min() > 0.95
+
+
+@pytest.mark.parametrize("antennas", [4, 12, 64])
+@pytest.mark.parametrize("star", [0.3, 3, 30])
+def test_an_antenna_that_is_off_target_gets_no_gain_however_bright_the_source(antennas, star):
+    seen = np.full(antennas, float(star))
+    seen[1:3] *= 0.1, 0.5
+    matrix = np.outer(seen, seen) + np.eye(antennas)
+
+    gains = retune.solve_gains(pairs(1e6 * matrix[None, *np.tril_indices(antennas)], np.int32))
+
+    np.testing.assert_allclose(gains[:, 0], [1, 0, 2] + [1] * (antennas - 3), atol=1e-3)
+
+
+@pytest.mark.parametrize("integrate", [None, 4096])
+def test_a_channel_or_most_antennas_with_only_noise_get_no_gain(integrate):
+    rng, seen = np.random.default_rng(0), np.full((3, 12, 1), 0.5)
+    seen[1], seen[2, 4:] = 0, 0
+    noise = rng.standard_normal((3, 13, 4096, 2)) @ [1, 1j]
+    voltages = seen * noise[:, :1] + noise[:, 1:]
+    matrix = voltages @ voltages.conj().swapaxes(1, 2)
+
+    gains = retune.solve_gains(pairs(100 * matrix[:, *np.tril_indices(12)], np.int32), integrate=integrate)
+
+    np.testing.assert_allclose(np.abs(gains.T), 2 * seen[..., 0], rtol=0.2)

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from science_kit import BLOCK, SIZES, SPECTRUM, Trigger, burst, is_of, search
+from burst_kit import BLOCK, SIZES, SPECTRUM, Trigger, burst, is_of, search
 from testbed import require
 
 import retune

@@ -1,8 +1,8 @@
-"""With no fault, the trigger loses a burst that follows another, and takes some outages for bursts."""
+"""With no fault, the trigger loses a burst that follows another in one block of `boxcar`."""
 
 import numpy as np
 import pytest
-from science_kit import BLOCK, SIZES, SPECTRUM, Trigger, brief, search
+from burst_kit import Trigger
 
 import retune
 
@@ -49,30 +49,3 @@ def test_control_the_two_bursts_are_found_if_they_are_far_apart(bed):
 
 def test_control_each_burst_of_a_faint_train_gives_a_candidate(bed):
     assert_each_is_found(bed, [(1000 + 150 * n, 2, 16 + n) for n in range(6)])
-
-
-def after_outages(bed, outages, blocks):
-    samples = retune.Sky(SIZES["antennas"], 1, []).samples(blocks * BLOCK + SPECTRUM)
-    for start, end, antennas in outages:
-        samples[start * SPECTRUM : end * SPECTRUM, :antennas] = 0
-    cluster = bed.start(3)
-    cluster.submit(search())
-    cluster.feed("antennas", samples, close=True)
-    return brief(Trigger(bed).finish())
-
-
-OUTAGES = {
-    "two_antennas_come_back_for_a_moment": ([(617, 917, 2), (927, 1227, 2)], 12),
-    "two_antennas_fail_just_after_the_start": ([(18, 318, 2)], 12),
-    "the_stream_ends_just_after_an_outage": ([(305, 1005, 8)], 4),
-}
-
-
-@pytest.mark.parametrize("case", OUTAGES)
-@pytest.mark.open_bug("A71")
-def test_an_outage_gives_no_candidate(bed, case):
-    assert after_outages(bed, *OUTAGES[case]) == []
-
-
-def test_control_one_unbroken_outage_in_mid_stream_gives_no_candidate(bed):
-    assert after_outages(bed, [(617, 1227, 2)], 12) == []

@@ -1,7 +1,7 @@
 """A search that joins a run works out `dm` from defaults that the run has overruled."""
 
 import pytest
-from science_kit import BLOCK, PROGRAMS, SIZES, Trigger, burst, defines, is_of
+from burst_kit import BLOCK, PROGRAMS, SIZES, Trigger, burst, defines, is_of
 from testbed import require
 
 import retune

@@ -6,7 +6,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat, open};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, linkat, open, renameat_with};
 use tempfile::{Builder, TempPath};
 
 /// As for any new file, the umask then decides who may read it.
@@ -56,6 +56,13 @@ impl Draft {
         };
         Ok(path.keep()?)
     }
+}
+
+/// Names a draft in one step, unless a file has that name. Returns whether it did.
+pub fn rename_if_free(draft: &Path, dump: &Path) -> bool {
+    // NFS has no such rename, but it has links.
+    let link = || std::fs::hard_link(draft, dump).map(|()| drop(std::fs::remove_file(draft)));
+    renameat_with(CWD, draft, CWD, dump, RenameFlags::NOREPLACE).is_ok() || link().is_ok()
 }
 
 /// Gives `make` the pattern of a draft's name, and its folder.

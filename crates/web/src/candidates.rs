@@ -35,7 +35,7 @@ pub async fn stream(
 async fn relay(mut viewer: Viewer, mut finder: CandidateFinder, events: Events) -> Option<()> {
     loop {
         let delivery = viewer.next().await.ok()?;
-        for candidate in if let Some(scores) = &delivery { finder.push(scores) } else { finder.finish() } {
+        for candidate in if let Some(scores) = &delivery { finder.push(scores) } else { finder.pending() } {
             events.send(candidate).await?;
         }
         delivery?;

@@ -6,40 +6,85 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use retune_stages::chain::BurstSearch;
+use super::hit::{Hit, SLACK};
 
-use super::clusters::Hit;
-
-/// A beam has an excess if trial 0 reaches so many standard deviations with the widest boxcar.
+/// A beam has an excess if trial 0 reaches so many standard deviations.
 const MIN_EXCESS: f64 = 4.0;
-const SLACK: i64 = BurstSearch::MAX_WIDTH as i64;
+/// With fewer beams, that most of them see a brief pulse does not tell it from a burst.
+const MIN_BEAMS: usize = 3;
+/// A beam that sees a brief pulse over so many times better than most has a burst, and the others its sidelobes.
+const MAX_CONTRAST: f64 = 3.0;
 
-/// The recent outputs in which most beams had an excess: their spectra, and each beam's score for trial 0.
+struct Excess {
+    /// It lies somewhere in these spectra.
+    spectra: Range<i64>,
+    /// Of trial 0, in each beam.
+    snrs: Vec<f64>,
+    /// How many spectra it lasts, if that is less than the widest boxcar.
+    length: Option<i64>,
+    /// Where it ends, if trial 0 may have seen it only by reaching back into the block before.
+    carried_until: Option<i64>,
+}
+
+impl Excess {
+    /// The greatest part of it that a hit can have taken in.
+    fn part_in(&self, hit: &Hit) -> f64 {
+        let inside =
+            (self.spectra.end + SLACK).min(hit.end + 1) - (self.spectra.start - SLACK).max(hit.start());
+        let crossed = self.length.map_or(inside, |length| inside.min(length + hit.width()));
+        // A sweep is quickest at the top of the band. The root allows for that in one as wide as an octave.
+        (crossed.max(0) as f64 / (hit.trial + 1) as f64).sqrt()
+    }
+}
+
+/// The recent outputs in which most beams had an excess.
 #[derive(Default)]
-pub(super) struct Excesses(VecDeque<(Range<i64>, Vec<i32>)>);
+pub(super) struct Excesses(VecDeque<Excess>);
 
 impl Excesses {
-    /// Takes each beam's score for trial 0 in one output.
-    pub fn record(&mut self, spectra: Range<i64>, scores: Vec<i32>, sigma: f64) {
-        let is_excess = |&&score: &&i32| {
-            f64::from(score) >= MIN_EXCESS * sigma && BurstSearch::width(score) == BurstSearch::MAX_WIDTH
-        };
-        if 2 * scores.iter().filter(is_excess).count() > scores.len() {
-            self.0.push_back((spectra, scores));
+    /// Takes trial 0 of each beam, in the output of these spectra.
+    pub fn record(&mut self, spectra: Range<i64>, undispersed: &[Hit]) {
+        let high = Vec::from_iter(undispersed.iter().filter(|hit| hit.snr >= MIN_EXCESS));
+        let most =
+            |test: &dyn Fn(&Hit) -> bool| 2 * high.iter().filter(|hit| test(hit)).count() > undispersed.len();
+        let is_wide = most(&|hit| hit.width() == SLACK);
+        let is_brief = !is_wide
+            && undispersed.len() >= MIN_BEAMS
+            && high.iter().any(|one| most(&|hit| hit.follows(one, SLACK)));
+        // A mean that is too low stays so to the end of its block, and this output has seen the end of the last.
+        if let Some(last) = self.0.back_mut().filter(|_| !is_wide && !is_brief) {
+            last.spectra.end = last.carried_until.unwrap_or(last.spectra.end);
+        }
+        if is_wide || is_brief {
+            let mut widths = Vec::from_iter(high.iter().map(|hit| hit.width()));
+            widths.sort_unstable();
+            let mut snrs = Vec::from_iter(high.iter().map(|hit| hit.snr));
+            snrs.sort_by(f64::total_cmp);
+            let greatest = if is_brief { MAX_CONTRAST * snrs[snrs.len() / 2] } else { f64::MAX };
+            let is_carried = most(&|hit| hit.end + 1 - hit.width() < spectra.start);
+            self.0.push_back(Excess {
+                snrs: undispersed.iter().map(|hit| hit.snr.min(greatest)).collect(),
+                length: is_brief.then(|| widths[widths.len() / 2]),
+                carried_until: is_carried.then_some(spectra.end.min(spectra.start + SLACK)),
+                spectra,
+            });
         }
     }
 
-    /// The part of its score that no excess near its sweep can explain.
-    pub fn net_score(&self, hit: &Hit) -> i32 {
-        let near = self
-            .0
-            .iter()
-            .filter(|(spectra, _)| spectra.start <= hit.end + SLACK && hit.start() - SLACK < spectra.end);
-        hit.score - near.map(|(_, scores)| scores[hit.beam]).max().unwrap_or(0)
+    /// The part of its `snr` that no excess near its sweep can explain.
+    pub fn net_snr(&self, hit: &Hit) -> f64 {
+        let (mut sum, mut greatest) = (0.0, 0.0f64);
+        for excess in &self.0 {
+            let (snr, part) = (excess.snrs[hit.beam].max(0.0), excess.part_in(hit));
+            if part > 0.0 {
+                (sum, greatest) = (sum + snr * part, greatest.max(snr));
+            }
+        }
+        hit.snr - greatest.min(sum)
     }
 
     /// No sweep that begins before `start` will be asked about again.
     pub fn forget_before(&mut self, start: i64) {
-        while self.0.pop_front_if(|(spectra, _)| spectra.end + SLACK <= start).is_some() {}
+        while self.0.pop_front_if(|it| it.spectra.end + SLACK <= start).is_some() {}
     }
 }

@@ -1,24 +1,24 @@
 //! Turns the scores of a burst search into one candidate for each burst. It does no I/O.
 
-mod clusters;
 mod excess;
+mod hit;
+mod sifter;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use retune_formats::{DISPERSION_CONSTANT, Stated, Timing};
-use retune_graph::{Graph, StreamId};
-use retune_stages::chain::BurstSearch;
+use retune_graph::{Graph, Position, StreamId};
+use retune_stages::chain::{BurstSearch, ChannelNoise};
 use serde::Serialize;
 
 use crate::{Client, Delivery, Error, Result, find_output};
-use clusters::{Clusters, Hit};
-use excess::Excesses;
+use hit::Hit;
+use sifter::Sifter;
 
 /// In standard deviations.
 pub const DEFAULT_THRESHOLD: f64 = 8.0;
-/// That of whitened sums of 64 powers.
-const DEFAULT_NOISE: f64 = 6.0;
 
 /// `docs/bursts.md` describes the fields. Those that the program says too little for are `None`.
 #[derive(Clone, Debug, Serialize)]
@@ -41,12 +41,7 @@ pub struct CandidateFinder {
     scores: StreamId,
     search: BurstSearch,
     stated: Stated,
-    /// The score of one standard deviation.
-    sigma: f64,
-    min_score: i32,
-    clusters: Clusters,
-    excesses: Excesses,
-    next_output: u64,
+    sifter: Sifter,
 }
 
 impl CandidateFinder {
@@ -68,66 +63,59 @@ impl CandidateFinder {
             ))
         })?;
         let stated = client.statements()?.of_output(output)?;
-        let sigma = search.sigma(noise.or(search.noise).unwrap_or(DEFAULT_NOISE));
-        let (min_score, clusters) = ((threshold * sigma).ceil() as i32, Clusters::new(search.beams));
-        Ok(CandidateFinder {
-            graph,
-            scores,
-            search,
-            stated,
-            sigma,
-            min_score,
-            clusters,
-            excesses: Excesses::default(),
-            next_output: 0,
-        })
+        let noise = match (ChannelNoise::of(&graph, search.spectra), noise) {
+            (Ok(implied), rms) => ChannelNoise { rms: rms.unwrap_or(implied.rms), ..implied },
+            (Err(_), Some(rms)) => ChannelNoise::white(rms),
+            (Err(stage), None) => {
+                return Err(Error::Invalid(format!(
+                    "the noise after `{stage}` cannot be worked out from the program; \
+                     give the rms of one channel of `{}` with --noise",
+                    graph[search.spectra].name
+                )));
+            }
+        };
+        let sifter = Sifter::new(search, search.snr_scale(noise), threshold);
+        Ok(CandidateFinder { graph, scores, search, stated, sifter })
     }
 
     /// Takes the next whole tokens of scores, and returns the candidates that no later ones can improve.
     pub fn push(&mut self, delivery: &Delivery) -> Vec<Candidate> {
-        let (search, mut found) = (self.search, vec![]);
-        let peaks: &[[[u8; 4]; 2]] = delivery.bytes.as_chunks().0.as_chunks().0;
-        for (output, token) in (delivery.first..).zip(peaks.chunks(search.beams * search.trials)) {
-            let undispersed = token.chunks(search.trials).map(|peaks| i32::from_le_bytes(peaks[0][0]));
-            self.excesses.record(
-                search.spectrum(output, 0)..search.spectrum(output + 1, 0),
-                undispersed.collect(),
-                self.sigma,
-            );
-            for (beam, peaks) in token.chunks(search.trials).enumerate() {
-                let hits = peaks.iter().enumerate().filter_map(|(trial, peak)| {
-                    let [score, time] = peak.map(i32::from_le_bytes);
-                    (score >= self.min_score).then(|| Hit {
-                        score,
-                        beam,
-                        trial,
-                        end: search.spectrum(output, time),
-                    })
-                });
-                let hits = hits.filter(|hit| self.excesses.net_score(hit) >= self.min_score);
-                self.clusters.add(output, hits.collect());
-            }
-            self.next_output = output + 1;
-            found.extend(self.close_before(search.spectrum(output + 1, 0) - search.trials as i64));
-            self.excesses.forget_before(
-                search.spectrum(output, 0) - 2 * (search.trials + BurstSearch::MAX_WIDTH) as i64,
-            );
+        let (tokens, mut found) = (delivery.bytes.chunks(self.graph[self.scores].shape.bytes()), vec![]);
+        for (output, token) in (delivery.first..).zip(tokens) {
+            let hits = self.sifter.push(output, token);
+            found.extend(hits.into_iter().map(|hit| self.describe(hit)));
         }
         found
     }
 
-    /// The candidates that are left at the end of the stream.
-    pub fn finish(&mut self) -> Vec<Candidate> {
-        self.close_before(i64::MAX)
+    /// The candidates that it has yet to return, should the stream end here.
+    pub fn pending(&self) -> Vec<Candidate> {
+        self.sifter.pending().into_iter().map(|hit| self.describe(hit)).collect()
     }
 
-    /// The first output that a new finder would need, to give the candidates that this one has yet to.
-    pub fn first_needed(&self) -> u64 {
-        self.clusters.first_output().unwrap_or(self.next_output)
+    /// The input from here on makes the samples of the candidates that are yet to come, and the scores that decide them.
+    pub fn first_needed(&self) -> Position {
+        let timing = Timing::of(&self.graph, self.search.spectra);
+        Position((timing.position(self.sifter.first_needed() as f64) - self.margin(timing)) as u64)
+    }
+
+    pub fn scores(&self) -> StreamId {
+        self.scores
+    }
+
+    /// The inputs that the scores are made from.
+    pub fn inputs(&self) -> Vec<usize> {
+        let (graph, mut upstream, mut unvisited) = (&self.graph, BTreeSet::new(), vec![self.scores]);
+        while let Some(stream) = unvisited.pop() {
+            if let (true, Some(stage)) = (upstream.insert(stream), graph.writer(stream)) {
+                unvisited.extend(graph[stage].reads.iter().map(|read| read.stream));
+            }
+        }
+        (0..graph.inputs.len()).filter(|&input| upstream.contains(&graph.inputs[input].stream)).collect()
     }
 
     /// The most seconds by which a candidate's samples begin before the newest, once it is found. Its sweep may take
-    /// `trials` spectra, and its cluster stays open for as many again.
+    /// `trials` spectra, and it stays open for as many again.
     pub fn lookback_seconds(&self) -> Option<f64> {
         let BurstSearch { trials, block, spectra, .. } = self.search;
         let timing = Timing::of(&self.graph, spectra);
@@ -141,23 +129,14 @@ impl CandidateFinder {
         (timing.first - self.graph.life(self.scores).from.0 as f64).abs() + 4.0 * timing.step
     }
 
-    fn close_before(&mut self, start: i64) -> Vec<Candidate> {
-        // An excess that begins in the last spectra of an output is seen only in the next.
-        let closed = self.clusters.close_before(start).into_iter();
-        closed
-            .filter(|hit| self.excesses.net_score(hit) >= self.min_score)
-            .map(|hit| self.describe(hit))
-            .collect()
-    }
-
     fn describe(&self, hit: Hit) -> Candidate {
-        let Hit { score, beam, trial, end } = hit;
+        let Hit { score, snr, beam, trial, end } = hit;
         let (timing, width) = (Timing::of(&self.graph, self.search.spectra), BurstSearch::width(score));
         let middle = timing.position((end + 1) as f64 - width as f64 / 2.0);
         let first = timing.position((hit.start() + 1 - width as i64) as f64) - self.margin(timing);
         let last = timing.position((end + 1) as f64) + self.margin(timing);
         // The stream may end there.
-        let known = self.graph.position_of(self.scores, self.next_output - 1).0 + 1;
+        let known = self.graph.position_of(self.scores, self.sifter.next_output() - 1).0 + 1;
         let dm = self.search.band.zip(self.stated.sample_rate).map(|([highest, lowest], rate)| {
             trial as f64 * timing.step / rate / (DISPERSION_CONSTANT * (lowest.powi(-2) - highest.powi(-2)))
         });
@@ -171,7 +150,7 @@ impl CandidateFinder {
             utc: observation.map(|it| it.time(middle).to_string()),
             width,
             score,
-            snr: (f64::from(score) / self.sigma * 100.0).round() / 100.0,
+            snr: (snr * 100.0).round() / 100.0,
             samples: first as u64..known.min(last as u64),
         }
     }

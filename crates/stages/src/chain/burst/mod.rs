@@ -2,11 +2,13 @@
 
 pub(super) mod boxcar;
 pub(super) mod dedisperse;
+mod noise;
 mod search;
 pub(super) mod whiten;
 
 pub use boxcar::boxcar;
 pub use dedisperse::dedisperse;
+pub use noise::ChannelNoise;
 pub(crate) use search::AssumedChannels;
-pub use search::BurstSearch;
+pub use search::{BurstSearch, SnrScale};
 pub use whiten::whiten;

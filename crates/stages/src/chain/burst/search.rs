@@ -6,8 +6,8 @@ use retune_graph::{Graph, Stage, StreamId};
 
 use super::boxcar::{Boxcar, HISTORY, SCALES, WIDTH_CODES};
 use super::dedisperse::Dedisperse;
-use super::whiten::{MEAN_LEVEL, Whiten};
-use crate::chain::feeds::pols;
+use super::noise::ChannelNoise;
+use super::whiten::Whiten;
 use crate::chain::kernels::downcast;
 
 /// A `dedisperse` and the `boxcar` that follows it.
@@ -20,8 +20,6 @@ pub struct BurstSearch {
     pub block: usize,
     /// The middles of the highest and lowest channels in hertz, if the program gives them.
     pub band: Option<[f64; 2]>,
-    /// The rms of noise in one whitened channel, by the radiometer equation. It is known only if the program detects the powers.
-    pub noise: Option<f64>,
     channels: usize,
     /// The spectrum that time 0 of output 0 stands for.
     origin: i64,
@@ -39,15 +37,8 @@ impl BurstSearch {
         let first = upstream.next()?;
         let &Dedisperse { channels, band, .. } = downcast(&*first.op)?;
         let read = first.reads.first()?;
-        let step = |stream: StreamId| graph[stream].rate.per as f64 / graph[stream].rate.count as f64;
-        let mut streams = upstream.filter_map(|stage| Some(stage.reads.first()?.stream));
-        let voltages = streams.find(|&stream| graph[stream].shape.elem.is_complex());
-        let noise = voltages.map(|voltages| {
-            let powers = step(read.stream) / step(voltages) * pols(&graph[voltages].shape) as f64;
-            f64::from(MEAN_LEVEL) / powers.sqrt()
-        });
         let origin = (trials - 1 + HISTORY) as i64 - (read.delay + last.reads[0].delay) as i64;
-        Some(BurstSearch { spectra: read.stream, beams, trials, block, band, noise, channels, origin })
+        Some(BurstSearch { spectra: read.stream, beams, trials, block, band, channels, origin })
     }
 
     /// The spectrum in which a burst ends in the lowest channel, if an output gives it this time.
@@ -55,14 +46,35 @@ impl BurstSearch {
         self.origin + output as i64 * self.block as i64 + i64::from(time)
     }
 
-    /// The score of one standard deviation, if each channel has this rms.
-    pub fn sigma(&self, noise: f64) -> f64 {
-        f64::from(SCALES[0] * WIDTH_CODES) * noise * (self.channels as f64).sqrt()
+    pub fn snr_scale(&self, noise: ChannelNoise) -> SnrScale {
+        SnrScale(std::array::from_fn(|code| {
+            let (mean, deviation) = noise.of_sum(self.channels, 1 << code);
+            let scale = f64::from(SCALES[code] * WIDTH_CODES);
+            (mean * scale, deviation * scale)
+        }))
     }
 
     /// How many spectra were summed for a score.
     pub fn width(score: i32) -> usize {
         1 << score.rem_euclid(WIDTH_CODES)
+    }
+}
+
+/// For each width of boxcar, the mean and the standard deviation of what noise scores.
+#[derive(Clone, Copy, Debug)]
+pub struct SnrScale([(f64, f64); SCALES.len()]);
+
+impl SnrScale {
+    /// A score in standard deviations of the noise.
+    #[inline]
+    pub fn snr(&self, score: i32) -> f64 {
+        let (mean, deviation) = self.0[score.rem_euclid(WIDTH_CODES) as usize];
+        (f64::from(score) - mean) / deviation
+    }
+
+    /// The least that it can be, if some of the terms are zeros and not noise.
+    pub fn snr_among_zeros(&self, score: i32) -> f64 {
+        self.snr(score) - self.snr(score.rem_euclid(WIDTH_CODES)).max(0.0)
     }
 }
 

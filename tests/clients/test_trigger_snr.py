@@ -1,8 +1,8 @@
-"""The trigger's `snr` is not in standard deviations of the noise, if the powers are anything but long plain sums."""
+"""The trigger's `snr` is in standard deviations of the noise, whatever stages make the powers."""
 
 import numpy as np
 import pytest
-from science_kit import Trigger, brief
+from burst_kit import Trigger, brief
 from testbed import require
 
 import retune
@@ -10,7 +10,7 @@ import retune
 BEAMS, SPECTRA, TRIALS, END, SWEEP = 3, 1800, 200, 1400, 150
 
 
-def searched(bed, *, channels, integrate, between=lambda program, powers: powers, snr=0, width=1):
+def searched(bed, *, channels, integrate, between=lambda program, powers: powers, snr=0, width=1, status=0):
     """Each beam is one antenna. Beam 1 has a burst of this `snr`, which a matched filter on the powers confirms."""
     program = retune.Program()
     spectra = program.input("spectra", f"ci8[antenna={BEAMS}, channel={channels}]")
@@ -42,7 +42,8 @@ def searched(bed, *, channels, integrate, between=lambda program, powers: powers
         np.rint(voltages).clip(-127, 127).astype(np.int8).reshape(-1, BEAMS, channels, 2),
         close=True,
     )
-    return brief(trigger.finish())
+    found = brief(trigger.finish(status))
+    return trigger.warnings() if status else found
 
 
 def sum_of_four_channels(program, powers):
@@ -50,25 +51,22 @@ def sum_of_four_channels(program, powers):
     return program.stage("sum", fours, axis="fine")
 
 
-@pytest.mark.open_bug("A71")
 def test_a_burst_is_found_after_channels_were_summed(bed):
     found = searched(bed, channels=256, integrate=16, between=sum_of_four_channels, snr=13, width=8)
     assert [it["snr"] for it in found] == [pytest.approx(13, rel=0.25)]
 
 
-@pytest.mark.open_bug("A71")
 def test_a_bright_burst_has_its_snr_after_channels_were_summed(bed):
     found = searched(bed, channels=256, integrate=16, between=sum_of_four_channels, snr=40, width=8)
     assert [it["snr"] for it in found] == [pytest.approx(40, rel=0.25)]
 
 
 @pytest.mark.parametrize("snr", [13, 40])
-def test_control_a_burst_has_its_snr_in_all_the_channels(bed, snr):
+def test_a_burst_has_its_snr_in_all_the_channels(bed, snr):
     found = searched(bed, channels=256, integrate=16, snr=snr, width=8)
     assert [it["snr"] for it in found] == [pytest.approx(snr, rel=0.25)]
 
 
-@pytest.mark.open_bug("A71")
 def test_noise_gives_no_candidate_after_spectra_were_decimated(bed):
     assert (
         searched(
@@ -78,17 +76,23 @@ def test_noise_gives_no_candidate_after_spectra_were_decimated(bed):
     )
 
 
-def test_control_noise_gives_no_candidate_after_spectra_were_summed(bed):
+def test_noise_gives_no_candidate_after_spectra_were_summed(bed):
     assert (
         searched(bed, channels=256, integrate=16, between=lambda it, powers: it.stage("sum", powers, over=6))
         == []
     )
 
 
-@pytest.mark.open_bug("A71")
+def test_noise_that_cannot_be_worked_out_is_asked_for(bed):
+    said = searched(
+        bed, channels=64, integrate=16, between=lambda it, powers: it.stage("max", powers, over=2), status=1
+    )
+    assert "`max`" in said and "--noise" in said
+
+
 def test_a_wide_burst_is_found_with_a_short_integration(bed):
     assert len(searched(bed, channels=1024, integrate=4, snr=16, width=32)) == 1
 
 
-def test_control_a_wide_burst_is_found_with_a_longer_integration(bed):
+def test_a_wide_burst_is_found_with_a_longer_integration(bed):
     assert len(searched(bed, channels=1024, integrate=16, snr=16, width=32)) == 1

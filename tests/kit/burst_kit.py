@@ -1,8 +1,6 @@
 """A small burst search, and a trigger that can be killed and started again."""
 
 import json
-import os
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -10,7 +8,7 @@ from testbed import require
 
 import retune
 
-PROGRAMS = Path(os.environ["RETUNE_PROJECT"]) / "programs"
+PROGRAMS = Path(__file__).parents[2] / "programs"
 SIZES = dict(antennas=8, channels=64, beams=8, integrate=16, trials=200)
 SPECTRUM = SIZES["channels"] * SIZES["integrate"]
 """The samples in one token of `detect`."""
@@ -71,17 +69,3 @@ def burst(spectrum, trial, amplitude, sample_rate=39.0625e6, frequency=600e6, be
 
 def is_of(candidate, burst):
     return candidate["beam"] == 5 and abs(candidate["sample"] - burst.at) < 8 * SPECTRUM
-
-
-def delaying(calls, milliseconds):
-    """A prefix for a command. Each of these system calls then waits, as on a slow disk."""
-    require(shutil.which("strace"), "strace on the PATH")
-    return [
-        "strace",
-        "-D",
-        "-f",
-        "-o",
-        "/dev/null",
-        f"--trace={calls}",
-        f"--inject={calls}:delay_enter={milliseconds}ms",
-    ]

@@ -1,0 +1,135 @@
+//! Picks one hit for each burst from the many that it causes, by non-maximum suppression.
+//!
+//! A hit is a *peak* if it passes the threshold by what it has over any excess, and over the leak of any stronger hit.
+//! A peak is a burst unless a stronger peak may have caused it. So a weak hit never joins two bursts, and a verdict
+//! depends only on the outputs near its sweep. A new sifter that is given those comes to the same one.
+
+use retune_stages::chain::{BurstSearch, SnrScale};
+
+use super::excess::Excesses;
+use super::hit::{Hit, SLACK};
+
+pub(super) struct Sifter {
+    search: BurstSearch,
+    scale: SnrScale,
+    threshold: f64,
+    /// Each beam's local maxima, for as long as a verdict may depend on them.
+    hits: Vec<Vec<Hit>>,
+    /// The hits that await a verdict.
+    open: Vec<Hit>,
+    excesses: Excesses,
+    unseen: Option<Unseen>,
+    next_output: u64,
+}
+
+/// What came before a sifter that began in mid-stream. Sweeps that reach back there may cross a burst or an excess.
+struct Unseen {
+    end: i64,
+    /// Each beam's best among the sweeps that end just after it. No later sweep takes more from it than they do.
+    snrs: Vec<f64>,
+}
+
+impl Sifter {
+    pub fn new(search: BurstSearch, scale: SnrScale, threshold: f64) -> Sifter {
+        let (hits, excesses) = (vec![vec![]; search.beams], Excesses::default());
+        Sifter { search, scale, threshold, hits, open: vec![], excesses, unseen: None, next_output: 0 }
+    }
+
+    pub fn next_output(&self) -> u64 {
+        self.next_output
+    }
+
+    /// Takes one token of scores, and returns the bursts that no later sweep can touch.
+    pub fn push(&mut self, output: u64, token: &[u8]) -> Vec<Hit> {
+        let Sifter { search, scale, threshold, .. } = *self;
+        let fields: &[[[u8; 4]; 2]] = token.as_chunks().0.as_chunks().0;
+        let hit = |beam: usize, trial: usize| {
+            let [score, time] = fields[beam * search.trials + trial].map(i32::from_le_bytes);
+            let hit = Hit { score, snr: scale.snr(score), beam, trial, end: search.spectrum(output, time) };
+            // Before the stream there are zeros, which are above the mean of the noise.
+            if hit.start() < hit.width() { Hit { snr: scale.snr_among_zeros(score), ..hit } } else { hit }
+        };
+        let hits_in = |beam| (0..search.trials).map(move |trial| hit(beam, trial));
+        let spectra = search.spectrum(output, 0)..search.spectrum(output + 1, 0);
+        if output != self.next_output {
+            let first = |beam| hits_in(beam).filter(|it| it.end < spectra.start + SLACK);
+            let snrs = (0..search.beams).map(|beam| first(beam).map(|it| it.snr).fold(0.0, f64::max));
+            self.unseen = Some(Unseen { end: spectra.start, snrs: snrs.collect() });
+        }
+        self.excesses.record(spectra, &Vec::from_iter((0..search.beams).map(|beam| hit(beam, 0))));
+        for beam in 0..search.beams {
+            let maxima = local_maxima(hits_in(beam).filter(|it| it.snr >= threshold).collect());
+            self.open.extend(&maxima);
+            self.hits[beam].extend(maxima);
+        }
+        self.next_output = output + 1;
+        // Where an excess begins and ends is known only from the next output.
+        self.close_before((self.next_start() - SLACK).min(search.spectrum(output, 0)))
+    }
+
+    /// The bursts that it has yet to return, should the stream end here.
+    pub fn pending(&self) -> Vec<Hit> {
+        self.bursts_among(self.open.clone())
+    }
+
+    /// The first spectrum of any sweep that is open or yet to come.
+    fn first_open(&self) -> i64 {
+        self.open.iter().map(Hit::start).fold(self.next_start(), i64::min) - SLACK
+    }
+
+    /// The first spectrum of those sweeps and of the hits that may touch them.
+    pub fn first_needed(&self) -> i64 {
+        let first_open = self.first_open();
+        let near = self.hits.iter().flatten().filter(|hit| hit.end >= first_open);
+        near.map(|hit| hit.start() - SLACK).fold(first_open, i64::min)
+    }
+
+    /// No sweep of a later output begins before this spectrum.
+    fn next_start(&self) -> i64 {
+        self.search.spectrum(self.next_output, 0) - self.search.trials as i64
+    }
+
+    fn close_before(&mut self, end: i64) -> Vec<Hit> {
+        let closed = self.open.extract_if(.., |hit| hit.end < end).collect();
+        let bursts = self.bursts_among(closed);
+        let needed = self.first_needed();
+        self.hits.iter_mut().for_each(|hits| hits.retain(|hit| hit.end >= needed));
+        self.excesses.forget_before(needed - self.search.trials as i64);
+        bursts
+    }
+
+    fn bursts_among(&self, mut hits: Vec<Hit>) -> Vec<Hit> {
+        hits.retain(|hit| {
+            let unseen = self.unseen.as_ref().filter(|it| hit.start() - SLACK < it.end && it.end <= hit.end);
+            hit.snr - unseen.map_or(0.0, |it| it.snrs[hit.beam]) >= self.threshold
+                && self.is_peak(hit)
+                && !self.causes(hit).any(|cause| self.is_peak(cause))
+        });
+        hits.sort_by_key(|hit| (hit.end, hit.beam));
+        hits
+    }
+
+    fn is_peak(&self, hit: &Hit) -> bool {
+        let margin = self.excesses.net_snr(hit) - self.threshold;
+        margin >= 0.0
+            && self.causes(hit).all(|cause| self.excesses.net_snr(cause) * cause.overlap(hit) <= margin)
+    }
+
+    /// The stronger hits that may have caused it, from its own beam on, where one is likeliest.
+    fn causes<'a>(&'a self, hit: &'a Hit) -> impl Iterator<Item = &'a Hit> {
+        let (before, from) = self.hits.split_at(hit.beam);
+        from.iter().chain(before).flatten().filter(|other| other.may_cause(hit, self.search.beams))
+    }
+}
+
+/// Drops each hit that has a stronger one on nearly its sweep, which bounds the work that interference can cause.
+fn local_maxima(mut hits: Vec<Hit>) -> Vec<Hit> {
+    hits.sort_by(|a, b| b.snr.total_cmp(&a.snr));
+    let mut maxima: Vec<Hit> = vec![];
+    for hit in hits {
+        if !maxima.iter().any(|it| it.follows(&hit, SLACK / 2)) {
+            maxima.push(hit);
+        }
+    }
+    maxima
+}
