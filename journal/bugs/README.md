@@ -13,11 +13,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B48](B48-the-loss-of-the-controllers-folder.md) | The loss of the controller's folder leaves all acknowledged input unreadable, with the defaults of `up` |  | [test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder](../../checks/finds/record/test_record_losses.py) | No fix yet |
 | [B50](B50-after-a-replacements-stage-fails-acknowledged.md) | After a replacement's stage fails, acknowledged input is freed with no output |  | [test_input_that_a_failed_scan_leaves_is_not_freed_unasked](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ends the run. Later acknowledged samples are out of reach |  | [test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
-| [B54](B54-the-trigger-gives-up-a-bursts.md) | The trigger gives up a burst's voltages, or releases them before it has saved them |  | [test_a_burst_is_saved_although_the_controller_is_dead_for_20_seconds](../../checks/finds/science/test_science_lost_voltages.py) | No fix yet |
-| [B55](B55-the-trigger-lists-empty-or-partial.md) | The trigger lists empty or partial files as the dump, or dumps another input |  | [test_a_trigger_that_is_killed_as_it_names_a_dump_leaves_no_empty_file_that_passes_for_it](../../checks/finds/science/test_science_trigger_dumps.py) | No fix yet |
 | [B59](B59-a-guest-frees-output-that-is.md) | A guest frees output that is held for the first subscription. Ending the only subscription frees nothing |  | [test_ending_the_only_subscription_lets_the_stream_go_on](../../checks/finds/changes/test_changes_last_subscription.py) | No fix yet |
 | [B60](B60-a-close-or-a-kill-leaves.md) | A close or a kill leaves acknowledged samples without their flags |  | [test_closing_a_live_vdif_stream_leaves_no_sample_without_its_flag](../../checks/finds/gateway/test_gateway_beside_feed.py) | No fix yet |
-| [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_a_restarted_trigger_does_not_lose_a_burst_that_follows_a_rise_in_gain](../../checks/finds/science/test_science_trigger_restart.py) | No fix yet |
+| [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets](../../checks/finds/gateway/test_gateway_salvage.py) | No fix yet |
 | [A61](A61-readers-pass-the-end-of-a.md) | Readers pass the end of a replaced or removed output, so tokens come twice, or readers disagree |  | [test_k28_readers_agree_on_the_end_although_the_controllers_disk_is_slow](../../checks/finds/record/test_record_ends.py) | No fix yet |
@@ -28,8 +26,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna |  | [test_losing_the_last_frame_of_a_second_does_not_double_the_rate_of_edv_1](../../checks/finds/files/test_files_vdif.py) | No fix yet |
 | [A67](A67-gaps-between-files-are-closed-up.md) | Gaps between files are closed up, and parts are appended backwards |  | [test_k74_a_gap_between_vdif_files_is_seen](../../checks/finds/record/test_record_files.py) | No fix yet |
 | [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros are flagged as real, and real samples as missing |  | [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py) | No fix yet |
-| [A71](A71-snr-is-wrong-after-several-stages.md) | `snr` is wrong after several stages. Outages and sidelobes give false candidates |  | [test_a_burst_is_found_after_channels_were_summed](../../checks/finds/science/test_science_snr.py) | No fix yet |
-| [A72](A72-calibrate-gives-a-gain-of-10.md) | `calibrate` gives a gain of 10 to an antenna that is off target |  | [test_an_antenna_that_sees_a_tenth_of_a_bright_source_gets_no_gain](../../checks/finds/science/test_science_calibrate.py) | No fix yet |
 | [A73](A73-one-flipped-bit-in-one-member.md) | One flipped bit in one member of etcd changes the output. The control store has no checksums |  | [test_a_flipped_bit_in_one_member_of_etcd_changes_no_output_after_down_and_up](../../checks/finds/guards/test_guards_flipped_bits.py) | No fix yet |
 | [A74](A74-nodes-follow-a-control-store-that.md) | Nodes follow a control store that has gone back, after 64 more terms |  | [test_nodes_go_on_refusing_an_old_store_after_many_terms](../../checks/finds/operating/test_operating_backups.py) | No fix yet |
 | [A75](A75-a-dump-holds-half-of-a.md) | A dump holds half of a 16-bit number. Fields such as `(ImX, ReX)` are stored swapped |  | [test_fields_in_camel_case_that_put_the_imaginary_part_first_are_refused](../../checks/finds/gateway/test_gateway_senders.py) | No fix yet |
@@ -88,6 +84,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A71](A71-snr-is-wrong-after-several-stages.md) | `snr` was wrong after several stages. Outages and sidelobes gave false candidates | with its tests | [test_trigger_snr.py](../../tests/clients/test_trigger_snr.py) | Some programs now need `--noise` |
+| [A72](A72-calibrate-gives-a-gain-of-10.md) | `calibrate` gave a gain of 10 to an antenna that was off target | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | An antenna whose gain would be uncertain by over about 30% gets 0, so a faint source needs a longer `integrate` |
+| [B54](B54-the-trigger-gives-up-a-bursts.md) | The trigger gave up a burst's voltages, or released them before it had saved them | with its tests | [test_trigger_dumps.py](../../tests/clients/test_trigger_dumps.py) | Up to about three sweeps of input are held |
+| [B55](B55-the-trigger-lists-empty-or-partial.md) | The trigger listed empty or partial files as the dump, or dumped another input | with its tests | [test_trigger_dumps.py](../../tests/clients/test_trigger_dumps.py) | The dumps have longer names |
 | [B45](B45-the-rule-of-two-hosts-is.md) | The rule of two hosts is waived for a full link or unequal hosts, so one lost machine loses acknowledged input | with its tests | [test_room_by_host.py](../../tests/storage/test_room_by_host.py) | A slow, full or silent second host holds input up |
 | [B47](B47-drain-says-that-a-host-can.md) | `drain` says that a host can be turned off while blocks have both other copies on one host | with its tests | [test_room_by_host.py](../../tests/storage/test_room_by_host.py) | Some drains that used to return are refused |
 | [B51](B51-a-lost-hosts-copies-are-never.md) | A lost host's copies are never restored to a new, empty host | with its tests | [repair.rs](../../crates/protocol/src/node/storage/repair.rs) | Such a block can have three copies until it is read, or a candidate has room |
