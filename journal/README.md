@@ -80,6 +80,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [A standby gateway](standby-gateway.md): it watches the acknowledged position, and a wrong takeover costs only time.
 - [Adding stages to a running program](amending-a-program.md): a guest is a whole program that taps the host, in a graph that only grows.
 - [The next observation](replacing-and-forgetting.md): replacing a program in one commit, and forgetting guests without using a number twice.
+- [The main program](main-program.md): which program labels and checks the samples at a position.
 - [One clock](one-clock.md): how a guest that tracks the sky learns the time of the run.
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Slow best-effort guests](slow-guests.md): they get only idle cores, and are evicted if a snapshot waits for their state.

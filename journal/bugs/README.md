@@ -37,7 +37,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C79](C79-a-refused-feed-has-ended-the.md) | A refused `feed` has ended the running source, ended a fill or claimed the slice |  | [test_a_refused_feed_does_not_end_the_running_source](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace` and `set` are neither done nor refused |  | [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py) | No fix yet |
-| [C82](C82-a-best-effort-reader-gets-the.md) | A best-effort reader gets the run's only program evicted, and ingress stops |  | [test_a_best_effort_reader_of_a_replacement_does_not_stop_the_array](../../checks/finds/changes/test_changes_evicted_program.py) | No fix yet |
 | [C83](C83-a-fill-never-comes-or-fails.md) | A fill never comes, or fails when half done |  | [test_a_source_that_goes_in_the_last_frame_is_filled](../../checks/finds/record/test_record_fill.py) | No fix yet |
 | [C84](C84-one-controller-of-another-release-or.md) | One controller of another release or cluster keeps the others from leading, or from being found |  | [test_a_controller_that_cannot_lead_lets_the_others_lead](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C85](C85-with-slices-of-channels-a-deaf.md) | With slices of channels, a deaf gateway is never taken over |  | [test_a_standby_of_a_slice_of_channels_takes_over_from_a_deaf_gateway](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
@@ -98,7 +97,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B56](B56-an-8-bit-filterbank-of-a.md) | An 8-bit filterbank of a beam that begins late is all 255, and is confirmed | with its tests | [test_kept_data.py](../../tests/formats/test_kept_data.py) | When a beam begins, its zeros are written again with the new levels, at each sync during its first 256 spectra |
 | [B57](B57-a-repeated-read-and-demo-overwrite.md) | A repeated `read`, and `demo`, overwrite another file with no `--force` | with its tests | [test_kept_data.py](../../tests/formats/test_kept_data.py) | One more sync at the start of a recording |
 | [A60](A60-a-guest-counts-the-time-of.md) | A guest counted the time of tracking from its own start | with its tests | [test_one_clock.py](../../tests/guests/test_one_clock.py) | A guest with `max_delay` is refused until the cluster is at version 30 |
-| [C82](C82-the-only-program-was-evicted.md) | a best-effort reader got the run's only program evicted | with its tests | on its page | on its page |
 | [B46](B46-false-acknowledgement.md) | A replaced or filled source was told that samples were acknowledged which no node took | with its tests | [test_replaced_source.py](../../tests/ingest/test_replaced_source.py) | None |
 | [B49](B49-slurm-controller.md) | Under Slurm, one crash of the controller deleted all input | with its tests | [test_slurm_script.py](../../tests/operating/test_slurm_script.py) | A job whose controller keeps failing holds its machines |
 | [B58](B58-healthy-sources-filled.md) | With `fill_after`, healthy sources were replaced by zeros | with its tests | [test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py) | A Python source that stops inside a frame is filled up to 1 s later |

@@ -7,7 +7,6 @@ from audit_kit import project_tests
 from testbed import require
 
 files = project_tests("formats/test_recorded_files")
-RIGHT, DEFAULTS = 'bits = 2, bit_order = "little", coding = "odd"', "bits = 2"
 
 
 @pytest.fixture
@@ -22,45 +21,6 @@ def succeeds(site, line):
     child = site.start(line)
     child.communicate(timeout=60)
     return child.returncode == 0
-
-
-def unpacking(site, name, arguments):
-    (site.folder / name).write_text(
-        f'frame = 100\ninputs.x = "u8[antenna=4]"\nstages.unpack = {{ from = "x", {arguments} }}\noutputs.y = "unpack"\n'
-    )
-
-
-def feed_vdif(site, output):
-    """The file must be refused, or come out with the values that baseband reads."""
-    values, _ = files.write_vdif(site.folder / "in.vdif", channels=1)
-    if succeeds(site, "feed x --from in.vdif --close"):
-        site.retune(f"read {output} --to y.npy")
-        wrong = np.mean(site.load("y.npy") != values.squeeze())
-        assert not wrong, f"{wrong:.0%} of the samples are wrong, and nothing was refused"
-
-
-def replace_and_feed(site, arguments):
-    unpacking(site, "first.toml", RIGHT)
-    unpacking(site, "second.toml", arguments)
-    site.retune("submit first.toml")
-    if succeeds(site, "replace second.toml --name next --at 0"):
-        feed_vdif(site, "next.y")
-
-
-@pytest.mark.open_bug("A62")
-def test_vdif_is_refused_if_a_replacement_would_unpack_it_wrongly(site):
-    replace_and_feed(site, DEFAULTS)
-
-
-def test_control_a_replacement_that_unpacks_it_rightly(site):
-    replace_and_feed(site, RIGHT)
-    require((site.folder / "y.npy").exists(), "the file to be taken")
-
-
-def test_control_the_wrong_program_as_the_submitted_one(site):
-    unpacking(site, "first.toml", DEFAULTS)
-    site.retune("submit first.toml")
-    feed_vdif(site, "y")
 
 
 def feed_scans(site, count):

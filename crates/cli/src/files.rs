@@ -90,7 +90,11 @@ impl FileArgs {
         let mut free_flags = graph.input(&self.flags).filter(|&it| paths[it].is_none());
         for (input, path) in paths.iter().enumerate().filter_map(|(input, path)| Some((input, (*path)?))) {
             let Endpoint { name, stream, .. } = &graph.inputs[input];
-            let reader = Reader::open(&[path], &graph[*stream].shape, &expected_of(graph, input, &stated));
+            let reader = Reader::open(
+                &[path],
+                &graph[*stream].shape,
+                &expected_of(graph, input, Position(0), &stated),
+            );
             let reader = reader.into_diagnostic()?;
             if let Some((band, contents)) = graph[*stream].band.zip(reader.contents()) {
                 let shape = &graph[*stream].shape;

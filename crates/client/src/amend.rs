@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use retune_graph::{Graph, Guest, Position, input_tap};
+use retune_formats::Stated;
+use retune_graph::{Diagnostic, Graph, Guest, Position, input_tap};
 use retune_protocol::Failure;
 use retune_protocol::request::{Addition, Reply, Request};
 use retune_protocol::view::RunId;
@@ -80,6 +81,13 @@ impl Client {
         let taps = guest.graph.inputs.iter().map(|it| inputs.get(&it.name).unwrap_or(&it.name).clone());
         let taps = taps.map(|tap| if replaces { input_tap(&tap) } else { tap });
         let (id, taps) = (rand::random(), Vec::from_iter(taps));
+        let statements = self.for_run(run).statements()?;
+        let beside = (!replaces).then(|| at.unwrap_or(statements.present()));
+        let (own, read, tap_rate) = statements.of_guest(&guest.program, &taps, beside)?;
+        own.check_guest_of(&read, tap_rate).map_err(Box::new)?;
+        let stated = own.as_guest_of(&read, tap_rate);
+        let rebuilt = with_values_of_run(guest, &host, &stated, tap_rate).map_err(Box::new)?;
+        let guest = rebuilt.as_ref().unwrap_or(guest);
         let join = |from: Position| {
             let graph = host.with_guest(&Guest { id, name: &name, graph: &guest.graph, taps: &taps, from });
             graph.map_err(|diagnostic| Error::Program(Box::new(guest.program.locate(diagnostic))))
@@ -89,9 +97,7 @@ impl Client {
         // A leader of the previous release would not check this.
         let version = self.operator.look(|operator| *operator.resolved().view.cluster_version);
         version.check_clock(&joined, id).map_err(Failure::Rejected)?;
-        let (own, read, tap_rate) = self.for_run(run).statements()?.of_guest(&guest.program, &taps)?;
-        own.check_guest_of(&read, tap_rate).map_err(Box::new)?;
-        retune_stages::check_bands(&joined, &own.as_guest_of(&read, tap_rate), Some(id)).map_err(Box::new)?;
+        retune_stages::check_bands(&joined, &stated, Some(id)).map_err(Box::new)?;
         let frequencies = own.frequency.zip(read.frequency).filter(|(own, read)| own != read);
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;
 
@@ -145,6 +151,53 @@ impl Client {
             Reply::Amended { at } => Ok(at),
             other => Err(unexpected(other)),
         }
+    }
+}
+
+/// Builds a guest again, with the values that overrule its defaults, since its stages' arguments may be worked out from
+/// them. `stated` is what labels its outputs. `None` if it is right as it is.
+fn with_values_of_run(
+    guest: &Loaded,
+    host: &Graph,
+    stated: &Stated,
+    tap_rate: f64,
+) -> std::result::Result<Option<Loaded>, Diagnostic> {
+    // A declared band has parameters of its own, and `check_bands` refuses a search that contradicts the host's.
+    if guest.program.band()?.is_some() && host[host.inputs[0].stream].band.is_some() {
+        return Ok(None);
+    }
+    let parameters = guest.program.parameters()?;
+    let (own_rate, own_frequency) = (parameters.real("sample_rate"), parameters.real("frequency"));
+    let has_other_rate =
+        Stated { sample_rate: own_rate, ..*stated }.check_guest_of(stated, tap_rate).is_err();
+    let (rate, frequency) =
+        (stated.sample_rate.filter(|_| has_other_rate), own_frequency.and(stated.frequency));
+    if rate.is_none() && frequency == own_frequency {
+        return Ok(None);
+    }
+    let build = |rate: Option<f64>| {
+        let values = [("sample_rate", rate), ("frequency", frequency)].into_iter();
+        let defines = Vec::from_iter(
+            values.filter_map(|(name, value)| Some((name.to_owned(), format!("{:?}", value?)))),
+        );
+        let listed = String::from_iter(defines.iter().map(|(name, value)| format!(" -D {name}={value}")));
+        guest.with_defines(defines).map_err(|error| {
+            Diagnostic::new(format!("the guest cannot have the run's values,{listed}"))
+                .help(error.in_one_line())
+        })
+    };
+    let rebuilt = build(rate.map(|rate| rate * tap_rate))?;
+    // The guest may mean the rate of its own input, or that of the run.
+    let ops = |loaded: &Loaded| Vec::from_iter(loaded.graph.stages.iter().map(|it| format!("{:?}", it.op)));
+    match rate.filter(|_| tap_rate != 1.0 && build(rate).is_ok_and(|other| ops(&other) != ops(&rebuilt))) {
+        Some(rate) => {
+            Err(Diagnostic::new("the guest's stages depend on its `sample_rate`, which is not the run's")
+                .help(format!(
+                    "add -D sample_rate={rate}, or {} if it is that of the guest's input",
+                    rate * tap_rate
+                )))
+        }
+        None => Ok(Some(rebuilt)),
     }
 }
 

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use retune_compiler::Compiled;
-use retune_formats::Stated;
 use retune_graph::{Graph, Position};
 use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{NodeSelection, Reply, Request, Switch};
@@ -73,11 +72,6 @@ impl Client {
     /// What the controller has committed, as of a moment ago.
     pub fn view(&self) -> View {
         self.operator.look(|operator| operator.resolved().view.clone())
-    }
-
-    /// What the running program's parameters say of its samples.
-    pub fn stated(&self) -> Result<Stated> {
-        Ok(Stated::of(&self.submitted_program()?).map_err(Box::new)?)
     }
 
     pub(crate) fn submitted_program(&self) -> Result<retune_graph::Program> {

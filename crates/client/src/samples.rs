@@ -133,7 +133,7 @@ impl Samples {
     }
 
     /// How many there are, if they end.
-    pub(crate) fn tokens(&self) -> Option<u64> {
+    pub fn tokens(&self) -> Option<u64> {
         match &self.origin {
             Origin::File { reader, .. } => Some(reader.tokens()),
             Origin::Sky { until, .. } | Origin::Noise { until, .. } => *until,

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use retune_formats::{Source, Stated};
-use retune_graph::{Graph, Program, StreamId};
+use retune_formats::{Expected, Source, Stated};
+use retune_graph::{DeclaredBand, Graph, MainProgram, Position, Program, StreamId, Writer};
 use retune_protocol::Failure;
+use retune_stages::expected_of;
 
 use crate::endpoint::find_output;
 use crate::{Client, Result};
@@ -16,6 +17,9 @@ pub struct Statements {
     program: Program,
     host: Stated,
     guests: BTreeMap<u64, Stated>,
+    /// For each guest whose first input reads a stage, the program that has that stage.
+    upstream: BTreeMap<u64, Option<u64>>,
+    present: Position,
     /// By guest.
     sources: BTreeMap<Option<u64>, Source>,
 }
@@ -30,28 +34,92 @@ impl Statements {
         Ok(self.sources[&self.graph.outputs[find_output(&self.graph, output)?.0].life.guest].clone())
     }
 
+    /// How far the input had got a moment ago.
+    pub fn present(&self) -> Position {
+        self.present
+    }
+
+    /// What the [main program](Graph::main_at) at a position states of an input.
+    pub fn of_input(&self, input: usize, position: Position) -> Stated {
+        let mut guest = self.graph.main_at(input, position).guest;
+        // A guest that reads another program's stage describes that stream, which may be a part of the band.
+        while let Some(&upstream) = guest.and_then(|id| self.upstream.get(&id)) {
+            guest = upstream;
+        }
+        self.of_program(guest)
+    }
+
+    /// The same of the program that runs now. A run has one clock, so this is the one to ask for times and rates.
+    pub fn of_present(&self, input: usize) -> Stated {
+        self.of_input(input, self.present)
+    }
+
+    /// The band that an input declares. The main program may restate the middle of the first input's.
+    pub fn band(&self, input: usize, position: Position) -> Option<DeclaredBand> {
+        let band = self.graph[self.graph.inputs[input].stream].band?;
+        let middle = self.of_input(input, position).frequency.filter(|_| input == 0);
+        Some(DeclaredBand { middle: middle.unwrap_or(band.middle), ..band })
+    }
+
+    /// What the main program at a position takes an input's samples to be.
+    pub fn expected(&self, input: usize, position: Position) -> Expected {
+        expected_of(&self.graph, input, position, &self.of_input(input, position))
+    }
+
+    /// The positions after this one at which another program takes over an input.
+    pub fn takeovers(&self, input: usize, after: Position) -> impl Iterator<Item = Position> + use<> {
+        self.graph.mains_from(input, after).into_iter().skip(1).map(|main| main.from)
+    }
+
+    /// Whether the program that ran at a position may be one that the run no longer remembers.
+    pub fn is_forgotten(&self, input: usize, position: Position) -> bool {
+        let [last, next, ..] = self.graph.mains_from(input, position)[..] else { return false };
+        let first_stage = |main: MainProgram| {
+            self.graph.guests.iter().find(|it| Some(it.id) == main.guest).map_or(0, |it| it.first.stage)
+        };
+        let between = first_stage(last)..first_stage(next);
+        last.end.is_some_and(|end| end <= position)
+            && self.graph.stages.gaps().iter().any(|gap| between.contains(&gap.start))
+    }
+
     fn of_stream(&self, stream: StreamId) -> Stated {
-        *self.graph.life(stream).guest.and_then(|id| self.guests.get(&id)).unwrap_or(&self.host)
+        self.of_program(self.graph.life(stream).guest)
+    }
+
+    fn of_program(&self, guest: Option<u64>) -> Stated {
+        *guest.and_then(|id| self.guests.get(&id)).unwrap_or(&self.host)
     }
 
     /// What a guest states, followed by the result of [`Statements::of_first_tap`].
-    pub(crate) fn of_guest(&self, guest: &Program, taps: &[String]) -> Result<(Stated, Stated, f64)> {
-        let (read, tap_rate) = self.of_first_tap(taps);
+    pub(crate) fn of_guest(
+        &self,
+        guest: &Program,
+        taps: &[String],
+        beside: Option<Position>,
+    ) -> Result<(Stated, Stated, f64)> {
+        let (read, tap_rate) = self.of_first_tap(taps, beside);
         Ok((Stated::of_guest(guest, &self.program, &read, tap_rate).map_err(Box::new)?, read, tap_rate))
     }
 
     /// What is stated of the first of the streams that a guest reads, and how many tokens that has for each position.
-    fn of_first_tap(&self, taps: &[String]) -> (Stated, f64) {
+    ///
+    /// A guest that starts `beside` the main program shares its observation. A replacement begins another, so it has
+    /// only what the run was submitted with.
+    fn of_first_tap(&self, taps: &[String], beside: Option<Position>) -> (Stated, f64) {
         let tapped = taps.first().and_then(|tap| self.graph.tapped(tap));
         tapped.map_or((self.host, 1.0), |stream| {
+            let stated = match (self.graph[stream].writer, beside) {
+                (Writer::Input(input), Some(position)) => self.of_input(input, position),
+                _ => self.of_stream(stream),
+            };
             let rate = self.graph[stream].rate;
-            (self.of_stream(stream), rate.count as f64 / rate.per as f64)
+            (stated, rate.count as f64 / rate.per as f64)
         })
     }
 }
 
 impl Client {
-    /// Like [`Client::stated`], but for the outputs of guests too.
+    /// What the parameters of the run's programs say of its samples and outputs, as of a moment ago.
     pub fn statements(&self) -> Result<Statements> {
         let (view, graph) = self.operator.look(|operator| {
             let resolved = operator.resolved();
@@ -62,14 +130,17 @@ impl Client {
         let host = Stated::of(&program).map_err(Box::new)?;
         // An earlier release did not check these parameters.
         let sources = BTreeMap::from([(None, Source::of(&program).unwrap_or_default())]);
-        let mut statements = Statements { graph, program, host, guests: BTreeMap::new(), sources };
+        let (guests, upstream, present) = (BTreeMap::new(), BTreeMap::new(), view.marks.ingested);
+        let mut statements = Statements { graph, program, host, guests, upstream, present, sources };
         for guest in view.amendments.guests() {
             let program = guest.program.unpack().ok_or(Failure::NoRun)?;
-            let (own, read, tap_rate) = statements.of_guest(&program, &guest.taps)?;
+            // A replacement is itself the main program at its start. It is not listed yet, so the host stands in.
+            let (own, read, tap_rate) = statements.of_guest(&program, &guest.taps, Some(guest.from))?;
             statements.guests.insert(guest.id, own.as_guest_of(&read, tap_rate));
             // The inputs outlast an observation, so only a guest that reads a stage can be taken to share its source.
             let read =
                 guest.taps.first().and_then(|tap| statements.graph.writer(statements.graph.tapped(tap)?));
+            statements.upstream.extend(read.map(|stage| (guest.id, statements.graph[stage].life.guest)));
             let shared =
                 read.and_then(|stage| statements.sources.get(&statements.graph[stage].life.guest)).cloned();
             let own = Source::of(&program).ok().filter(|source| *source != Source::default());

@@ -167,6 +167,11 @@ pub struct Table {
 }
 
 impl Stage {
+    /// What it reads, or read until it was retired.
+    pub fn all_reads(&self) -> std::slice::Iter<'_, Read> {
+        if self.life.is_retired() { &self.former_reads } else { &self.reads }.iter()
+    }
+
     /// Whether a firing is never simply done again: as a rule, because it depends on all earlier ones.
     pub fn is_sequential(&self) -> bool {
         self.state.is_some() || self.on_loop.is_some() || self.is_held

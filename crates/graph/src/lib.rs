@@ -24,6 +24,7 @@ mod program;
 mod rectangle;
 mod shape;
 mod site;
+mod succession;
 mod timeline;
 mod worker;
 
@@ -49,5 +50,6 @@ pub use program::*;
 pub use rectangle::Rectangle;
 pub use shape::*;
 pub use site::*;
+pub use succession::MainProgram;
 pub use timeline::*;
 pub use worker::*;

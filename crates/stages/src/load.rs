@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use retune_formats::{Stated, npy};
 use retune_graph::{
-    Checked, Contents, Diagnostic, Elem, Graph, MOST_TEXT_BYTES, Position, Program, Shape, TableId,
+    Checked, Contents, Diagnostic, Elem, Graph, MOST_TEXT_BYTES, Position, Program, Shape, Table, TableId,
     TableVersion,
 };
 
@@ -67,6 +67,24 @@ impl Loaded {
         program.defines.entry(Program::DEFAULT_FRAME.into()).or_insert(frame.to_string());
         let Checked { graph, contents } = program.check(&define).ok().filter(|it| it.graph.frame == frame)?;
         Some(Loaded { program, graph, contents, replaced: BTreeSet::new() })
+    }
+
+    /// The same program with more `-D` settings. Tables keep what [`Loaded::set_table`] has given them.
+    pub fn with_defines(
+        &self,
+        defines: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Loaded, Diagnostic> {
+        let mut program = self.program.clone();
+        program.defines.extend(defines);
+        let mut loaded = load_complete(program)?;
+        for table in self.replaced.iter().copied().map(TableId) {
+            let Table { name, shape } = &self.graph[table];
+            let same = loaded.graph.table(name).filter(|&it| loaded.graph[it].shape == *shape);
+            let same = same.ok_or_else(|| Diagnostic::new(format!("`{name}` would no longer be {shape}")))?;
+            loaded.contents[same.0] = self.contents[table.0].clone();
+            loaded.replaced.insert(same.0);
+        }
+        Ok(loaded)
     }
 
     /// The first contents of each of the graph's tables.

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_client::{Error, Failure, Feed as Feeding, FeedPosition, FlagFeed, Samples, SourceOptions};
+use retune_client::{
+    Client, Error, Failure, Feed as Feeding, FeedPosition, FlagFeed, Samples, SourceOptions, Statements,
+};
 use retune_formats::Stated;
-use retune_graph::{CHANNEL, Slice, Stream};
-use retune_stages::expected_of;
+use retune_graph::{CHANNEL, Graph, Position, Slice, Stream};
 
 use crate::cluster::ClusterArgs;
 use crate::files::{FLAGS, flag_grid, refuse_damage, refuse_other_band};
@@ -123,6 +124,43 @@ pub struct Feed {
 }
 
 impl Feed {
+    /// Where the new samples will begin, as nearly as it takes to tell which program they are for.
+    async fn first_position(&self, client: &Client, graph: &Graph, input: usize) -> Result<Position> {
+        let (stream, ingested) = (graph.inputs[input].stream, client.view().marks.ingested);
+        let token = match self.at {
+            Some(at) => at,
+            None if self.from.is_empty() || graph.mains_from(input, ingested).len() == 1 => {
+                return Ok(ingested);
+            }
+            None => {
+                let stored = client.stored(input, self.slice.rectangle(&graph[stream].shape)?);
+                waiting(client, stored).await.into_diagnostic()?
+            }
+        };
+        Ok(graph.position_of(stream, token))
+    }
+
+    /// Opens the files, if every program that is to read them would unpack them rightly.
+    fn files(
+        &self,
+        statements: &Statements,
+        graph: &Graph,
+        input: usize,
+        slice: &Slice,
+        first: Position,
+    ) -> retune_client::Result<Samples> {
+        let stream = graph.inputs[input].stream;
+        let open =
+            |at| Samples::files(&self.from, &graph[stream].shape, slice, &statements.expected(input, at));
+        let samples = open(first)?;
+        let end = graph.input_before(input, first).saturating_add(samples.tokens().unwrap_or(0));
+        let mut later = statements.takeovers(input, first).filter(|&at| graph.input_before(input, at) < end);
+        let refusal =
+            |at: Position, why| Error::Invalid(format!("for the program from position {}, {why}", at.0));
+        later.try_for_each(|at| open(at).map(drop).map_err(|why| refusal(at, why)))?;
+        Ok(samples)
+    }
+
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
         cluster.with_sender(self.rate, async |client| {
             let graph = client.graph().await.into_diagnostic()?;
@@ -133,14 +171,16 @@ impl Feed {
                 let close = async { client.source(&self.input, options).await?.close().await };
                 return waiting(&client, close).await.into_diagnostic();
             }
-            let mut stated = client.stated().into_diagnostic()?;
+            let statements = client.statements().into_diagnostic()?;
+            let first = self.first_position(&client, &graph, input).await?;
+            let mut stated = statements.of_input(input, first);
             // A file that will not do must not cost a running source its place.
             let samples = match (self.sky, self.count.map(|count| Samples::count(count, shape))) {
                 (_, Some(Some(counted))) => Ok(counted),
                 (_, Some(None)) => {
                     bail!(help = "use --from or --sky", "`{}` is {shape}, not a count", self.input)
                 }
-                (None, None) => Samples::files(&self.from, shape, &slice, &expected_of(&graph, input, &stated)),
+                (None, None) => self.files(&statements, &graph, input, &slice, first),
                 (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
             };
             let mut samples = samples.into_diagnostic()?;
@@ -154,7 +194,7 @@ impl Feed {
                 samples = samples.with_bursts(&self.burst, &stated).into_diagnostic()?;
             }
             let has_labels = stated.sample_rate.is_some() && stated.frequency.is_some();
-            if let Some(band) = graph[graph.inputs[input].stream].band {
+            if let Some(band) = statements.band(input, first) {
                 refuse_other_band(samples.contradiction(&band), &self.input, &band)?;
                 // The checks that follow are for a band that is not declared.
                 stated.frequency = None;

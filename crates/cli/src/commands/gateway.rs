@@ -113,10 +113,11 @@ impl Gateway {
         retune_buffer::reserve(WARM_BYTES.min(self.buffer as usize));
         cluster.with_sender(None, async |client| {
             let graph = client.graph().await.into_diagnostic()?;
-            let shape = find_input(&graph, &self.input).into_diagnostic()?.1;
+            let (input, shape) = find_input(&graph, &self.input).into_diagnostic()?;
             let usual_gap = client
-                .stated()
+                .statements()
                 .into_diagnostic()?
+                .of_present(input)
                 .sample_rate
                 .map_or(1 << 32, |rate| (rate * USUAL_LONGEST_GAP) as u64);
             let options = GatewayOptions {

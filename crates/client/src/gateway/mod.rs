@@ -35,7 +35,6 @@ use retune_formats::Stated;
 use retune_formats::layout::Packets;
 use retune_formats::spead::salvage::stream_tag;
 use retune_gateway::{Phase, SILENCE_TIMEOUT};
-use retune_stages::expected_of;
 use tokio::time::sleep;
 
 pub use self::counts::{Counts, SalvageCounts};
@@ -91,12 +90,13 @@ impl Gateway {
         let unix_epoch = UNIX_EPOCH.elapsed().unwrap_or_default();
         let (run, graph) = client.run().await?;
         let client = client.for_run(run);
-        let (coverage, stated) =
-            (Coverage::new(&graph, input, &options.flags, options.slice.clone())?, client.stated()?);
+        let (coverage, statements) =
+            (Coverage::new(&graph, input, &options.flags, options.slice.clone())?, client.statements()?);
         let ([samples, _], token) = (coverage.inputs, coverage.grid.token().clone());
+        let stated = statements.of_present(samples);
         let layout = options
             .layout
-            .fit(&token, &expected_of(&graph, samples, &stated))
+            .fit(&token, &statements.expected(samples, statements.present()))
             .map_err(|error| Error::Invalid(error.to_string()))?;
         let settings = settings(&graph, &coverage, &layout, stated.sample_rate, &options)?;
         let mut decoder = options.decoder(&layout.packets, unix_epoch)?;

@@ -5,14 +5,17 @@
 
 use std::collections::BTreeSet;
 
-use retune_graph::{Graph, StageId};
+use retune_graph::{Graph, Position, StageId};
 
 use crate::model::view::View;
 
 /// A guest is relied on as a whole if any of its outputs has a subscription that holds input, and so is whatever it reads.
+/// The same goes for one that is at any position the [main program](Graph::main_at), whoever reads it.
 pub(crate) fn best_effort_stages(graph: &Graph, view: &View) -> BTreeSet<StageId> {
     let guests = view.holding_subscriptions().map(|it| graph.outputs[it.output].life.guest);
-    let relied_on: BTreeSet<Option<u64>> = guests.chain([None]).collect();
+    let mains = (0..graph.inputs.len()).flat_map(|input| graph.mains_from(input, Position(0)));
+    let mut relied_on: BTreeSet<Option<u64>> = guests.chain([None]).collect();
+    relied_on.extend(mains.map(|main| main.guest));
     let outputs = graph.outputs.iter().filter(|output| relied_on.contains(&output.life.guest));
     graph.guest_stages_not_needed_for(outputs.map(|output| output.stream)).collect()
 }

@@ -57,17 +57,14 @@ pub fn unpack(site: &Site) -> Result<Definition, Diagnostic> {
 }
 
 /// How a stage reads packed bytes, if it is an `unpack`.
-pub(crate) fn unpacking(graph: &Graph, stage: &Stage) -> Option<Unpacking> {
+pub(crate) fn unpacking(graph: &Graph, stage: &Stage, is_channelized: bool) -> Option<Unpacking> {
     let &Unpack { code, is_complex, .. } = downcast(&*stage.op)?;
     let samples = &graph[stage.writes.first()?.stream];
     let channels = samples.shape.axis(CHANNEL).map(|it| samples.shape.axes[it].len);
-    let is_channelized = samples
-        .readers
-        .iter()
-        .map(|&it| &graph[it])
-        .any(|it| it.op.is_channelizer() && it.life.guest.is_none());
+    // Gateways link only if they expect the same, so a replacement's stage has the name that its own file gives it.
+    let own_name = stage.life.guest.and(stage.name.split_once('.')).map_or(&*stage.name, |(_, own)| own);
     Some(Unpacking {
-        stage: stage.name.clone(),
+        stage: own_name.into(),
         bits: code.bits,
         is_complex,
         is_little_endian: code.is_little_endian,

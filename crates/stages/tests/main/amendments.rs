@@ -150,3 +150,52 @@ fn an_output_ends_at_the_soonest_fault_of_a_position() {
     // The floor has passed this one.
     assert_eq!(end_after(&[7]), Some((10, 10, 60)));
 }
+
+fn replace(host: &Graph, id: u64, guest: &Graph, from: u64) -> Graph {
+    let both = join(host, id, guest, "x", from);
+    let removals = both.handovers(id, Position(from));
+    removals.into_iter().fold(both, |graph, (at, outputs)| graph.with_removal(&outputs, at))
+}
+
+/// Each main program with its start. Retirement must not change them.
+fn mains(graph: &Graph) -> Vec<(Option<u64>, u64)> {
+    let mains = graph.mains_from(0, Position(0));
+    assert_eq!(mains, graph.with_retirement(Position(1 << 40)).mains_from(0, Position(0)));
+    mains.iter().map(|main| (main.guest, main.from.0)).collect()
+}
+
+#[test]
+fn a_replacement_is_the_main_program_from_its_start_and_a_guest_beside_it_never_is() {
+    let (program, trial) = (resampling(16, 64, 3), resampling(1, 500, 1));
+    let graph = replace(&join(&program, 1, &trial, "x", 100), 2, &program, 1001);
+    let graph = replace(&join(&graph, 3, &trial, "x", 1010), 4, &program, 3000);
+    assert_eq!(mains(&graph), [(None, 0), (Some(2), 1001), (Some(4), 3000)]);
+    assert_eq!([1000, 1001].map(|at| graph.main_at(0, Position(at)).guest), [None, Some(2)]);
+    let cancelled = replace(&graph, 5, &program, 2000);
+    assert_eq!(mains(&cancelled), [(None, 0), (Some(2), 1001), (Some(5), 2000)]);
+    assert_eq!(replace(&graph, 5, &program, 3000).main_at(0, Position(3000)).guest, Some(5));
+    assert_eq!(replace(&program, 1, &program, 0).main_at(0, Position(0)).guest, Some(1));
+}
+
+#[test]
+fn a_guest_that_is_left_alone_becomes_the_main_program_and_stays_so_after_its_end() {
+    let program = resampling(16, 64, 3);
+    let graph = join(&program, 1, &program, "x", 100).with_removal(&[0], Position(1000));
+    assert_eq!(mains(&graph), [(None, 0), (Some(1), 1000)]);
+    let resumed = replace(&graph.with_removal(&[1], Position(1500)), 2, &program, 4000);
+    assert_eq!(mains(&resumed), [(None, 0), (Some(1), 1000), (Some(2), 4000)]);
+}
+
+#[test]
+fn a_program_that_replaces_itself_expects_the_same_samples() {
+    let program = build(
+        "inputs.x = \"u8[antenna=2]\"\nstages.unpack = { from = \"x\", bits = 2 }\n\
+         stages.channelize = { from = \"unpack\", channels = 4, taps = 2 }\noutputs.out = \"channelize\"",
+    );
+    // Gateways compare this text before they link.
+    let expected =
+        |graph| format!("{:?}", retune_stages::expected_of(graph, 0, Position(500), &Default::default()));
+    let replaced = replace(&program, 1, &program, 100).with_retirement(Position(400));
+    assert!(expected(&program).contains("channels: Some(1)"));
+    assert_eq!(expected(&replaced), expected(&program));
+}

@@ -47,7 +47,7 @@ impl Dumper {
         let probe = std::fs::create_dir_all(folder).and_then(|()| tempfile::tempfile_in(folder));
         probe.into_diagnostic().wrap_err_with(|| format!("cannot write to {}", folder.display()))?;
         let (run, graph) = client.run().await.into_diagnostic()?;
-        let stated = client.stated().into_diagnostic()?;
+        let stated = client.statements().into_diagnostic()?.of_present(0);
         let is_dated = stated.start.is_some_and(|start| stated.observation(start).is_ok());
         let mut slices = vec![];
         for input in inputs {

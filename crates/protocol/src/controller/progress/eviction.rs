@@ -58,10 +58,7 @@ pub fn due_eviction(seen: Observed, needs_room: bool) -> Option<Amendment> {
     let outputs = BTreeSet::from_iter(late.stages.iter().flat_map(|&stage| run.graph.outputs_after(stage)));
     let outputs =
         Vec::from_iter(outputs.into_iter().filter(|&it| !run.graph.outputs[it].life.is_over(late.position)));
-    let at = Position(late.position.0 - 1);
-    // With no output left the input would be kept, so the eviction would free nothing and stop the stream for good.
-    let leaves_output = run.graph.with_removal(&outputs, at).last_removal().is_none();
-    (!outputs.is_empty() && leaves_output).then_some(Amendment::Evict { outputs, at })
+    (!outputs.is_empty()).then(|| Amendment::Evict { outputs, at: Position(late.position.0 - 1) })
 }
 
 /// Whether a guest has been evicted for the snapshot that is being stored, so that the floor is about to rise.

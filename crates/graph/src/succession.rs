@@ -1,0 +1,125 @@
+//! Which program is the *main* one at each position: the submitted program, and then each guest that takes over.
+//!
+//! The main program says what the samples are, so it labels them and sources are checked against it. It is never
+//! best-effort. This follows from where outputs begin and end, so it holds for stored runs too, and for a guest that
+//! was left alone by a removal as for a replacement.
+
+use std::collections::BTreeSet;
+
+use crate::{Endpoint, Graph, Numbered, Position, StageId, StreamId, Turn};
+
+/// A program's time as the main program of an input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MainProgram {
+    /// `None` for the submitted program.
+    pub guest: Option<u64>,
+    /// Where it takes over.
+    pub from: Position,
+    /// Where the last of its outputs of this input ends. That may be after the next program has taken over, or before.
+    pub end: Option<Position>,
+}
+
+/// One program's outputs that depend on an input. There is at least one.
+#[derive(Clone, Copy)]
+struct Outputs<'a>(&'a [&'a Endpoint]);
+
+impl Outputs<'_> {
+    fn from(self) -> Position {
+        self.0[0].life.from
+    }
+
+    fn end(self) -> Option<Position> {
+        self.0.iter().try_fold(Position(0), |end, output| Some(end.max(output.life.removal?.at)))
+    }
+
+    fn outlast(self, position: Position) -> bool {
+        self.end().is_none_or(|end| end > position)
+    }
+
+    fn latest_origin(self) -> Turn {
+        self.0.iter().map(|output| output.life.origin).max().unwrap_or_default()
+    }
+}
+
+impl Graph {
+    /// The main program of an input at a position. Where none runs, as after a fault, it is the last that did.
+    pub fn main_at(&self, input: usize, position: Position) -> MainProgram {
+        self.mains_from(input, position)[0]
+    }
+
+    /// [`Graph::main_at`], followed by each program that is to take over later.
+    pub fn mains_from(&self, input: usize, position: Position) -> Vec<MainProgram> {
+        let mut mains = self.succession(input);
+        mains.split_off(mains.partition_point(|main| main.from <= position) - 1)
+    }
+
+    /// The stages that a program's outputs need from a position on. They may be another program's.
+    pub fn stages_needed_by(&self, main: MainProgram, position: Position) -> BTreeSet<StageId> {
+        let has_ended = main.end.is_some_and(|end| end < position);
+        let is_wanted =
+            |it: &&Endpoint| it.life.guest == main.guest && (has_ended || !it.life.is_over(position));
+        let mut open = Vec::from_iter(self.outputs.iter().filter(is_wanted).map(|output| output.stream));
+        let mut needed = BTreeSet::new();
+        while let Some(stream) = open.pop() {
+            let writer = self.writer(stream).filter(|&stage| needed.insert(stage));
+            open.extend(writer.into_iter().flat_map(|stage| self[stage].all_reads()).map(|read| read.stream));
+        }
+        needed
+    }
+
+    fn succession(&self, input: usize) -> Vec<MainProgram> {
+        let depends = self.depending_on(self.inputs[input].stream);
+        let outputs = Vec::from_iter(self.outputs.iter().filter(|output| depends[output.stream.0]));
+        let programs = outputs.chunk_by(|a, b| a.life.guest == b.life.guest).map(Outputs);
+        // A replacement that was cancelled ends before it begins.
+        let mut waiting = Vec::from_iter(programs.filter(|it| it.outlast(it.from())));
+        let mut present = Some(0)
+            .filter(|_| waiting.first().is_some_and(|it| it.0[0].life.guest.is_none()))
+            .map(|it| waiting.remove(it));
+        let end = present.map_or(Some(Position(0)), Outputs::end);
+        let mut mains = vec![MainProgram { guest: None, from: Position(0), end }];
+        while let Some(&MainProgram { from: since, end: Some(end), .. }) = mains.last() {
+            // An heir takes over at its own start, although the old outputs need later input for their last tokens.
+            let takeover = |next: Outputs| {
+                let is_heir = (since..end).contains(&next.from())
+                    && present.is_some_and(|old| self.ends_for(old, next));
+                if is_heir { Some(next.from()) } else { next.outlast(end).then(|| next.from().max(end)) }
+            };
+            let next =
+                waiting.iter().enumerate().filter_map(|(place, &it)| Some((takeover(it)?, place))).min();
+            let Some((from, place)) = next else { break };
+            let next = *present.insert(waiting.remove(place));
+            mains.push(MainProgram { guest: next.0[0].life.guest, from, end: next.end() });
+        }
+        mains
+    }
+
+    /// Whether each old output ends no later than its [handover](Graph::handover) to the new ones.
+    fn ends_for(&self, old: Outputs, new: Outputs) -> bool {
+        old.0.iter().all(|&&Endpoint { stream, life, .. }| {
+            let last = life.origin.count_before(new.latest_origin(), self[stream].rate).saturating_sub(1);
+            let is_handover = |at: Position| at.0 - 1 <= self.position_before_retirement(stream, last).0;
+            life.removal.is_some_and(|removal| removal.at <= new.from() || is_handover(removal.at))
+        })
+    }
+
+    /// Which streams are made from this one, or were until they retired.
+    fn depending_on(&self, stream: StreamId) -> Numbered<bool> {
+        let mut depends = self.streams.filled(false);
+        depends[stream.0] = true;
+        // Around a loop, a reader comes before its writer.
+        loop {
+            let mut has_grown = false;
+            for stage in &self.stages {
+                if stage.all_reads().any(|read| depends[read.stream.0]) {
+                    for write in &stage.writes {
+                        has_grown |= !std::mem::replace(&mut depends[write.stream.0], true);
+                    }
+                }
+            }
+            if !has_grown {
+                return depends;
+            }
+        }
+    }
+}
