@@ -19,7 +19,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets](../../checks/finds/gateway/test_gateway_salvage.py) | No fix yet |
 | [A61](A61-readers-pass-the-end-of-a.md) | Readers pass the end of a replaced or removed output, so tokens come twice, or readers disagree |  | [test_k28_readers_agree_on_the_end_although_the_controllers_disk_is_slow](../../checks/finds/record/test_record_ends.py) | No fix yet |
-| [A62](A62-after-replace-packed-samples-are-unpacked.md) | After `replace`, packed samples are unpacked wrongly, gateways cannot start, and dumps and `dm` have the wrong band |  | [test_a_search_that_joins_a_run_gives_the_dm_of_the_runs_band](../../checks/finds/science/test_science_guest_dm.py) | No fix yet |
 | [A63](A63-a-slice-forgets-what-it-holds.md) | A slice forgets what it holds: files are doubled or skipped, scans are misaligned, and a gateway loses its origin |  | [test_k72_a_large_file_is_not_taken_for_another](../../checks/finds/record/test_record_files.py) | No fix yet |
 | [A64](A64-an-unset-array-clock-guesses-a.md) | An unset array clock guesses a timestamp's wrap, and all samples are stored a wrap off, as real |  | [test_wraps_are_counted_through_an_outage_of_the_gateway_with_a_new_leader](../../checks/finds/gateway/test_gateway_wraps.py) | No fix yet |
 | [A65](A65-slices-of-different-times-or-rates.md) | Slices of different times or rates are put side by side |  | [test_a_file_of_another_time_is_still_refused_after_its_feed_was_killed](../../checks/finds/files/test_files_joining.py) | No fix yet |
@@ -83,6 +82,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A62](A62-after-replace-packed-samples-are-unpacked.md) | After `replace`, the first program still said what the samples were | with its tests | [test_main_program.py](../../tests/guests/test_main_program.py) | A `.dada` dump across a change of frequency is refused |
+| [C82](C82-a-best-effort-reader-gets-the.md) | A best-effort reader got the run's only program evicted | with its tests | [test_last_program.py](../../tests/guests/test_last_program.py) | The source waits for such a program, as it does for a submitted one |
 | [A71](A71-snr-is-wrong-after-several-stages.md) | `snr` was wrong after several stages. Outages and sidelobes gave false candidates | with its tests | [test_trigger_snr.py](../../tests/clients/test_trigger_snr.py) | Some programs now need `--noise` |
 | [A72](A72-calibrate-gives-a-gain-of-10.md) | `calibrate` gave a gain of 10 to an antenna that was off target | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | An antenna whose gain would be uncertain by over about 30% gets 0, so a faint source needs a longer `integrate` |
 | [B54](B54-the-trigger-gives-up-a-bursts.md) | The trigger gave up a burst's voltages, or released them before it had saved them | with its tests | [test_trigger_dumps.py](../../tests/clients/test_trigger_dumps.py) | Up to about three sweeps of input are held |
