@@ -8,6 +8,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 
 - [The program file](program-file.md): a tree of values that keep their places, so that every error points at a line.
 - [The general stages](general-stages.md): one definition that takes a batch is both the reference and the kernel.
+- [A slice's record](slice-record.md): what a slice remembers of its files and gateways, and what happens when that is full.
 - [Refusals](refusals.md): what a command may overwrite or repeat, and how a state gets its initial value.
 - [Written stages](written-stages.md): a function is written for one lane, so its independence cannot be false.
 - [Subgraphs and wide vectors](subgraphs.md): small stages become one loop over their static schedule, with a back end of our own for AVX2 and AVX-512, and loops over time go by rows.

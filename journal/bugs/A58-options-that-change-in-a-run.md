@@ -1,34 +1,26 @@
-# A58: a gateway takes options that contradict those of the run's other gateways
+# A58: A gateway took options that contradicted those of the run's other gateways
 
-## Status
+## Who found it
 
-Mended for restarts, standbys and a new slice's step. Open for a slice's first gateway: its ids are not compared with other slices', and if the very first lacks `--origin` or `--timestamp-step`, the others only warn.
-It needs a slip of the operator's: with the options that the manual asks for, no sample is wrong.
+An independent test, as siblings of [A50](A50-forgotten-origin-or-step.md), and one of the gateway at d8f0b98b.
 
-## How it showed
+## How it showed, and its cause
 
-Found by an independent tester, as siblings of [A50](A50-forgotten-origin-or-step.md).
-A gateway that was started again with `--antenna-ids 12,70` in place of `70,12`, or `--threads 3,5` in place of `5,3`, stored the two swapped and flagged as real, with no warning.
-
-A new slice with no `--timestamp-step`, beside one with a step of 2, took 1. Its first samples were misplaced and flagged as real, until they were over `--wait` ahead. Only then was its sender named.
-
-The case that A50 left was staged too. A slice with no `--origin` that started before one with `--origin 640` stored its samples 640 positions late, and only the other gateway warned.
-
-## Cause
-
-A slice's note had only its origin and step. Only the origin was compared between slices.
+A gateway with `--antenna-ids 12,70` in place of `70,12` stored the two swapped, and flagged as real. Another `--layout` moved channels. One that lacked its `--flags` wrote another input's.
+If the first slice lacked `--origin` or `--timestamp-step`, the others only warned. The note lacked the layout, its flags were never compared, and ids were compared only within a slice.
 
 ## Fix
 
-The note has a 32-bit digest of the ids of the slice's own antennas, so a new digitiser concerns no other antennas' gateways. Ids that equal their indices are left out, so older notes keep their meaning.
-A gateway with another digest is refused, at its start and at a takeover, unless `--replace-ids` names the noted one. A plain switch would have stayed in scripts, and turned the check off for good.
+The slice's record has digests of its ids and its layout, the input of its flags, and whether its origin and step were mere defaults. A gateway that differs is refused before it opens anything.
+`--replace-ids` names the old digest, since a plain switch would stay in scripts and turn the check off for good.
 
-A new slice with no step is refused if another has a step other than 1. A step that was given and differs gets a warning, as an origin does.
+A slice's first gateway works out its own digest for each other slice's antennas, and compares them. A digest cannot tell a swap from senders that really differ, so those need `--own-senders`.
+Nothing can tell that the very first gateway lacks an option until a second one starts. Origins that were both stated, and differ, still get a warning.
 
 ## Tests
 
-`tests/gateway/test_changed_options.py`. The test of ids that differ between slices is marked.
+[test_slice_record.py](../../tests/gateway/test_slice_record.py), [test_changed_options.py](../../tests/gateway/test_changed_options.py)
 
-## What was tried
+## Cost
 
-Nothing for the rest. Slices may have counters and ids of their own, and a digest cannot tell those from a swap.
+An array of unlike senders needs `--own-senders`.

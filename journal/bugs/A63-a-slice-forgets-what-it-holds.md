@@ -1,8 +1,4 @@
-# A63: A slice forgets what it holds: files are doubled or skipped, scans are misaligned, and a gateway loses its origin
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# A63: A slice forgot what it held: files were doubled or skipped, scans were misaligned, and a gateway lost its origin
 
 ## Who found it
 
@@ -10,48 +6,18 @@ An independent test of clients' records, and one of earlier leads, and one of th
 
 ## How it showed, and its cause
 
-### A loop over 17 files that is run again doubles 16 of them (K73)
+- A loop over 17 files that was run again doubled 16 of them, and a ninth scan let one of 10:03 lie beside one of 10:02. The log dropped files, scans and observations without saying so.
+- A mended file of 80 MiB was skipped with success, since only 257 stretches of it were hashed.
+- A feed erased a gateway's origin, and a gateway erased the list of files. Each overwrote a note that it could not parse.
 
-- **Kind:** wrong answer. **Breaks:** P83, P157. **Takes:** plain use.
-- **What happens.** A shell loop feeds each file, and is run a second time. With 16 files, all are refused. With 17, only the first is, and the stream has 33 files' worth.
-  That is worse than the caveat says: each file that is doubled pushes the next one out of the log.
-- **Repeats:** 4 of 4.
-- **Cause.** `FeedLog::with_begun` in `client/src/feed/log.rs` keeps `MAX_FILES` digests.
-- **Fix.** Keep all digests outside the view, as tables are kept. Or refuse a plain append once the log is full, and name `--at`.
-- **Test:** `test_record_files.py::test_k73_a_loop_over_17_files_that_is_run_again_doubles_nothing`.
+## Fix
 
-### A mended file of over 64 MiB is skipped with success (K72)
-
-- **Kind:** wrong answer, and lost data if the file is then deleted. **Breaks:** P15, P26, P157. **Takes:** plain use.
-- **What happens.** The feed of an 80 MiB file is interrupted. A second file differs in 1,000 tokens near its start. Its feed exits with 0 and says nothing, and the stream keeps the first file's tokens.
-  After `--close`, it says that "the stream has all these samples already".
-- **Repeats:** 4 of 4 for each case.
-- **Cause.** `Samples::digest_of_first` in `client/src/samples.rs` hashes 257 stretches of 16 KiB.
-- **Fix.** Keep a running hash of what has been sent, and check it before a feed skips anything.
-- **Test:** `test_record_files.py::test_k72_a_large_file_is_not_taken_for_another`.
-
-### Scans of different times are stored side by side (U2)
-
-- **Breaks** P221. It takes feeding one station's nine scans before another's, which has missed one. The manual now warns of it.
-- The scan of 10:03 is accepted beside that of 10:02. With eight scans it is refused. 3 of 3.
-- **Cause:** `MAX_SCANS` and `add_scan` in crates/client/src/feed/log.rs.
-- **Fix:** without `--at`, refuse a feed that lies beside scans which have been forgotten.
-- **Test:** `test_audit_files.py::test_scans_of_different_times_are_not_put_side_by_side_after_nine_scans`.
-
-### `feed` and a gateway erase each other's notes
-
-- **Kind:** wrong answer. It breaks P205 and P83. **It takes:** plain use of both commands on one slice.
-- **(a)** A gateway runs with `--origin 640`, and stops. A file is fed. A gateway starts with no `--origin`, whose default is what an earlier one had.
-  It takes 0, and stores every sample 640 positions late, as real. By reading, the step and the ids are forgotten too. 4 of 4.
-- **(b)** A file is fed. A gateway starts and stops. The same file is fed again with no `--again`, and is in the stream twice. 4 of 4.
-- **Cause:** a source has one note. `Post::open_inlets` (client/src/gateway/post.rs) and `Feed` (client/src/feed/mod.rs) each overwrite a note that they cannot parse.
-- **Fix:** keep the other's part of the note.
-- **Tests:** `test_a_slice_keeps_its_origin_...` and `test_a_file_is_not_fed_twice_...` in `test_gateway_beside_feed.py`.
+A slice has [one typed record](../slice-record.md), of which each writer changes only its part. It says when it has dropped entries, and what only those could have decided is refused. Files are hashed whole. This needs cluster version 30.
 
 ## Tests
 
-- [test_scans_of_different_times_are_not_put_side_by_side_after_nine_scans](../../checks/finds/audit/test_audit_files.py)
-- [test_a_file_is_not_fed_twice_although_a_gateway_ran_in_between](../../checks/finds/gateway/test_gateway_beside_feed.py)
-- [test_a_slice_keeps_its_origin_although_a_file_was_fed_to_it](../../checks/finds/gateway/test_gateway_beside_feed.py)
-- [test_k73_a_loop_over_17_files_that_is_run_again_doubles_nothing](../../checks/finds/record/test_record_files.py)
-- [test_k72_a_large_file_is_not_taken_for_another](../../checks/finds/record/test_record_files.py)
+[test_long_series.py](../../tests/ingest/test_long_series.py), [test_slice_record.py](../../tests/gateway/test_slice_record.py), [tests.rs](../../crates/client/src/feed/tests.rs)
+
+## Cost
+
+A file is read once more before it is sent. After about 450 files without times, or fewer with many slices, each needs `--at` or `--again`.

@@ -1,8 +1,4 @@
-# A65: Slices of different times or rates are put side by side
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# A65: Slices of different times or rates were put side by side
 
 ## Who found it
 
@@ -10,19 +6,17 @@ An independent test of file formats, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### Slices of different times are put side by side, in three ways
-P221, P159. All are in `client/src/feed/`.
+Scans were compared only just after the note had been written. So a file that lay wholly among zeros was never compared, nor was the repeat of a feed that had been killed at that moment.
+A scan had no rate or band, so only first samples were compared.
 
-| | what it takes | what happens | cause | test |
-|---|---|---|---|---|
-| a | a fill | A station begins late, and its files are fed one by one. The first lies wholly among the zeros. All succeed, and its samples are 3,000 too early. In one command they are refused. | `Feed::run` compares only in `write_log`, which such a file never reaches. `misalignment` then takes the recorded scan for one that the user has placed. | `test_files_of_another_time_are_refused_though_the_first_lies_wholly_among_zeros` |
-| b | plain use | Files of one start, with `TSAMP` 1 and 2, are both accepted. | `Scan` has no rate, so only first samples are compared. | `test_slices_of_different_rates_are_not_put_side_by_side` |
-| c | one kill, within a round trip to the controller | A feed that is about to be refused is killed. Repeated, it succeeds. | `write_log` writes the note before it compares. The repeat finds its own note, and compares nothing. | `test_a_file_of_another_time_is_still_refused_after_its_feed_was_killed` |
+## Fix
 
-Fix: keep in each scan its rate, and whether `--at` placed it. Compare in every feed.
+Every feed that has yet to send a sample is compared, before it opens its slice and again after it has written its record. Scans have their rate and band, and must agree at both ends of their overlap.
 
 ## Tests
 
-- [test_slices_of_different_rates_are_not_put_side_by_side](../../checks/finds/files/test_files_bands.py)
-- [test_files_of_another_time_are_refused_though_the_first_lies_wholly_among_zeros](../../checks/finds/files/test_files_joining.py)
-- [test_a_file_of_another_time_is_still_refused_after_its_feed_was_killed](../../checks/finds/files/test_files_joining.py)
+[test_placing_files.py](../../tests/ingest/test_placing_files.py), [test_long_series.py](../../tests/ingest/test_long_series.py)
+
+## Cost
+
+Antennas whose headers give different bands need `--at`.

@@ -10,11 +10,11 @@ A source counted as busy only while blocks were on their way. So one that waited
 
 ## Fix
 
-Both now count as busy. The Python source tells the protocol when it holds tokens.
+Both now count as busy. The Python source tells the protocol when it holds tokens. So does `feed --rate` while it waits for the time of its frame.
 
 ## Tests
 
-[test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py)
+[test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py), [test_last_zeros.py](../../tests/ingest/test_last_zeros.py)
 
 ## Cost
 

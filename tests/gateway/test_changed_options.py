@@ -54,8 +54,21 @@ def test_a_new_slice_does_not_guess_another_step_than_its_neighbour_has(bed):
     assert starts(bed, "--slice=antenna=1", "--timestamp-step=2")
 
 
-@pytest.mark.open_bug("A58")
 def test_a_new_slice_does_not_swap_the_ids_that_its_neighbour_has(bed):
     Digitisers().submit(bed)
     Gateway(bed, "first", "--slice=pol=0", *Digitisers.options)
     assert not starts(bed, "--slice=pol=1", *changed(Digitisers, "70,12", "12,70"))
+
+
+def test_a_new_slice_may_say_that_its_senders_have_ids_of_their_own(bed):
+    Digitisers().submit(bed)
+    Gateway(bed, "first", "--slice=pol=0", *Digitisers.options)
+    assert starts(bed, "--slice=pol=1", "--own-senders", *changed(Digitisers, "70,12", "71,13"))
+
+
+@pytest.mark.parametrize("option", ["--origin=640", "--timestamp-step=2"])
+def test_an_option_that_the_first_slice_lacked_is_not_passed_over(bed, option):
+    bed.start(2).submit(copying(bed, "ci8[antenna=2]", 2))
+    Gateway(bed, "first", "--slice=antenna=0")
+    assert "would misplace" in refusal(bed, "--slice=antenna=1", option)
+    assert starts(bed, "--slice=antenna=1", option, "--own-senders")

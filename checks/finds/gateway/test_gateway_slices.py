@@ -121,27 +121,3 @@ def test_gateways_pool_although_another_slice_has_a_new_id(bed):
 
 def test_control_gateways_with_the_same_ids_pool(bed):
     pooling(bed, "0,1,2,3")
-
-
-def fill(bed, slices, slice_of):
-    """The command of clients.md, with the slice that the dead gateway had."""
-    telescope = FEngines(antennas=2, groups=64, rate=320).submit(bed)
-    gateways = [start(bed, f"gateway{n}", telescope, "--slice", slices[n], "--wait=1") for n in range(2)]
-    array = Array(bed, telescope, lambda _, lane: [gateways[slice_of(*lane)]])
-    flags, _ = Reader(bed.cluster, "flags"), Reader(bed.cluster, "samples")
-    await_flags(bed, telescope, telescope.rate)
-    gateways[0].process.kill()
-    done, wanted = bed.run("fill", "antennas", "arrived", "--slice", slices[0]), array.sent + telescope.rate
-    goes_on = eventually(lambda: flags.tokens * telescope.stretch >= wanted, 8)
-    assert goes_on, (
-        f"output stands still; fill said: {done.stderr.strip()}; filled: {[it['input'] for it in mark(bed, 'filled')]}"
-    )
-
-
-@pytest.mark.open_bug("C83")
-def test_a_dead_gateways_slice_of_channels_can_be_filled(bed):
-    fill(bed, ["channel=0..16", "channel=16..1024"], lambda antenna, group: group > 0)
-
-
-def test_control_a_dead_gateways_slice_of_antennas_can_be_filled(bed):
-    fill(bed, ["antenna=0", "antenna=1"], lambda antenna, group: antenna)

@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 from record_kit import copying, counting, does, load, tries, within
-from testbed import Reader, eventually, require
+from testbed import require
 
 import retune
 
@@ -56,71 +56,6 @@ def test_input_that_a_failed_scan_leaves_is_not_freed_unasked(bed, then):
 
 def test_control_with_no_further_program(bed):
     assert is_input_kept_after_a_fault(bed, None)
-
-
-def feed_both_halves(bed):
-    cluster = bed.start(3)
-    cluster.submit(copying(bed.folder, frame=1000))
-    np.save(bed.folder / "a.npy", counting(0, 5000))
-    np.save(bed.folder / "b.npy", counting(5000, 9000))
-    for lanes in "0..2", "2..4":
-        does(bed, f"feed x --slice lane={lanes} --from a.npy")
-    return cluster
-
-
-def repeat_a_feed_by_mistake(bed):
-    require("fed already" in tries(bed, "feed x --slice lane=2..4 --from a.npy")[1], "the feed to be refused")
-
-
-def error_of_a_live_source(bed, mistake):
-    source = feed_both_halves(bed).source("x", range(2, 4))
-    mistake(bed)
-    time.sleep(1)
-    return within(20, lambda: (source.send(counting(5000, 9000)[:, 2:]), source.flush())).error
-
-
-@pytest.mark.open_bug("C79")
-def test_a_refused_feed_does_not_end_the_running_source(bed):
-    assert not error_of_a_live_source(bed, repeat_a_feed_by_mistake)
-
-
-def test_control_a_feed_that_is_refused_for_its_name(bed):
-    assert not error_of_a_live_source(bed, lambda bed: tries(bed, "feed x --slice lane=2..4 --from none.npy"))
-
-
-def tokens_beside_zeros(bed, mistake):
-    reader = Reader(feed_both_halves(bed))
-    does(bed, "fill x --slice lane=2..4")
-    mistake(bed)
-    does(bed, "feed x --slice lane=0..2 --from b.npy")
-    eventually(lambda: reader.tokens == 9000, 15)
-    return reader.tokens
-
-
-@pytest.mark.open_bug("C79")
-def test_a_refused_feed_does_not_end_a_fill(bed):
-    assert tokens_beside_zeros(bed, repeat_a_feed_by_mistake) == 9000
-
-
-def test_control_a_fill_with_no_refused_feed(bed):
-    assert tokens_beside_zeros(bed, lambda _: None) == 9000
-
-
-def refusal_of_the_true_slices(bed, mistake):
-    bed.start(3).submit(copying(bed.folder, frame=1000))
-    np.save(bed.folder / "a.npy", counting(0, 5000))
-    require(not tries(bed, mistake)[0], "the feed to be refused")
-    is_done, said = tries(bed, "feed x --slice lane=0..2 --from a.npy")
-    return None if is_done else said
-
-
-@pytest.mark.open_bug("C79")
-def test_a_refused_feed_does_not_keep_its_slice(bed):
-    assert not refusal_of_the_true_slices(bed, "feed x --from a.npy --at 100")
-
-
-def test_control_a_feed_of_no_file_keeps_no_slice(bed):
-    assert not refusal_of_the_true_slices(bed, "feed x --from none.npy")
 
 
 def filtered(tmp_path, taps):

@@ -77,6 +77,27 @@ pub enum Error {
         our_start: u64,
         their_tokens: std::ops::Range<u64>,
     },
+    #[error(
+        "these files have {ours} samples a second, but those of another slice of the input have {theirs}"
+    )]
+    OtherRate { ours: f64, theirs: f64, at: u64 },
+    #[error("these files have {ours}, but other antennas or polarisations of the input have {theirs}")]
+    OtherBand { ours: String, theirs: String, at: u64 },
+    #[error(
+        "the headers do not show whether these files begin where the earlier ones of their observation end"
+    )]
+    UnknownGap { at: u64 },
+    #[error("this slice has had more files than it can remember, so it is not known whether these are new")]
+    ForgottenFiles { at: u64 },
+    #[error(
+        "another slice of the input is too many scans ahead to remember the time of the samples beside these"
+    )]
+    ForgottenScans { at: u64 },
+    #[error(
+        "a feed was interrupted before it had sent the flags from sample {from} on; repeat it, or give those \
+         samples up by closing `{flags}` first"
+    )]
+    FlagsBehind { flags: String, from: u64 },
     #[error(transparent)]
     Failed(#[from] Failure),
 }
@@ -95,6 +116,10 @@ impl Error {
     /// Whether the request may have acted all the same. After any other error it never does.
     pub fn is_outcome_unknown(&self) -> bool {
         matches!(self, Error::OutcomeUnknown(_) | Error::Failed(Failure::OutcomeUnknown))
+    }
+
+    pub(crate) fn gap(end: u64, start: u64) -> Error {
+        Error::Invalid(format!("the input has {end} tokens, so starting at {start} would leave a gap"))
     }
 
     pub(crate) fn unknown<'a>(what: &str, name: &str, known: impl IntoIterator<Item = &'a str>) -> Error {

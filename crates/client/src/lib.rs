@@ -34,6 +34,7 @@ pub mod gateway;
 #[cfg(test)]
 mod golden_wire;
 mod history;
+mod record;
 mod recording;
 mod retriever;
 mod samples;
@@ -48,7 +49,7 @@ pub use client::Client;
 pub use consumer::{Consumer, ConsumerOptions};
 pub use endpoint::{check_slice, find_input, find_output};
 pub use error::{Error, Result};
-pub use feed::{Feed, FeedPosition, FlagFeed};
+pub use feed::{Feed, FeedPosition, Flags};
 pub use history::SavedHistory;
 pub use recording::{Format, Recording, RecordingEvent, SpeadOptions, Transport};
 pub use retriever::{Retrieval, Retriever};

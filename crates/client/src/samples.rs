@@ -10,13 +10,9 @@ use retune_formats::{Burst, BurstError, Contents, Expected, FlagGrid, Noise, Rea
 use retune_graph::{CHANNEL, DeclaredBand, Elem, Name, Part, Region, Shape, Slice, StreamId};
 
 use crate::endpoint::check_slice;
+use crate::record::{Scan, Tuning};
 use crate::{Error, Result};
 
-/// How many stretches of a file, and how much of each, go into its digest.
-const PROBES: u64 = 256;
-const PROBE_BYTES: usize = 16 << 10;
-/// Up to this size of the slice, the stretches are so long that they cover it.
-const MAX_FULLY_HASHED_BYTES: u64 = 64 << 20;
 /// One core makes the sky more slowly than one link carries it, so it is made in stretches of this length.
 const SKY_TOKENS: usize = 4096;
 /// So much is still in a cache when it is packed.
@@ -120,11 +116,23 @@ impl Samples {
         }))
     }
 
-    /// For a telescope's files: a digest of their observation, and which of its samples is their first.
-    /// Files whose headers name no observation count as one, as they do when they are joined.
-    pub(crate) fn place_in_observation(&self) -> Option<(String, u64)> {
-        let (name, first) = self.contents().filter(|it| it.tokens > 0)?.place.as_ref()?;
-        Some((blake3::hash(name.as_bytes()).to_hex()[..12].into(), *first))
+    /// When and in what band the files were taken, if their headers say, for when they are put at `tokens`.
+    pub(crate) fn scan(&self, tokens: Range<u64>) -> Option<Scan> {
+        let contents = self.contents().filter(|it| it.tokens > 0)?;
+        let (taken, all) =
+            self.whole.axis(CHANNEL).map_or((1, 1), |it| (self.region.0[it].len(), self.whole.axes[it].len));
+        let has_more_channels = matches!(self.origin, Origin::File { holds_more: true, .. }) && taken < all;
+        // Recorders disagree on whether the middle is that of a channel or lies between two.
+        let slack = contents.bandwidth.filter(|_| taken > 1).map_or(0.0, |it| it.abs() / taken as f64 / 2.0);
+        let middle =
+            contents.stated.frequency.filter(|_| !has_more_channels).map(|it| (it as f32, slack as f32));
+        let band = Tuning { middle, is_inverted: contents.is_inverted };
+        Some(Scan {
+            tokens,
+            time: contents.first_time()?.as_nanosecond(),
+            rate: contents.stated.sample_rate,
+            band,
+        })
     }
 
     /// Whether a part of a sample comes before the first token, and is left out.
@@ -140,24 +148,8 @@ impl Samples {
         }
     }
 
-    /// Tells a file from others without reading all of a large one. The sky has none.
-    pub(crate) fn digest(&self) -> Result<Option<String>> {
-        let Origin::File { reader, .. } = &self.origin else { return Ok(None) };
-        self.digest_of_first(reader.tokens()).map(Some)
-    }
-
-    /// The digest that a file of only the first `tokens` would have.
-    pub(crate) fn digest_of_first(&self, tokens: u64) -> Result<String> {
-        let stretch = match tokens.saturating_mul(self.token_bytes() as u64) {
-            ..=MAX_FULLY_HASHED_BYTES => tokens.div_ceil(PROBES),
-            _ => PROBE_BYTES.div_ceil(self.token_bytes()) as u64,
-        };
-        let mut hasher = blake3::Hasher::new();
-        for probe in 0..=PROBES {
-            let first = tokens.saturating_sub(stretch) * probe / PROBES;
-            hasher.update(&self.read(first..tokens.min(first + stretch))?);
-        }
-        Ok(format!("{tokens}:{}", &hasher.finalize().to_hex()[..12]))
+    pub(crate) fn is_file(&self) -> bool {
+        matches!(self.origin, Origin::File { .. })
     }
 
     /// How many tokens are worth a call of [`Samples::read`] on another thread.
@@ -167,7 +159,7 @@ impl Samples {
     }
 
     /// Of the slice.
-    fn token_bytes(&self) -> usize {
+    pub(crate) fn token_bytes(&self) -> usize {
         self.region.elements() * self.whole.elem.bytes()
     }
 
@@ -192,27 +184,5 @@ impl Samples {
             Origin::Noise { noise, .. } => noise.fill(&self.whole, tokens.start, &self.region, &mut buffer),
         }
         Ok(buffer.freeze())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use retune_formats::npy::Writer;
-
-    use super::*;
-
-    #[test]
-    fn small_files_of_a_slice_of_a_large_token_are_told_apart() {
-        let (dir, whole) = (tempfile::tempdir().unwrap(), Shape::new(Elem::I8, &[("lane", 1 << 16)]));
-        let slice = Slice([("lane".into(), 0..1)].into());
-        let digests = [0, 1].map(|value| {
-            let (path, mut tokens) = (dir.path().join("slice.npy"), [0; 2048]);
-            tokens[3] = value;
-            let mut file = Writer::create(&path, &whole.sliced(&slice)).unwrap();
-            file.append(&tokens).unwrap();
-            file.finish().unwrap();
-            Samples::files(&[path], &whole, &slice, &Expected::default()).unwrap().digest().unwrap()
-        });
-        assert_ne!(digests[0], digests[1]);
     }
 }

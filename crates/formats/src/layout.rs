@@ -106,6 +106,15 @@ impl Field {
 }
 
 impl Layout {
+    /// What decides where a packet's samples go, apart from the ids and the step. Runs store a digest of this text, so
+    /// it must not change.
+    pub fn placement(&self) -> String {
+        let fields = self.place.iter().map(|(axis, Field { item, shift, bits, first })| {
+            format!(" {axis}={item}/{shift}/{}/{first}", bits.unwrap_or(u64::BITS))
+        });
+        self.order.join(",") + &String::from_iter(fields)
+    }
+
     /// A preset by its name, or else a file.
     pub fn load(name: &str) -> Result<Layout, Error> {
         on_file(name.as_ref(), || {

@@ -41,6 +41,6 @@ pub use noise::Noise;
 pub use observation::{Observation, Stated};
 pub use pointing::{Pointing, Source, SourceError};
 pub use reader::{Reader, has_extension};
-pub use recording::Contents;
+pub use recording::{Contents, Counter};
 pub use sky::Sky;
 pub use time::{TimeError, parse_time};

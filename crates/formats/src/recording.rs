@@ -28,6 +28,8 @@ pub struct Contents {
     pub tokens_since_start: u64,
     /// A name on which all files of the observation agree, and which of that observation's tokens is our first.
     pub place: Option<(String, u64)>,
+    /// The same in the headers' own terms, which also places a file that is too short to show its rate.
+    pub counter: Option<Counter>,
     /// What the headers have that says that the band is not an upper sideband, such as "a negative BW".
     pub unusual_band: Option<&'static str>,
     /// Whether the channels fall, or the band is a lower sideband, if the headers say.
@@ -48,6 +50,21 @@ pub struct Contents {
     pub holes: Vec<Vec<Range<u64>>>,
     /// What the holes are, if there are any, for the user to read.
     pub damage: Option<String>,
+}
+
+/// A number in the headers that rises steadily through an observation, such as VDIF's second or GUPPI's `PKTIDX`.
+#[derive(Clone, Debug, Default)]
+pub struct Counter {
+    /// A name on which all files of the observation agree.
+    pub observation: String,
+    /// Our first token lies `tokens_after` the one at which the number became `count`.
+    pub count: u64,
+    pub tokens_after: u64,
+    /// By how much rounding may have changed `count`.
+    pub slack: u64,
+    pub tokens_per_count: Option<f64>,
+    /// If that is unknown: the values that recorders are known to use.
+    pub usual_steps: Vec<f64>,
 }
 
 impl Contents {

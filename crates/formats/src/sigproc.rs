@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use retune_graph::{Elem, Shape};
 
-use crate::recording::{Contents, Recording, expect_token, read_at, unfit};
+use crate::recording::{Contents, Counter, Recording, expect_token, read_at, unfit};
 use crate::time::{Mjd, SECONDS_A_DAY};
 use crate::{Error, Problem, Stated};
 
@@ -56,6 +56,7 @@ impl Reader {
             tokens,
             token_bytes: shape.bytes(),
             stated: header.stated(),
+            counter: header.counter(),
             is_inverted: bandwidth.filter(|it| it.is_normal()).map(|it| it < 0.0),
             bandwidth: bandwidth.filter(|it| it.is_normal()),
             has_uneven_channels: header.has_uneven_channels(),
@@ -159,6 +160,24 @@ impl Header {
         let product = if wanted.axis("stokes").is_some() { "stokes" } else { "pol" };
         let axes = [(product, products), ("channel", channels)];
         Ok(Shape::new(elem, &axes[usize::from(products == 1)..]))
+    }
+
+    /// Files of one pointing, band and rate count as one observation. The counter is `tstart`, in nanoseconds.
+    fn counter(&self) -> Option<Counter> {
+        /// Twice the precision of an MJD in an `f64`.
+        const SLACK: u64 = 1260;
+        let (stated, [ra, dec]) =
+            (self.stated(), ["src_raj", "src_dej"].map(|it| self.get(it).unwrap_or(0.0)));
+        Some(Counter {
+            observation: format!(
+                "SIGPROC {ra} {dec} {}",
+                Stated { start: None, ..stated }.observation_name()
+            ),
+            count: stated.start?.as_nanosecond().try_into().ok()?,
+            slack: SLACK,
+            tokens_per_count: Some(stated.sample_rate? / 1e9),
+            ..Counter::default()
+        })
     }
 
     fn stated(&self) -> Stated {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{
-    Client, Error, Failure, Feed as Feeding, FeedPosition, FlagFeed, Samples, SourceOptions, Statements,
+    Client, Error, Failure, Feed as Feeding, FeedPosition, Flags, Samples, SourceOptions, Statements,
 };
 use retune_formats::Stated;
 use retune_graph::{CHANNEL, Graph, Position, Slice, Stream};
@@ -168,8 +168,7 @@ impl Feed {
             let slice = self.slice.slice()?;
             let options = SourceOptions { slice: slice.clone(), host: self.host.clone(), ..SourceOptions::default() };
             if self.from.is_empty() && self.sky.is_none() && self.count.is_none() {
-                let close = async { client.source(&self.input, options).await?.close().await };
-                return waiting(&client, close).await.into_diagnostic();
+                return waiting(&client, client.close_input(&self.input, options)).await.into_diagnostic();
             }
             let statements = client.statements().into_diagnostic()?;
             let first = self.first_position(&client, &graph, input).await?;
@@ -208,25 +207,18 @@ impl Feed {
             if has_labels && !self.relabel {
                 refuse_other_labels(&samples, stated, &graph[graph.inputs[input].stream], &slice)?;
             }
-            let source = waiting(&client, client.source(&self.input, options)).await;
-            let source = source.into_diagnostic()?;
-            if let Some(filled) = source.filled().last().filter(|filled| filled.end == source.position()) {
-                note!("note: tokens {filled:?} were filled with zeros while this source was absent");
-            }
             let position = match self.at {
                 Some(at) => FeedPosition::At(at),
                 None if self.count.is_some() => FeedPosition::At(0),
                 None if self.again => FeedPosition::AppendAgain,
                 None => FeedPosition::Append,
             };
-            let mut feeding = match Feeding::begin(source, samples, position).await {
-                Err(error @ Error::AlreadyFed) => bail!(help = ALREADY_FED_HELP, "{error}"),
-                Err(error @ Error::PartlyFed { .. }) => bail!(help = PARTLY_FED_HELP, "{error}"),
-                Err(error @ Error::BeginsInsideSample) => bail!(help = INSIDE_SAMPLE_HELP, "{error}"),
-                Err(error @ Error::UnknownStart { .. }) => bail!(help = UNKNOWN_START_HELP, "{error}"),
-                Err(error @ Error::OutOfPlace { at, end }) => bail!(help = out_of_place_help(at, end), "{error}"),
-                feeding => feeding.into_diagnostic()?,
-            };
+            let flags = flags.map(|(rows, grid)| Flags { input: self.flags.clone(), grid, rows });
+            let opening = Feeding::open(&client, &self.input, options, (samples, flags), position);
+            let mut feeding = with_help(waiting(&client, opening).await)?;
+            if let Some(filled) = feeding.ended_fill() {
+                note!("note: tokens {filled:?} were filled with zeros while this source was absent");
+            }
             for omission in feeding.samples().contents().iter().flat_map(|it| &it.notes) {
                 note!("note: {omission}");
             }
@@ -246,29 +238,37 @@ impl Feed {
                 let corrections = corrections.join(" -D ");
                 note!("note: for headers that agree with these files, submit with -D {corrections}");
             }
-            let mut flagging = None;
-            if let Some((flags, grid)) = flags {
-                let options = SourceOptions { slice: grid.covering(&slice), host: self.host, ..SourceOptions::default() };
-                let source = waiting(&client, client.source(&self.flags, options)).await.into_diagnostic()?;
-                flagging = Some(FlagFeed::begin(source, flags, grid.stretch(), &feeding).into_diagnostic()?);
-            }
             let bar = byte_counter(feeding.bytes_left());
-            let feed = async {
-                let samples = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
-                match flagging {
-                    Some(flags) => tokio::try_join!(samples, flags.run(self.close)).map(drop),
-                    None => samples.await,
-                }
-            };
-            match explaining_stalls(&client, &bar, feed).await {
-                Err(error @ Error::Failed(Failure::Released { .. })) => bail!(help = RELEASED_HELP, "{error}"),
-                Err(error @ (Error::OtherStart { at, .. } | Error::OtherScan { at, .. })) => {
-                    bail!(help = other_time_help(at), "{error}")
-                }
-                outcome => outcome.into_diagnostic(),
-            }
+            let feed = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
+            with_help(explaining_stalls(&client, &bar, feed).await)
         })
     }
+}
+
+/// Adds to a refusal what the user can do about it.
+fn with_help<T>(outcome: retune_client::Result<T>) -> Result<T> {
+    let Err(error) = &outcome else { return outcome.into_diagnostic() };
+    let help = match *error {
+        Error::AlreadyFed => ALREADY_FED_HELP.into(),
+        Error::PartlyFed { .. } => PARTLY_FED_HELP.into(),
+        Error::BeginsInsideSample => INSIDE_SAMPLE_HELP.into(),
+        Error::UnknownStart { .. } => UNKNOWN_START_HELP.into(),
+        Error::Failed(Failure::Released { .. }) => RELEASED_HELP.into(),
+        Error::OutOfPlace { at, end } => out_of_place_help(at, end),
+        Error::OtherStart { at, .. } | Error::OtherScan { at, .. } => other_time_help(at),
+        Error::OtherRate { at, .. } | Error::OtherBand { at, .. } | Error::ForgottenScans { at } => {
+            format!("if these samples do belong side by side, add --at {at}")
+        }
+        Error::UnknownGap { at } => format!(
+            "name an observation's files in one command, or for VDIF give the program a `sample_rate`; \
+             if nothing lies between, add --at {at}"
+        ),
+        Error::ForgottenFiles { at } => {
+            format!("if they are, add --at {at}, which is safe to repeat, or --again")
+        }
+        _ => return outcome.into_diagnostic(),
+    };
+    bail!(help = help, "{error}")
 }
 
 fn other_time_help(at: u64) -> String {

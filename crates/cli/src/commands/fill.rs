@@ -1,7 +1,9 @@
 //! `retune fill`
 
-use miette::{IntoDiagnostic, Result};
+use miette::{IntoDiagnostic, Result, bail};
 use retune_client::find_input;
+use retune_formats::FlagGrid;
+use retune_graph::{Rectangle, Shape};
 
 use crate::cluster::ClusterArgs;
 use crate::slice::SliceArgs;
@@ -19,12 +21,54 @@ impl Fill {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
         cluster.with_client(async |client| {
             let (run, graph) = client.run().await.into_diagnostic()?;
-            let range = |input| self.slice.rectangle(find_input(&graph, input).into_diagnostic()?.1);
-            let ranges = self.inputs.iter().map(|input| range(input)).collect::<Result<Vec<_>>>()?;
+            let view = client.view();
+            let find = |name: &String| find_input(&graph, name).into_diagnostic();
+            let inputs = self.inputs.iter().map(find).collect::<Result<Vec<_>>>()?;
+            let mut ranges = Vec::new();
+            for (name, &(input, shape)) in self.inputs.iter().zip(&inputs) {
+                // The slice is given in terms of the samples, and one flag may stand for several of their channels.
+                let grids = inputs.iter().filter_map(|it| FlagGrid::of(&graph, it.0, input));
+                let range = match grids.max_by_key(|it| it.token().elements()) {
+                    Some(grid) => self.flags_of_slice(name, &grid)?,
+                    None => self.slice.rectangle(shape)?,
+                };
+                let sources = view.sources.iter().filter(|it| it.input == input).map(|it| &it.range);
+                check_whole_sources(name, shape, &range, sources)?;
+                ranges.push(range);
+            }
             for (input, range) in self.inputs.iter().zip(ranges) {
                 client.for_run(run).declare_absent(input, Some(range)).await.into_diagnostic()?;
             }
             Ok(())
         })
     }
+
+    fn flags_of_slice(&self, name: &str, grid: &FlagGrid) -> Result<Rectangle> {
+        let slice = self.slice.rectangle(grid.token())?.slice(grid.token());
+        if grid.sliced(&slice).is_none() {
+            bail!(
+                help = format!("leave out `{name}`"),
+                "this slice shares its flags in `{name}` with another"
+            );
+        }
+        Ok(Rectangle::of(grid.flags(), &grid.covering(&slice)))
+    }
+}
+
+/// The controller checks this too, but for one input at a time, when the earlier ones are being filled already.
+fn check_whole_sources<'a>(
+    name: &str,
+    shape: &Shape,
+    range: &Rectangle,
+    sources: impl Iterator<Item = &'a Rectangle>,
+) -> Result<()> {
+    let met = Vec::from_iter(sources.filter(|it| it.overlaps(range)));
+    let cut = met.iter().find(|it| !range.region(shape).contains(&it.region(shape)));
+    let is_covered = met.iter().map(|it| it.elements(shape)).sum::<usize>() == range.elements(shape);
+    if let Some(theirs) = cut.or(met.first().filter(|_| !is_covered)) {
+        bail!(
+            "`{name}` already has a source for {theirs}; a fill must take whole sources, or a part that has none"
+        );
+    }
+    Ok(())
 }

@@ -56,6 +56,11 @@ pub struct Gateway {
     // stays in a script. See journal/bugs/A58-options-that-change-in-a-run.md.
     #[arg(long, value_name = "CODE")]
     replace_ids: Option<u32>,
+    /// Let a new slice have other ids, another layout or another clock than the input's other slices
+    // For an array of unlike senders. Off because a difference is more often a slip, which would misplace samples.
+    // See journal/bugs/A58-options-that-change-in-a-run.md.
+    #[arg(long)]
+    own_senders: bool,
     /// How long a heap may trail the others before zeros take its place
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "0.2")]
     wait: Duration,
@@ -127,6 +132,7 @@ impl Gateway {
                 host: self.host,
                 origin: self.origin,
                 replaced_ids: self.replace_ids,
+                has_own_senders: self.own_senders,
                 wait: self.wait,
                 longest_gap: self.longest_gap.unwrap_or(usual_gap),
                 buffer_bytes: self.buffer as usize,

@@ -5,12 +5,36 @@
 
 use std::ops::Range;
 
+use retune_formats::FlagGrid;
 use retune_graph::overlap;
 
-use super::Feed;
 use crate::{Error, Receipts, Result, Samples, Source};
 
-pub struct FlagFeed {
+/// The flags of a feed's files.
+pub struct Flags {
+    /// The input that takes them.
+    pub input: String,
+    pub grid: FlagGrid,
+    /// From [`Samples::flags`].
+    pub rows: Samples,
+}
+
+impl Flags {
+    /// For samples that begin at `start`, and an input that has so many `rows` of flags.
+    pub(super) fn check_start(&self, start: u64, rows: u64) -> Result<()> {
+        let stretch = self.grid.stretch();
+        let flagged = rows * stretch;
+        if !start.is_multiple_of(stretch) || flagged < start {
+            return Err(Error::Invalid(format!(
+                "these files begin at sample {start}, but each flag stands for {stretch} samples, and the flags so \
+                 far end at {flagged}; name the earlier files too, and give --at with the sample where they begin"
+            )));
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct FlagFeed {
     source: Source,
     flags: Samples,
     /// Where the flags belong in their stream.
@@ -22,27 +46,26 @@ pub struct FlagFeed {
 }
 
 impl FlagFeed {
-    /// `flags` are from [`Samples::flags`], and each stands for `stretch` tokens of `feed`.
-    pub fn begin(source: Source, flags: Samples, stretch: u64, feed: &Feed) -> Result<FlagFeed> {
-        let (start, flagged) = (feed.start, source.position() * stretch);
-        if !start.is_multiple_of(stretch) || flagged < start {
-            return Err(Error::Invalid(format!(
-                "these files begin at sample {start}, but each flag stands for {stretch} samples, and the flags so \
-                 far end at {flagged}; name the earlier files too, and give --at with the sample where they begin"
-            )));
-        }
-        let filled = feed.source.filled().iter().map(|it| it.start / stretch..it.end.div_ceil(stretch));
-        let (rows, samples) = (start / stretch..feed.end() / stretch, feed.source.receipts());
-        Ok(FlagFeed { source, flags, rows, stretch, samples, filled: filled.collect() })
+    /// For the `tokens` that `samples` is about to send.
+    pub fn begin(source: Source, flags: Flags, tokens: &Range<u64>, samples: &Source) -> Result<FlagFeed> {
+        flags.check_start(tokens.start, source.position())?;
+        let stretch = flags.grid.stretch();
+        let filled = samples.filled().iter().map(|it| it.start / stretch..it.end.div_ceil(stretch)).collect();
+        let rows = tokens.start / stretch..tokens.end / stretch;
+        Ok(FlagFeed { source, flags: flags.rows, rows, stretch, samples: samples.receipts(), filled })
     }
 
-    /// It must run beside [`Feed::run`].
-    pub async fn run(mut self, close: bool) -> Result<()> {
-        let width = self.source.shape().bytes();
+    pub async fn close(mut self) -> Result<()> {
+        self.source.close().await
+    }
+
+    /// Sends those of the samples before `until`, as these are acknowledged. If this is cancelled, it can be called again.
+    pub async fn send(&mut self, until: u64) -> Result<()> {
+        let (width, end) = (self.source.shape().bytes(), self.rows.end.min(until / self.stretch));
         while let next = self.source.position()
-            && next < self.rows.end
+            && next < end
         {
-            let rows = next..self.rows.end.min(next + self.source.frame_rest());
+            let rows = next..end.min(next + self.source.frame_rest());
             self.samples.beyond(rows.end * self.stretch - 1).await?;
             let mut flags =
                 self.flags.read(rows.start - self.rows.start..rows.end - self.rows.start)?.to_vec();
@@ -51,6 +74,6 @@ impl FlagFeed {
             }
             self.source.send(flags.into()).await?;
         }
-        if close { self.source.close().await } else { self.source.checkpoint().await }
+        self.source.checkpoint().await
     }
 }

@@ -1,17 +1,22 @@
 //! Sending [`Samples`] through a source, so that an interrupted feed can simply be run again.
 //!
-//! Before the first new token of a file, the source's note says which file it is and where in the stream it
-//! begins. After the last, the note says that it is finished. So a file that finds itself unfinished goes on, one
-//! that finds itself finished is refused, and any other is appended. DADA files say where in their
-//! observation they lie, so the note also has where that lies in the stream, and they are appended only in their place.
-//! It has the times of its scans too, on which all slices of an input must agree.
+//! Before the first new token of a file, the slice's record says which file it is and where in the stream it
+//! begins. Once its samples and flags are acknowledged, the record says that it is finished. So a file that finds
+//! itself unfinished goes on, one that finds itself finished is refused, and any other is appended. A telescope's files
+//! say where in their observation they lie, so they are appended only in their place, and only beside samples of their time.
+//!
+//! Opening a slice ends its source or its fill. So the samples are placed before that, and again after it.
 //!
 //! Zeros that stood in for the source take the place of its samples, and move none. So a file is appended to what
 //! the source itself has sent, and as much of it is left out as the zeros cover.
 
+mod close;
+mod digests;
 mod flags;
-mod log;
-mod scan;
+mod placement;
+mod survey;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,10 +27,12 @@ use retune_graph::overlap;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
-pub use self::flags::FlagFeed;
-pub(crate) use self::log::FeedLog;
-use self::scan::Scan;
-use crate::{Error, Result, Samples, Source};
+use self::flags::FlagFeed;
+pub use self::flags::Flags;
+use self::placement::{Holdings, Placement, Placer};
+use self::survey::Survey;
+use crate::record::Record;
+use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions};
 
 /// Where in the stream a feed puts its samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -43,76 +50,77 @@ pub enum FeedPosition {
 pub struct Feed {
     source: Source,
     samples: Arc<Samples>,
-    start: u64,
-    /// The log as it stands while these samples are being sent.
-    log: FeedLog,
-    /// The token before which `log` must be written, if it has yet to be. A feed that adds nothing, or is
-    /// refused for contradicting the stream, must leave an interrupted feed's note alone.
-    log_due: Option<u64>,
+    flags: Option<FlagFeed>,
+    placement: Placement,
+    /// The slice's record as it stands while these samples are being sent.
+    record: Record,
+    /// The token before which `record` must be written, if it has yet to be. A feed that adds nothing, or is
+    /// refused for contradicting the stream, must leave an interrupted feed's record alone.
+    record_due: Option<u64>,
     /// The token that follows those which the slice was given before. Only zeros lie beyond it.
     sent_before: u64,
-    /// Whether the caller has not said where the samples belong.
-    must_agree_on_times: bool,
 }
 
 impl Feed {
-    pub async fn begin(mut source: Source, samples: Samples, position: FeedPosition) -> Result<Feed> {
-        let (extent, found) = (source.position(), FeedLog::parse(source.note()));
-        let at = if let FeedPosition::At(at) = position { Some(at) } else { None };
-        let sent_before = end_of_samples(extent, source.filled(), &found);
-        let (start, log) = match samples.digest()? {
-            None => (0, found.abandoned()),
-            Some(digest) => match found.unfinished_start(&digest).filter(|&start| start <= extent) {
-                Some(start) if at.is_none_or(|at| at == start) => (start, found.clone()),
-                _ if position == FeedPosition::Append && found.contains(&digest) => {
-                    return Err(Error::AlreadyFed);
-                }
-                _ => {
-                    if position == FeedPosition::Append {
-                        check_not_grown(&samples, &found)?;
-                    }
-                    if at.is_none() {
-                        check_appendable(&samples, &found, sent_before, extent)?;
-                    }
-                    let start = at.unwrap_or(sent_before);
-                    let mut log = found.with_begun(&digest, start);
-                    if let Some(contents) = samples.contents()
-                        && let Some(time) = contents.first_time()
-                    {
-                        let tokens = start..start.saturating_add(contents.tokens);
-                        log.add_scan(Scan { tokens, time }, contents.stated.sample_rate);
-                    }
-                    if let Some((observation, sample)) = samples.place_in_observation() {
-                        if position == FeedPosition::Append
-                            && let Some(at) = found.token_of(&observation, sample)
-                            && at != i128::from(start)
-                        {
-                            return Err(Error::OutOfPlace { at, end: start });
-                        }
-                        log.place(observation, sample, start);
-                    }
-                    (start, log)
-                }
-            },
-        };
-        match at {
-            Some(at) => {
-                let recorded_end = recorded_end(at, &samples, &found)?;
-                source.seek(first_to_send(at, recorded_end, source.filled(), &found))?;
-                source.skip_released_before(recorded_end);
+    /// Opens the slice, and that of any flags, unless the samples cannot be shown to belong there.
+    pub async fn open(
+        client: &Client,
+        input: &str,
+        options: SourceOptions,
+        (samples, flags): (Samples, Option<Flags>),
+        position: FeedPosition,
+    ) -> Result<Feed> {
+        let (run, graph) = client.run().await?;
+        let (client, slice, samples) =
+            (client.for_run(run), options.slice_id(&graph, input)?, Arc::new(samples));
+        let (mut placer, mut asks_nodes) = (Placer::new(samples.clone(), position), false);
+        loop {
+            let survey = Survey::of(&client, &graph, &slice, asks_nodes).await?;
+            // If nothing is at work on the slices, opening them does no harm, and settles any doubt.
+            let (mut is_exact, mut is_in_use, version) =
+                (survey.is_exact, survey.is_in_use, survey.held.version);
+            let placed;
+            (placer, placed) = place(placer, survey.held).await;
+            let mut verdict = placed.and_then(|Placement { log, tokens, .. }| {
+                Record { log, ..slice.record(&client.view()) }.note(version).map(|_| tokens.start)
+            });
+            if let Some(flags) = &flags {
+                let flag_slice = options.of_flags(input, &flags.grid)?.slice_id(&graph, &flags.input)?;
+                slice.check_flags(&flag_slice, &client.view(), &graph)?;
+                let rows = Survey::of(&client, &graph, &flag_slice, asks_nodes).await?;
+                verdict = verdict.and_then(|start| {
+                    (is_exact, is_in_use) = (is_exact && rows.is_exact, is_in_use || rows.is_in_use);
+                    flags.check_start(start, rows.held.extent).map(|()| start)
+                });
             }
-            None => source.seek(extent)?,
+            match verdict {
+                Err(error @ (Error::AlreadyFed | Error::PartlyFed { .. })) => return Err(error),
+                Err(error) if is_exact || (asks_nodes && is_in_use) => return Err(error),
+                Err(_) if !asks_nodes => asks_nodes = true,
+                _ => break,
+            }
         }
-        let log_due = (log != found).then_some(extent);
-        Ok(Feed {
-            source,
-            samples: samples.into(),
-            start,
-            log,
-            log_due,
-            sent_before,
-            must_agree_on_times: at.is_none(),
-        })
+
+        let mut source = client.source(input, options.clone()).await?;
+        let held = Holdings::of(&source);
+        let (extent, sent_before) = (held.extent, held.end_of_samples());
+        let placement = place(placer, held).await.1?;
+        source.seek(placement.first_to_send)?;
+        source.skip_released_before(placement.recorded_end);
+        let mut record = Record { log: placement.log.clone(), ..source.record().clone() };
+        let mut flag_feed = None;
+        if let Some(flags) = flags {
+            let opened = client.source(&flags.input, options.of_flags(input, &flags.grid)?).await?;
+            record.flags = Some(opened.slice().input);
+            flag_feed = Some(FlagFeed::begin(opened, flags, &placement.tokens, &source)?);
+        }
+        let record_due = (record != *source.record()).then_some(extent);
+        Ok(Feed { source, samples, flags: flag_feed, placement, record, record_due, sent_before })
+    }
+
+    /// The zeros that had stood in for the slice's source until this feed opened it.
+    pub fn ended_fill(&self) -> Option<Range<u64>> {
+        self.source.filled().last().filter(|it| it.end > self.sent_before).cloned()
     }
 
     pub fn samples(&self) -> &Samples {
@@ -126,18 +134,13 @@ impl Feed {
 
     /// The token of the stream that is the first of the samples.
     pub fn start(&self) -> u64 {
-        self.start
+        self.placement.tokens.start
     }
 
     /// How many of the samples are left out, because the stream has zeros in their place.
     pub fn tokens_filled(&self) -> u64 {
-        let tokens = self.start..self.end();
-        let filled = self.source.filled().iter().filter_map(|filled| overlap(filled, &tokens));
+        let filled = self.source.filled().iter().filter_map(|filled| overlap(filled, &self.placement.tokens));
         filled.map(|tokens| tokens.end - tokens.start).sum()
-    }
-
-    fn end(&self) -> u64 {
-        self.samples.tokens().map_or(u64::MAX, |tokens| self.start + tokens)
     }
 
     pub fn bytes_left(&self) -> Option<u64> {
@@ -145,115 +148,84 @@ impl Feed {
     }
 
     fn tokens_left(&self) -> u64 {
-        self.end().saturating_sub(self.source.position())
+        self.placement.tokens.end.saturating_sub(self.source.position())
     }
 
-    /// The other slices' notes are read only after this one is written, so of two feeds that start at once, one sees the other.
-    async fn write_log(&mut self) -> Result<()> {
-        let earlier = self.source.note().to_owned();
-        self.source.mark(&self.log.to_string()).await?;
-        let Some(error) = self.misalignment() else { return Ok(()) };
-        self.source.mark(&earlier).await?;
+    /// The other slices' records are read again after this one is written, so of two feeds that start at once, one sees the other.
+    async fn claim(&mut self, record: Record) -> Result<()> {
+        let earlier = self.source.record().clone();
+        self.source.keep(record).await?;
+        let Err(error) = self.placement.check_beside(&Holdings::of(&self.source).neighbours) else {
+            return Ok(());
+        };
+        self.source.keep(earlier).await?;
         Err(error)
     }
 
-    /// The refusal, if these samples would lie beside those of another time. Scans that lay side by side before this
-    /// feed may go on so, since the user has placed them.
-    fn misalignment(&self) -> Option<Error> {
-        let ours = self.log.scans.last().filter(|_| self.must_agree_on_times)?;
-        let rate = self.samples.contents()?.stated.sample_rate;
-        let theirs =
-            self.source.notes_of_input().iter().flat_map(|it| FeedLog::parse(it).scans).find(|it| {
-                overlap(&it.tokens, &ours.tokens).is_some_and(|both| both.start >= self.start)
-                    && it.is_aligned_with(ours, rate) == Some(false)
-            })?;
-        let (at, our_start, their_tokens) = (self.start, ours.tokens.start, theirs.tokens);
-        let (ours, theirs) = (ours.time, theirs.time);
-        Some(if our_start == their_tokens.start {
-            Error::OtherStart { ours, theirs, at }
-        } else {
-            Error::OtherScan { ours, theirs, at, our_start, their_tokens }
-        })
+    /// Returns once everything is acknowledged. `rate` is in bytes a second, and `sent` is told of each piece.
+    pub async fn run(mut self, rate: Option<f64>, close: bool, sent: impl FnMut(u64)) -> Result<()> {
+        let mut flags = self.flags.take();
+        let flagging =
+            async { if let Some(flags) = &mut flags { flags.send(u64::MAX).await } else { Ok(()) } };
+        let outcome = tokio::try_join!(self.send(rate, sent), flagging);
+        if let (Err(Error::Failed(Failure::Ended { .. })), Some(flags)) = (&outcome, &mut flags) {
+            // A shorter slice has ended the stream, and output needs our flags up to there.
+            _ = flags.send(self.source.receipts().acknowledged()).await;
+        }
+        outcome?;
+        // A file that ends among the zeros adds nothing, but the next one must still begin after it.
+        if self.record_due.take_if(|_| self.placement.tokens.end > self.sent_before).is_some() {
+            self.claim(self.record.clone()).await?;
+        }
+        if close {
+            // The file stays unfinished, so that running this feed again adds nothing.
+            self.source.close().await?;
+            if let Some(flags) = flags {
+                flags.close().await?;
+            }
+        } else if self.record_due.is_none() {
+            self.record.log.finish();
+            self.source.keep(self.record).await?;
+        }
+        Ok(())
     }
 
-    /// Returns once everything is acknowledged. `rate` is in bytes a second, and `sent` is told of each piece.
-    pub async fn run(mut self, rate: Option<f64>, close: bool, mut sent: impl FnMut(u64)) -> Result<()> {
+    async fn send(&mut self, rate: Option<f64>, mut sent: impl FnMut(u64)) -> Result<()> {
         let (mut due, mut ahead) = (Instant::now(), Bytes::new());
         while self.tokens_left() > 0 {
             let position = self.source.position();
-            if self.log_due.take_if(|due| position >= *due).is_some() {
-                self.write_log().await?;
+            if self.record_due.take_if(|due| position >= *due).is_some() {
+                self.claim(self.record.clone()).await?;
             }
-            let before_note = self.log_due.map_or(u64::MAX, |due| due - position);
-            let count = self.source.frame_rest().min(self.tokens_left()).min(before_note);
+            let before_record = self.record_due.map_or(u64::MAX, |due| due - position);
+            let count = self.source.frame_rest().min(self.tokens_left()).min(before_record);
             let len = count as usize * self.source.shape().bytes();
             if ahead.len() < len {
                 // Small frames are read several at a time, since each read wakes two threads.
                 let frames = (self.samples.tokens_a_read() / count.max(1)).max(1);
-                let (samples, first) = (self.samples.clone(), position - self.start);
+                let (samples, first) = (self.samples.clone(), position - self.start());
                 let tokens = first..first + self.tokens_left().min(frames * count);
                 ahead = spawn_blocking(move || samples.read(tokens)).await.expect("reading panicked")?;
             }
             let bytes = ahead.split_to(len);
             if let Some(rate) = rate {
                 due += Duration::from_secs_f64(bytes.len() as f64 / rate);
+                self.source.set_gathering(true);
                 sleep_until(due).await;
+                self.source.set_gathering(false);
             }
             sent(bytes.len() as u64);
-            self.source.send_keeping_note(bytes).await?;
+            self.source.send_keeping_record(bytes).await?;
         }
-        // A closing feed keeps its note, so that running it again adds nothing.
-        match self.log_due {
-            _ if close => self.source.close().await,
-            // A file that ends among the zeros adds nothing, but the next one must still begin after it.
-            Some(_) if self.end() <= self.sent_before => self.source.flush().await,
-            _ => self.source.mark(&self.log.finished().to_string()).await,
-        }
+        self.source.flush().await
     }
 }
 
-/// Where the samples that a slice was given end, in a stream of `extent` tokens of which those in `filled` are zeros.
-fn end_of_samples(extent: u64, filled: &[Range<u64>], log: &FeedLog) -> u64 {
-    let zeros_from =
-        filled.iter().rfold(extent, |end, zeros| if zeros.end == end { zeros.start } else { end });
-    log.finished_end().unwrap_or(0).clamp(zeros_from, extent)
-}
-
-/// For samples that begin at token `at`: the token up to which the log shows that they are what was being fed. That is
-/// beyond `at` only if they begin with the file that was fed last, and in the same place.
-fn recorded_end(at: u64, samples: &Samples, log: &FeedLog) -> Result<u64> {
-    let Some((tokens, digest)) = log.files().last() else { return Ok(at) };
-    let is_recorded = log.end().is_some_and(|end| at.checked_add(tokens) == Some(end))
-        && samples.tokens() >= Some(tokens)
-        && samples.digest_of_first(tokens)? == digest;
-    Ok(if is_recorded { at + tokens } else { at })
-}
-
-/// For samples that begin at token `at`. Those that the stream has are sent again, to be compared. But zeros cannot
-/// be sent, so they are skipped if nothing before them needs comparing. Otherwise the cluster refuses the feed.
-fn first_to_send(at: u64, recorded_end: u64, filled: &[Range<u64>], log: &FeedLog) -> u64 {
-    let skips_file = !log.has_unfinished() && filled.last().is_some_and(|zeros| zeros.end > at);
-    let first = if skips_file { recorded_end } else { at };
-    filled.iter().fold(first, |first, zeros| if zeros.contains(&first) { zeros.end } else { first })
-}
-
-/// Refuses a new file whose first token may not belong at `start`.
-fn check_appendable(samples: &Samples, log: &FeedLog, start: u64, extent: u64) -> Result<()> {
-    if start < extent && log.has_unfinished() && log.end() > Some(start) {
-        return Err(Error::UnknownStart { at: start });
-    }
-    if start > 0 && samples.begins_inside_sample() {
-        return Err(Error::BeginsInsideSample);
-    }
-    Ok(())
-}
-
-/// Refuses samples that begin with the whole of a file that was fed before, as one does that has grown since.
-fn check_not_grown(samples: &Samples, log: &FeedLog) -> Result<()> {
-    for (tokens, digest) in log.files().filter(|&(tokens, _)| tokens > 0 && Some(tokens) < samples.tokens()) {
-        if samples.digest_of_first(tokens)? == digest {
-            return Err(Error::PartlyFed { tokens });
-        }
-    }
-    Ok(())
+/// Does so on another thread, since it may read whole files.
+async fn place(mut placer: Placer, held: Holdings) -> (Placer, Result<Placement>) {
+    let work = move || {
+        let placement = placer.place(&held);
+        (placer, placement)
+    };
+    spawn_blocking(work).await.expect("reading panicked")
 }

@@ -1,5 +1,6 @@
 //! A gateway's part of an input, and how a layout's heaps and the program's flags divide it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use retune_formats::FlagGrid;
@@ -7,6 +8,8 @@ use retune_formats::layout::{Fitted, Layout};
 use retune_gateway::{Order, TiledAxis, Tiling};
 use retune_graph::{Graph, Rectangle, Slice};
 
+use super::placement::code;
+use crate::record::SliceId;
 use crate::{Error, Result, check_slice, find_input};
 
 #[derive(Clone)]
@@ -49,23 +52,25 @@ impl Coverage {
         Vec::from_iter(self.rectangles()[0].ranges().map(|it| format!("{}-{}", it.start, it.end))).join("-")
     }
 
-    /// A digest of what the packets call its antennas, or 0 if they go by their indices. Notes store it, so the way
-    /// in which it is made must not change.
-    pub fn ids_code(&self, layout: &Layout, fitted: &Fitted) -> u32 {
+    pub fn slice_ids(&self) -> [SliceId; 2] {
+        [0, 1].map(|which| SliceId { input: self.inputs[which], range: self.rectangles()[which].clone() })
+    }
+
+    /// A digest of what the packets call these antennas, or 0 if they go by their indices. Records store it, so the
+    /// way in which it is made must not change.
+    pub fn ids_code(&self, layout: &Layout, fitted: &Fitted, antennas: Range<usize>) -> u32 {
         let (token, mut ids) = (self.grid.token(), layout.antenna_ids.clone());
         for &station in &layout.stations {
             let count = token.elements() / fitted.heap.iter().product::<usize>() / layout.stations.len();
             let threads = (0..count).map(|it| layout.threads.get(it).map_or(it as u64, |&id| id.into()));
             ids.extend(threads.map(|thread| (u64::from(station) << 16) | thread));
         }
-        let (antennas, ids_each) = (token.region(&self.slice).0[0].clone(), ids.len() / token.axes[0].len);
+        let ids_each = ids.len() / token.axes[0].len;
         let places = antennas.start * ids_each..antennas.end * ids_each;
         if places.clone().all(|it| ids[it] == it as u64) {
             return 0;
         }
-        let bytes = Vec::from_iter(ids[places].iter().flat_map(|it| it.to_le_bytes()));
-        let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
-        u32::from_le_bytes([a, b, c, d]).max(1)
+        code(&Vec::from_iter(ids[places].iter().flat_map(|it| it.to_le_bytes())))
     }
 
     pub fn tiling(&self, layout: &Fitted) -> Result<Arc<Tiling>> {

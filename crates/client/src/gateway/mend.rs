@@ -17,10 +17,10 @@ use tokio::time::sleep;
 
 use super::active::send_closed;
 use super::coverage::Coverage;
-use super::note::Note;
 use super::post::Inlet;
 use super::shared::Shared;
-use crate::{Client, Failure, Result, Retriever, SourceOptions, find_input};
+use crate::record::{Record, SliceId};
+use crate::{Client, Failure, Result, Retriever, Source, SourceOptions, find_input};
 
 /// Brings both inputs up to position `end`.
 pub(super) async fn mend(
@@ -67,10 +67,10 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
     let open_fill = |entry: &SourceEntry| entry.fills.ranges().last().filter(|fill| fill.end == OPEN_END);
     let sources = client.view().sources;
     let flagged_by_us = |entry: &SourceEntry| {
-        let endpoint = graph
-            .inputs
-            .get(entry.input)
-            .filter(|_| Note::parse(&entry.note).is_some_and(|it| it.flags == index))?;
+        let Record { gateway, flags, log } = Record::parse(&entry.note);
+        // The flags of a file that was interrupted are in its headers, and cannot be read off its samples.
+        let is_ours = gateway.is_some() && flags == Some(index) && !log.has_unfinished();
+        let endpoint = graph.inputs.get(entry.input).filter(|_| is_ours)?;
         let slice = entry.range.slice(&graph[endpoint.stream].shape);
         Coverage::new(&graph, &endpoint.name, input, slice).ok().filter(|it| it.rectangles()[1] == *part)
     };
@@ -81,10 +81,7 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
 
     let ([samples, _], [_, slice]) = (coverage.inputs, coverage.slices());
     let options = SourceOptions { slice, ..SourceOptions::default() };
-    let flags = &mut Inlet {
-        input: index,
-        source: client.open_source(input, options, StateMachine::standing_in).await?,
-    };
+    let flags = &mut Inlet { source: client.open_source(input, options, StateMachine::standing_in).await? };
     let (retriever, receipts) = (client.retriever().await?, flags.source.receipts());
     let complete = async {
         let strays = flags.source.stray_bytes();
@@ -106,6 +103,26 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
         }
     };
     tokio::select! { outcome = complete => outcome, error = receipts.failure() => Err(error) }
+}
+
+/// Gives the source of a gateway's flags those of all its `samples` before `end`.
+pub(crate) async fn flag_stored_samples(
+    client: &Client,
+    samples: &SliceId,
+    source: Source,
+    end: u64,
+) -> Result<Source> {
+    let (graph, input) = (source.graph(), source.slice().input);
+    let endpoint = &graph.inputs[samples.input];
+    let slice = samples.range.slice(&graph[endpoint.stream].shape);
+    let coverage = &Coverage::new(graph, &endpoint.name, &graph.inputs[input].name, slice)?;
+    let (retriever, strays) = (client.retriever().await?, source.stray_bytes());
+    let filled = Vec::from_iter(
+        client.view().sources.iter().filter(|it| samples.is(it)).flat_map(|it| it.fills.ranges()),
+    );
+    let mut flags = Inlet { source };
+    FlagReader { retriever: &retriever, coverage, flags: &mut flags, strays }.reach(end, &filled).await?;
+    Ok(flags.source)
 }
 
 /// Sends the flags that the cluster lacks, as it reads them off the stored samples.

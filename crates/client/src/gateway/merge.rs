@@ -12,7 +12,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::coverage::Coverage;
-use super::note::Note;
+use crate::record::Record;
 use crate::{Client, Error, Result, Retriever};
 
 /// How long a dump waits for flags that have stopped short of their samples.
@@ -69,15 +69,16 @@ impl SalvageMerge {
     ) -> Result<SalvageMerge> {
         let (graph, stream) = (retriever.graph(), stream_tag(client.run().await?.0.0, input));
         let sources = client.view().sources;
-        let note = sources.iter().filter(|it| it.input == input).find_map(|it| Note::parse(&it.note));
-        // A later feed replaces the gateway's note, but most programs have only one input that can be the flags.
+        let flags =
+            sources.iter().filter(|it| it.input == input).find_map(|it| Record::parse(&it.note).flags);
+        // A feed of release d8f0b98b erased the gateway's note, but most programs have only one input that can be the flags.
         let name = &graph.inputs[input].name;
         let token = &graph[graph.inputs[input].stream].shape;
         let slice = Rectangle::of_region(token, region).slice(token);
         let candidates =
             graph.inputs.iter().filter_map(|it| Coverage::new(graph, name, &it.name, slice.clone()).ok());
         let candidates =
-            Vec::from_iter(candidates.filter(|it| note.is_none_or(|note| note.flags == it.inputs[1])));
+            Vec::from_iter(candidates.filter(|it| flags.is_none_or(|flags| flags == it.inputs[1])));
         let Ok::<[_; 1], _>([coverage]) = candidates.try_into() else {
             return Err(Error::Invalid(format!(
                 "no input is known to have a gateway's flags for `{name}`, so its holes are unknown"

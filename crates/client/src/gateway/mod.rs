@@ -16,8 +16,8 @@ pub(crate) mod link;
 mod listener;
 mod mend;
 mod merge;
-mod note;
 mod options;
+mod placement;
 mod post;
 mod reporter;
 mod salvager;
@@ -31,8 +31,6 @@ use std::net::{IpAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use retune_formats::Stated;
-use retune_formats::layout::Packets;
 use retune_formats::spead::salvage::stream_tag;
 use retune_gateway::{Phase, SILENCE_TIMEOUT};
 use tokio::time::sleep;
@@ -41,10 +39,11 @@ pub use self::counts::{Counts, SalvageCounts};
 use self::coverage::Coverage;
 use self::link::Links;
 use self::listener::Listener;
-pub(crate) use self::mend::complete_flags;
+pub(crate) use self::mend::{complete_flags, flag_stored_samples};
 pub use self::merge::SalvageMerge;
 pub use self::options::GatewayOptions;
 use self::options::settings;
+use self::placement::Placement;
 use self::post::{Inlets, Post, is_deposed, is_unanswered};
 use self::reporter::Reporter;
 use self::salvager::{SalvageOptions, Salvager};
@@ -53,6 +52,7 @@ use self::shared::Shared;
 pub use self::socket::bind;
 pub use self::subnet::Subnet;
 use self::verdict_file::VerdictFile;
+use crate::record::Senders;
 use crate::{Client, Error, Result};
 
 /// What a gateway is doing.
@@ -125,8 +125,9 @@ impl Gateway {
         let mut post = Post {
             client,
             names: [input.into(), options.flags.clone()],
-            ids: coverage.ids_code(&options.layout, &layout),
-            replaced_ids: options.replaced_ids,
+            graph,
+            placement: Placement::new(&coverage, &options, &layout, &stated),
+            senders: Senders::default(),
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),
@@ -134,15 +135,7 @@ impl Gateway {
         };
         let reporter = Reporter::new(&post, links.contact(), address);
 
-        let is_step_guessed = options.layout.step.is_none() && matches!(layout.packets, Packets::Spead(_));
-        let (role, inlets) = choose_role(
-            &mut post,
-            &reporter,
-            options.origin,
-            usual_origin(&layout.packets, &stated),
-            is_step_guessed,
-        )
-        .await?;
+        let (role, inlets) = choose_role(&mut post, &reporter).await?;
         let (Role::Active { first, .. } | Role::Standby { first }) = role;
         // A predecessor's gaps lie before that, and packets for them may still be on their way.
         let (gap, stretch) = (inlets.as_ref().map(|it| it.samples.source.position()), post.settings.stretch);
@@ -194,54 +187,17 @@ impl Gateway {
     }
 }
 
-/// The timestamp of sample zero, unless the operator or an earlier gateway has said otherwise.
-fn usual_origin(packets: &Packets, stated: &Stated) -> Option<u64> {
-    match packets {
-        Packets::Spead(_) => Some(0),
-        Packets::Vdif(decoder) => decoder.timestamp(stated.start?),
-    }
-}
-
 /// Settles the origin, and opens the sources unless another gateway of the slice runs.
-async fn choose_role(
-    post: &mut Post,
-    reporter: &Reporter,
-    origin: Option<u64>,
-    usual_origin: Option<u64>,
-    is_step_guessed: bool,
-) -> Result<(Role, Option<Inlets>)> {
+async fn choose_role(post: &mut Post, reporter: &Reporter) -> Result<(Role, Option<Inlets>)> {
     let stretch = post.settings.stretch;
     loop {
         let (progress, is_alone) = reporter.probe().await?;
         // Before any source is opened, so that a mistake does not cost a running gateway its place.
-        let noted = post.note();
-        post.settings.origin = origin.or(noted.map(|it| it.origin)).or(usual_origin).ok_or_else(|| {
-            Error::Invalid(
-                "VDIF needs the time of sample 0, from the year 2000 on; submit with -D start=TIME".into(),
-            )
-        })?;
-        post.check_placement(noted)?;
-        let others = if noted.is_none() { post.all_notes() } else { Vec::new() };
-        if let Some(other) = others.iter().map(|it| it.origin).find(|&it| it != post.settings.origin) {
-            if origin.is_none() {
-                return Err(Error::Invalid(format!(
-                    "another slice of this input began at timestamp {other}, so give --origin"
-                )));
-            }
-            tracing::warn!(
-                "another slice of this input has the origin {other}, which is right only if its senders count from another time"
-            );
-        }
-        if let Some(other) = others.iter().map(|it| it.step).find(|&it| it != post.settings.step) {
-            let cause =
-                format!("the timestamps of another slice of this input rise by {other} with each token");
-            if is_step_guessed {
-                return Err(Error::Invalid(format!("{cause}, so give --timestamp-step")));
-            }
-            tracing::warn!("{cause}, which is right only if its senders count at another rate");
-        }
+        post.senders = post.placement.choose(&post.client.view())?;
+        post.settings.origin = post.senders.origin;
+        let has_predecessor = post.check_record()?;
         // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.
-        if let Some(progress) = progress.filter(|it| noted.is_some() && (it.is_live() || !is_alone)) {
+        if let Some(progress) = progress.filter(|it| has_predecessor && (it.is_live() || !is_alone)) {
             return Ok((Role::Standby { first: progress.acknowledged / stretch * stretch }, None));
         }
         match post.open_inlets().await {

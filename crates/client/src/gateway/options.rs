@@ -30,6 +30,8 @@ pub struct GatewayOptions {
     pub origin: Option<u64>,
     /// The code of the slice's earlier ids, if the layout's are meant to replace them. A refusal states it.
     pub replaced_ids: Option<u32>,
+    /// Whether the slice may have other ids, another layout or another clock than the input's other slices.
+    pub has_own_senders: bool,
     /// How long a heap may trail the others.
     pub wait: Duration,
     /// In samples. A heap from further ahead than this is taken for a mistake.

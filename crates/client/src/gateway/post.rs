@@ -1,13 +1,16 @@
 //! The slice of the array that a gateway is responsible for, and the opening of its two sources.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use retune_gateway::Settings;
+use retune_graph::Graph;
 use tokio::time::timeout;
 
 use super::Role;
 use super::coverage::Coverage;
-use super::note::Note;
+use super::placement::Placement;
+use crate::record::{Record, Senders};
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
 
 /// The sources of a gateway that has been deposed say so within this time.
@@ -19,9 +22,10 @@ pub(super) struct Post {
     pub names: [String; 2],
     pub coverage: Coverage,
     pub settings: Settings,
-    /// The code of its antennas' ids, and that of the ids which they may replace.
-    pub ids: u32,
-    pub replaced_ids: Option<u32>,
+    pub graph: Arc<Graph>,
+    pub placement: Placement,
+    /// What it puts in its slice's record.
+    pub senders: Senders,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,
@@ -29,7 +33,6 @@ pub(super) struct Post {
 
 /// One of the two inputs, with its source.
 pub(super) struct Inlet {
-    pub input: usize,
     pub source: Source,
 }
 
@@ -39,67 +42,57 @@ pub(super) struct Inlets {
 }
 
 impl Post {
-    /// What an earlier gateway of the slice has left.
-    pub fn note(&self) -> Option<Note> {
-        let sources = self.client.view().sources;
-        let ([input, _], [part, _]) = (self.coverage.inputs, self.coverage.rectangles());
-        let ours = sources.iter().find(|it| it.input == input && it.range == part);
-        Note::parse(&ours?.note)
+    /// Refuses a gateway that contradicts its slice's record. Returns whether the slice has had a gateway.
+    pub fn check_record(&self) -> Result<bool> {
+        let (view, [samples, flags]) = (self.client.view(), self.coverage.slice_ids());
+        let record = samples.record(&view);
+        self.placement.check_after(self.senders, record.gateway)?;
+        samples.check_flags(&flags, &view, &self.graph)?;
+        self.entered_in(&record).note(*view.cluster_version)?;
+        Ok(record.gateway.is_some())
     }
 
-    /// What the gateways of all the input's slices have left.
-    pub fn all_notes(&self) -> Vec<Note> {
-        let sources = self.client.view().sources;
-        sources
-            .iter()
-            .filter(|it| it.input == self.coverage.inputs[0])
-            .filter_map(|it| Note::parse(&it.note))
-            .collect()
+    fn entered_in(&self, record: &Record) -> Record {
+        Record { gateway: Some(self.senders), flags: Some(self.coverage.inputs[1]), log: record.log.clone() }
     }
 
-    /// Refuses to put samples in other places than an earlier gateway of the slice did.
-    pub fn check_placement(&self, noted: Option<Note>) -> Result<()> {
-        match noted {
-            Some(Note { origin, .. }) if origin != self.settings.origin => {
-                Err(Error::Invalid(format!("this stream began at timestamp {origin}, and keeps that origin")))
-            }
-            Some(Note { step, .. }) if step != self.settings.step => Err(Error::Invalid(format!(
-                "this stream's timestamps rise by {step} with each token, not {}; give the same --layout and --timestamp-step as before",
-                self.settings.step
-            ))),
-            Some(Note { ids, .. }) if ids != self.ids && Some(ids) != self.replaced_ids => {
-                Err(Error::Invalid(format!(
-                    "this slice's last gateway had other --antenna-ids, --stations or --threads; give the same, or add --replace-ids {ids} if the array has really changed"
-                )))
-            }
-            _ => Ok(()),
+    /// Writes its part of the record. The other slices' records are read again after that, so of two gateways that
+    /// start at once, one sees the other.
+    async fn claim(&self, source: &mut Source) -> Result<()> {
+        let (earlier, [samples, flags]) = (source.record().clone(), self.coverage.slice_ids());
+        self.placement.check_after(self.senders, earlier.gateway)?;
+        let (record, version) = (self.entered_in(&earlier), *source.view().cluster_version);
+        if record.note(version)? != earlier.note(version)? {
+            source.keep(record).await?;
         }
+        let view = source.view();
+        if earlier.gateway.is_none()
+            && let Err(error) = self.placement.check_beside(self.senders, &view).and(samples.check_flags(
+                &flags,
+                &view,
+                &self.graph,
+            ))
+        {
+            source.keep(earlier).await?;
+            return Err(error);
+        }
+        Ok(())
     }
 
     /// Fences whoever had them.
     pub async fn open_inlets(&self) -> Result<Inlets> {
+        self.check_record()?;
         let open = async |which: usize| {
-            let (input, name) = (self.coverage.inputs[which], &self.names[which]);
+            let name = &self.names[which];
             let options = SourceOptions {
                 slice: self.coverage.slices()[which].clone(),
                 unacknowledged_bytes: self.unacknowledged_bytes,
                 host: self.host.clone(),
                 ..SourceOptions::default()
             };
-            Ok::<_, Error>(Inlet { input, source: self.client.source(name, options).await? })
+            Ok::<_, Error>(Inlet { source: self.client.source(name, options).await? })
         };
         let (mut samples, flags) = tokio::try_join!(open(0), open(1))?;
-        let noted = Note::parse(samples.source.note());
-        self.check_placement(noted)?;
-        let note = Note {
-            origin: self.settings.origin,
-            step: self.settings.step,
-            flags: flags.input,
-            ids: self.ids,
-        };
-        if noted != Some(note) {
-            samples.source.mark(&note.to_string()).await?;
-        }
         // Only zeros that stood in for an absent gateway may have run ahead of the samples.
         let stretch = self.settings.stretch;
         let filled = flags.source.filled().last().map_or(0, |filled| filled.end);
@@ -109,6 +102,7 @@ impl Post {
                 Error::Invalid(format!("`{}` has flags for samples that were never fed", self.names[1]));
             return Err(or_deposed(error, samples.source.receipts().failure()).await);
         }
+        self.claim(&mut samples.source).await?;
         Ok(Inlets { samples, flags })
     }
 }

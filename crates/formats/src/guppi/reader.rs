@@ -12,7 +12,7 @@ use retune_strided::{self as strided, Axis};
 
 use super::header::{Format, Header, SECTOR_BYTES, is_blank_from};
 use crate::error::on_file;
-use crate::recording::{Contents, Recording, expect_token, unfit};
+use crate::recording::{Contents, Counter, Recording, expect_token, unfit};
 use crate::{Error, Problem};
 
 const CELL_BYTES: usize = 2;
@@ -122,6 +122,7 @@ impl Reader {
             stated,
             tokens_since_start: since_start.unwrap_or(0),
             place,
+            counter: Some(reader.counter()),
             is_inverted,
             has_inverted_channels: is_inverted == Some(true),
             unusual_band: (is_inverted == Some(true)).then_some("a negative OBSBW"),
@@ -140,11 +141,29 @@ impl Reader {
         Ok((reader, contents))
     }
 
+    /// Of `PKTIDX`, from one block to the next.
+    fn least_rise(&self) -> Option<u64> {
+        self.blocks.windows(2).map(|it| it[1].index - it[0].index).filter(|&it| it > 0).min()
+    }
+
+    /// One block alone does not show whether `PKTIDX` counts packets or samples.
+    fn counter(&self) -> Counter {
+        let (format, least) = (&self.format, self.least_rise());
+        let step = format.index_step(least).map(|it| format.advance() as f64 / it as f64);
+        Counter {
+            observation: format!("GUPPI {}", format.stated.observation_name()),
+            count: self.blocks[0].index,
+            tokens_per_count: step.filter(|_| least.or(format.indices_per_block).is_some()),
+            usual_steps: step.into_iter().chain([1.0]).collect(),
+            ..Counter::default()
+        }
+    }
+
     /// Gives each block its tokens. Returns how many samples after the stated start the first is, if that is known.
     fn place_blocks(&mut self, files: usize) -> Result<Option<u64>, Error> {
+        self.blocks.sort_by_key(|it| it.index);
+        let least = self.least_rise();
         let Reader { format, blocks } = self;
-        blocks.sort_by_key(|it| it.index);
-        let least = blocks.windows(2).map(|it| it[1].index - it[0].index).filter(|&it| it > 0).min();
         let (step, first) = (format.index_step(least), blocks[0].index);
         mark_short_blocks(blocks, format, step);
         blocks[0].tokens = 0..format.samples;

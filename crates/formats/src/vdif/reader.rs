@@ -14,7 +14,7 @@ use super::coding::Coding;
 use super::index::{Index, MAX_GAP_SECONDS, Run, Thread};
 use super::invalid;
 use crate::error::on_file;
-use crate::recording::{Contents, Recording, expect_token, unfit};
+use crate::recording::{Contents, Counter, Recording, expect_token, unfit};
 use crate::time::time_of_elapsed;
 use crate::{Error, Expected, Problem, Stated};
 
@@ -106,6 +106,13 @@ impl Reader {
             place: Some(match rate.zip(since_1970) {
                 Some((rate, first)) => (format!("VDIF at {rate}"), first),
                 None => (format!("VDIF in {first_second}"), since_start),
+            }),
+            counter: Some(Counter {
+                observation: "VDIF".into(),
+                count: first_second,
+                tokens_after: since_start,
+                tokens_per_count: rate.map(|it| it as f64),
+                ..Counter::default()
             }),
             is_inverted: are_lower.first().copied().filter(|_| are_lower.len() == 1),
             unusual_band: are_lower.contains(&true).then_some("threads of a lower sideband"),

@@ -136,10 +136,13 @@ impl Ingest {
     fn suspects(&mut self, seen: Observed) -> Vec<Suspect> {
         let (view, Some(run)) = (&seen.log.draft.view, &seen.log.draft.run) else { return Vec::new() };
         let furthest = self.furthest_shown(seen, run);
+        // No later frame will show that a source trails one that has ended.
+        let finished = present_sources(seen).filter(|&source| is_finished(seen, run, source));
+        let ended = finished.map(|source| owed_and_shown(seen, run, source).1).max().unwrap_or(0);
         let unfinished = present_sources(seen).filter(|&source| !is_finished(seen, run, source));
         let mut sources = Vec::from_iter(unfinished.map(|source| {
             let (frames, (owed, _)) = (frames_reached(seen, run, source), owed_and_shown(seen, run, source));
-            (frames, source, owed < furthest && frames < furthest.div_ceil(run.graph.frame))
+            (frames, source, owed < ended || (owed < furthest && frames < furthest.div_ceil(run.graph.frame)))
         }));
         sources.sort_unstable();
 
@@ -174,7 +177,7 @@ impl Ingest {
         let unfinished = present_sources(seen).filter(|&source| !is_finished(seen, run, source));
         match unfinished.map(reached).min() {
             Some(slowest) => slowest.min(self.furthest_shown(seen, run).div_ceil(run.graph.frame)),
-            None => present_sources(seen).map(reached).max().unwrap_or(0),
+            None => present_sources(seen).map(reached).fold(frames_left_by_absent(seen, run), u64::max),
         }
     }
 
@@ -202,8 +205,12 @@ impl Ingest {
 /// The position of a source's first token that has not been acknowledged, and the one after its last that has.
 /// They differ where an input has fewer tokens than positions.
 fn owed_and_shown(seen: Observed, run: &ResolvedRun, source: SourceId) -> (u64, u64) {
-    let input = seen.view().sources[source].input;
-    let tokens = seen.acknowledged(run, source).min(run.bounds.ends[input]);
+    positions_around(run, seen.view().sources[source].input, seen.acknowledged(run, source))
+}
+
+/// The same for the first `tokens` of an input.
+fn positions_around(run: &ResolvedRun, input: usize, tokens: u64) -> (u64, u64) {
+    let tokens = tokens.min(run.bounds.ends[input]);
     let position = |token| input_position(&run.graph, input, token).0;
     (position(tokens), tokens.checked_sub(1).map_or(0, |last| position(last).saturating_add(1)))
 }
@@ -212,6 +219,17 @@ fn owed_and_shown(seen: Observed, run: &ResolvedRun, source: SourceId) -> (u64, 
 fn frames_reached(seen: Observed, run: &ResolvedRun, source: SourceId) -> u64 {
     let (owed, shown) = owed_and_shown(seen, run, source);
     shown.div_ceil(run.graph.frame).max(owed / run.graph.frame)
+}
+
+/// How many frames the longest of the absent sources had begun before its zeros, or 0 if none of them is shorter.
+fn frames_left_by_absent(seen: Observed, run: &ResolvedRun) -> u64 {
+    let absent = seen.view().sources.iter().enumerate().filter(|(_, entry)| entry.is_absent);
+    let ends = absent.map(|(source, entry)| {
+        let own = seen.acknowledged(run, source).min(entry.fills.open_from().unwrap_or(u64::MAX));
+        positions_around(run, entry.input, own)
+    });
+    let (owed, shown) = ends.fold((u64::MAX, 0), |all, one| (all.0.min(one.0), all.1.max(one.1)));
+    if owed < shown { shown.div_ceil(run.graph.frame) } else { 0 }
 }
 
 fn is_finished(seen: Observed, run: &ResolvedRun, source: SourceId) -> bool {

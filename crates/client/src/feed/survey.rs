@@ -1,0 +1,67 @@
+//! What a slice holds, as far as that can be learnt without opening it, which would end its source or its fill.
+
+use retune_graph::{Graph, Rectangle};
+use retune_protocol::view::{OPEN_END, View};
+
+use super::placement::{Holdings, Neighbour};
+use crate::record::SliceId;
+use crate::{Client, Result, Source};
+
+pub(super) struct Survey {
+    /// Its extent may be too low, unless it `is_exact`.
+    pub held: Holdings,
+    pub is_exact: bool,
+    /// Whether a source or a filler is at work on the slice.
+    pub is_in_use: bool,
+}
+
+impl Survey {
+    /// With `asks_nodes`, it waits for an inventory poll, since a source that was killed has not reported all it sent.
+    pub async fn of(client: &Client, graph: &Graph, slice: &SliceId, asks_nodes: bool) -> Result<Survey> {
+        let (status, view) = (client.status().await?.run, client.view());
+        let (mut held, mut is_exact, mut is_in_use) = (Holdings::recorded(&view, graph, slice), true, false);
+        if let Some(id) = slice.source(&view) {
+            let (entry, status) = (&view.sources[id], status.as_ref().and_then(|it| it.sources.get(id)));
+            // This is zero while any slice of the input has yet to open.
+            let stored = if asks_nodes {
+                client.stored(slice.input, slice.range.clone()).await.unwrap_or(0)
+            } else {
+                0
+            };
+            let zeros = entry
+                .fills
+                .ranges()
+                .last()
+                .map_or(0, |it| if it.end == OPEN_END { it.start } else { it.end });
+            held.extent =
+                status.map_or(0, |it| it.acknowledged).max(entry.acknowledged).max(stored).max(zeros);
+            let filled = entry.fills.ranges().map(|it| it.start..it.end.min(held.extent));
+            held.filled = filled.filter(|it| !it.is_empty()).collect();
+            (is_exact, is_in_use) = (stored > 0, entry.is_absent || status.is_some_and(|it| it.connected));
+        }
+        Ok(Survey { held, is_exact, is_in_use })
+    }
+}
+
+impl Holdings {
+    /// Those that a source found when it opened.
+    pub fn of(source: &Source) -> Holdings {
+        let recorded = Holdings::recorded(&source.view(), source.graph(), source.slice());
+        let log = source.record().log.clone();
+        Holdings { extent: source.position(), filled: source.filled().into(), log, ..recorded }
+    }
+
+    fn recorded(view: &View, graph: &Graph, slice: &SliceId) -> Holdings {
+        let whole = &graph[graph.inputs[slice.input].stream].shape;
+        let band = |range: &Rectangle| {
+            let axes = whole.axes.iter().zip(range.region(whole).0);
+            Vec::from_iter(axes.filter(|(axis, _)| !["antenna", "pol"].contains(&&*axis.name)).map(|it| it.1))
+        };
+        let neighbours = slice.neighbours(view).map(|(range, record)| Neighbour {
+            log: record.log,
+            shares_band: band(range) == band(&slice.range),
+        });
+        let (version, log) = (*view.cluster_version, slice.record(view).log);
+        Holdings { version, log, neighbours: neighbours.collect(), ..Holdings::default() }
+    }
+}

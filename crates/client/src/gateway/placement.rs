@@ -1,0 +1,150 @@
+//! Refuses a gateway that would put samples in other places than the run's other gateways do.
+
+use std::collections::BTreeSet;
+
+use retune_formats::Stated;
+use retune_formats::layout::{Fitted, Layout, Packets};
+use retune_graph::{Rectangle, overlap};
+use retune_protocol::view::View;
+
+use super::GatewayOptions;
+use super::coverage::Coverage;
+use crate::record::Senders;
+use crate::{Error, Result};
+
+/// What a gateway's options say of where samples go.
+pub(super) struct Placement {
+    coverage: Coverage,
+    layout: (Layout, Fitted),
+    /// The origin that the operator gave, and the one that holds if nobody has given any.
+    origin: Option<u64>,
+    usual_origin: Option<u64>,
+    /// VDIF's origin and step follow from the program, so they are never guesses.
+    is_spead: bool,
+    replaced_ids: Option<u32>,
+    has_own_senders: bool,
+}
+
+impl Placement {
+    pub fn new(coverage: &Coverage, options: &GatewayOptions, fitted: &Fitted, stated: &Stated) -> Placement {
+        Placement {
+            coverage: coverage.clone(),
+            layout: (options.layout.clone(), fitted.clone()),
+            origin: options.origin,
+            usual_origin: match &fitted.packets {
+                Packets::Spead(_) => Some(0),
+                Packets::Vdif(decoder) => stated.start.and_then(|it| decoder.timestamp(it)),
+            },
+            is_spead: matches!(fitted.packets, Packets::Spead(_)),
+            replaced_ids: options.replaced_ids,
+            has_own_senders: options.has_own_senders,
+        }
+    }
+
+    /// What a gateway that starts now is to record. It has been compared with all other slices, but not with its own.
+    pub fn choose(&self, view: &View) -> Result<Senders> {
+        let ([slice, _], (layout, fitted)) = (self.coverage.slice_ids(), &self.layout);
+        let noted = slice.record(view).gateway;
+        let origin = self.origin.or(noted.map(|it| it.origin)).or(self.usual_origin).ok_or_else(|| {
+            Error::Invalid(
+                "VDIF needs the time of sample 0, from the year 2000 on; submit with -D start=TIME".into(),
+            )
+        })?;
+        let ours = Senders {
+            origin,
+            step: fitted.step,
+            ids: self.ids_code(&slice.range),
+            layout: Some(code(layout.placement().as_bytes())),
+            is_origin_guessed: self.is_spead
+                && self.origin.is_none()
+                && noted.is_none_or(|it| it.is_origin_guessed),
+            is_step_guessed: self.is_spead
+                && layout.step.is_none()
+                && noted.is_none_or(|it| it.is_step_guessed),
+        };
+        if noted.is_none() {
+            self.check_beside(ours, view)?.iter().for_each(|doubt| tracing::warn!("{doubt}"));
+        }
+        Ok(ours)
+    }
+
+    fn ids_code(&self, range: &Rectangle) -> u32 {
+        self.coverage.ids_code(&self.layout.0, &self.layout.1, range.first())
+    }
+
+    /// Compares with what an earlier gateway of the slice has `noted`.
+    pub fn check_after(&self, ours: Senders, noted: Option<Senders>) -> Result<()> {
+        let Some(Senders { origin, step, ids, layout, .. }) = noted else { return Ok(()) };
+        Err(Error::Invalid(if origin != ours.origin {
+            format!("this stream began at timestamp {origin}, and keeps that origin")
+        } else if step != ours.step {
+            format!(
+                "this stream's timestamps rise by {step} with each token, not {}; give the same --layout and --timestamp-step as before",
+                ours.step
+            )
+        } else if ids != ours.ids && Some(ids) != self.replaced_ids {
+            format!(
+                "this slice's last gateway had other --antenna-ids, --stations or --threads; give the same, or add --replace-ids {ids} if the array has really changed"
+            )
+        } else if let Some(layout) =
+            layout.filter(|&it| Some(it) != ours.layout && Some(it) != self.replaced_ids)
+        {
+            format!(
+                "this slice's last gateway had a --layout that places samples otherwise; give the same, or add --replace-ids {layout} if the senders have really changed"
+            )
+        } else {
+            return Ok(());
+        }))
+    }
+
+    /// Compares a slice's first gateway with those of the input's other slices. Returns the differences that the
+    /// operator has stated for both, and so may mean.
+    pub fn check_beside(&self, ours: Senders, view: &View) -> Result<BTreeSet<String>> {
+        let ([slice, _], mut doubts) = (self.coverage.slice_ids(), BTreeSet::new());
+        let refuse = |why| Err(Error::Invalid(why));
+        for (range, theirs) in slice.neighbours(view).filter_map(|(range, it)| Some((range, it.gateway?))) {
+            let Senders { origin, step, .. } = theirs;
+            if origin != ours.origin {
+                if self.origin.is_none() {
+                    return refuse(format!(
+                        "another slice of this input began at timestamp {origin}, so give --origin"
+                    ));
+                }
+                doubts.insert(format!(
+                    "another slice of this input has the origin {origin}, which is right only if its senders count from another time"
+                ));
+            }
+            if step != ours.step {
+                let cause =
+                    format!("the timestamps of another slice of this input rise by {step} with each token");
+                if ours.is_step_guessed {
+                    return refuse(format!("{cause}, so give --timestamp-step"));
+                }
+                doubts.insert(format!("{cause}, which is right only if its senders count at another rate"));
+            }
+            let shares_antennas = overlap(&range.first(), &slice.range.first()).is_some();
+            let slips = [
+                (origin != ours.origin && theirs.is_origin_guessed, "no --origin, and took 0"),
+                (step != ours.step && theirs.is_step_guessed, "no --timestamp-step, and took another"),
+                (theirs.ids != self.ids_code(range), "other --antenna-ids, --stations or --threads"),
+                (
+                    shares_antennas && theirs.layout.is_some() && theirs.layout != ours.layout,
+                    "another --layout",
+                ),
+            ];
+            if let Some((_, slip)) = slips.into_iter().find(|it| it.0 && !self.has_own_senders) {
+                return refuse(format!(
+                    "the gateway of the slice {range} of this input had {slip}, so one of the two would misplace its \
+                     samples; if both are right, or only this one is, add --own-senders"
+                ));
+            }
+        }
+        Ok(doubts)
+    }
+}
+
+/// A digest that is never 0. Records store it, so the way in which it is made must not change.
+pub(super) fn code(bytes: &[u8]) -> u32 {
+    let [a, b, c, d, ..] = *blake3::hash(bytes).as_bytes();
+    u32::from_le_bytes([a, b, c, d]).max(1)
+}
