@@ -10,11 +10,14 @@ A source counted as busy only while blocks were on their way. So one that waited
 
 ## Fix
 
-Both now count as busy. The Python source tells the protocol when it holds tokens. So does `feed --rate` while it waits for the time of its frame.
+Both now count as busy. The Python source tells the protocol when it holds tokens. So does `feed --rate` while it waits for the time of its frame, and a gateway, which had told only the leader.
+
+An independent test of the first fix found those two, and a regression. The leader takes a busy sparse source to hold its next token, so one that only waited for a mark had the others filled a whole period ahead.
+While that token is beyond the limit, a source now counts as busy only if it is sending.
 
 ## Tests
 
-[test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py), [test_last_zeros.py](../../tests/ingest/test_last_zeros.py)
+[test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py), [test_last_zeros.py](../../tests/ingest/test_last_zeros.py), [test_zeros_run_ahead.py](../../tests/ingest/test_zeros_run_ahead.py), [test_cut_off_gateway.py](../../tests/gateway/test_cut_off_gateway.py)
 
 ## Cost
 

@@ -4,6 +4,7 @@ import subprocess
 import time
 
 import numpy as np
+import pytest
 from files_kit import (
     RATE,
     SAMPLES,

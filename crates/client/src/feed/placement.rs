@@ -155,9 +155,9 @@ impl Placer {
         let began = self.samples.contents().and_then(|it| it.stated.start).map(|it| it.as_nanosecond());
         match self.judge(log, start) {
             Some(Place::Elsewhere(at)) => Err(Error::OutOfPlace { at, end: start }),
-            Some(_) => Err(Error::UnknownGap { at: start }),
+            Some(Place::Unknown) => Err(Error::UnknownGap { at: start }),
             None if log.may_have_forgotten(began) => Err(Error::ForgottenFiles { at: start }),
-            None => Ok(()),
+            Some(Place::Fits) | None => Ok(()),
         }
     }
 

@@ -29,6 +29,12 @@ pub fn input_position(graph: &Graph, input: usize, tokens: u64) -> Position {
     Position((first_beyond - 1).try_into().unwrap_or(u64::MAX))
 }
 
+/// The position of the token that follows the first `tokens` of an input, and the one after the last of those.
+pub(crate) fn positions_around(graph: &Graph, input: usize, tokens: u64) -> (u64, u64) {
+    let position = |token| input_position(graph, input, token).0;
+    (position(tokens), tokens.checked_sub(1).map_or(0, |last| position(last).saturating_add(1)))
+}
+
 pub fn frame_of(graph: &Graph, input: usize, token: u64) -> u64 {
     input_position(graph, input, token).0 / graph.frame
 }

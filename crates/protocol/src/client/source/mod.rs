@@ -36,6 +36,7 @@ use crate::client::Client;
 use crate::failure::{Failure, check_run};
 use crate::machine::ms;
 use crate::model::block::{Key, Refusal};
+use crate::model::frames::positions_around;
 use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::view::{HostId, RunId};
 use crate::wire::report::{ClientReport, SourceReport};
@@ -406,11 +407,7 @@ impl Client for Source {
             incarnation: id.incarnation,
             secret: id.secret,
             acknowledged: self.writer().map_or(0, |writer| writer.replicated),
-            is_busy: self.filling != Filling::Done
-                || self.is_gathering
-                || !self.marked()
-                || self.predecessor.is_some()
-                || self.writer().is_some_and(Writer::is_sending),
+            is_busy: self.is_busy(),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
             needs_waiver_for: None,
         };
@@ -419,6 +416,21 @@ impl Client for Source {
             self.tell_witnesses(&report);
         }
         ClientReport::Source(report)
+    }
+
+    /// Whether it is at work, and so not absent. But once the next token of a sparse input lies beyond the limit, the
+    /// leader takes this to mean that the stream has got there, and fills the others up to it. So it must be sending then.
+    fn is_busy(&self) -> bool {
+        let is_out_of_reach = |writer: &Writer| {
+            let (owed, shown) = positions_around(&writer.id.graph, writer.id.input, writer.replicated);
+            owed >= self.agent.view().marks.limit.0 && owed.saturating_sub(shown) >= writer.id.graph.frame
+        };
+        let is_at_work = self.filling != Filling::Done
+            || self.is_gathering
+            || !self.marked()
+            || self.predecessor.is_some();
+        self.writer().is_some_and(Writer::is_sending)
+            || (is_at_work && !self.writer().is_some_and(is_out_of_reach))
     }
 
     /// A cluster of one host has no homes.

@@ -14,7 +14,7 @@ use crate::Time;
 use crate::controller::observed::Observed;
 use crate::machine::ms;
 use crate::model::block::SourceId;
-use crate::model::frames::input_position;
+use crate::model::frames::positions_around;
 use crate::model::resolved_view::ResolvedRun;
 use crate::settings::heartbeat_interval;
 use crate::wire::report::SourceReport;
@@ -205,14 +205,8 @@ impl Ingest {
 /// The position of a source's first token that has not been acknowledged, and the one after its last that has.
 /// They differ where an input has fewer tokens than positions.
 fn owed_and_shown(seen: Observed, run: &ResolvedRun, source: SourceId) -> (u64, u64) {
-    positions_around(run, seen.view().sources[source].input, seen.acknowledged(run, source))
-}
-
-/// The same for the first `tokens` of an input.
-fn positions_around(run: &ResolvedRun, input: usize, tokens: u64) -> (u64, u64) {
-    let tokens = tokens.min(run.bounds.ends[input]);
-    let position = |token| input_position(&run.graph, input, token).0;
-    (position(tokens), tokens.checked_sub(1).map_or(0, |last| position(last).saturating_add(1)))
+    let input = seen.view().sources[source].input;
+    positions_around(&run.graph, input, seen.acknowledged(run, source).min(run.bounds.ends[input]))
 }
 
 /// How many frames a source has had acknowledged, counting one that it has begun, and any that have no token of it.
@@ -226,7 +220,7 @@ fn frames_left_by_absent(seen: Observed, run: &ResolvedRun) -> u64 {
     let absent = seen.view().sources.iter().enumerate().filter(|(_, entry)| entry.is_absent);
     let ends = absent.map(|(source, entry)| {
         let own = seen.acknowledged(run, source).min(entry.fills.open_from().unwrap_or(u64::MAX));
-        positions_around(run, entry.input, own)
+        positions_around(&run.graph, entry.input, own.min(run.bounds.ends[entry.input]))
     });
     let (owed, shown) = ends.fold((u64::MAX, 0), |all, one| (all.0.min(one.0), all.1.max(one.1)));
     if owed < shown { shown.div_ceil(run.graph.frame) } else { 0 }
