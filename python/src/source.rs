@@ -18,6 +18,8 @@ use crate::waiting::{spawn, wait};
 /// Tokens wait at most this long for the rest of their frame. It is no shorter because a frame that has been
 /// sent in part is sent again in full.
 const MAX_LINGER: Duration = Duration::from_secs(1);
+/// For no longer than this does a wait for the controller keep out a caller, who has a timeout to obey.
+const MAX_LOCKED_WAIT: Duration = Duration::from_millis(50);
 
 #[pyclass(frozen)]
 pub struct Source {
@@ -89,7 +91,11 @@ impl Source {
 
     /// Hands over what has been gathered, unless there is no room for it by the deadline.
     async fn hand_over_by(&self, frames: &mut Frames, deadline: Instant) -> Result<bool> {
-        let Ok(room) = timeout_at(deadline, self.receipts.room()).await else { return Ok(false) };
+        let ready = async {
+            frames.source.prepare().await?;
+            self.receipts.room().await
+        };
+        let Ok(room) = timeout_at(deadline, ready).await else { return Ok(false) };
         room?;
         frames.hand_over().await.map(|()| true)
     }
@@ -108,6 +114,11 @@ async fn send_lingering(
         receipts.room().await.ok()?;
         let mut frames = frames.lock().await;
         if *unsent_since.borrow() == Some(since) {
+            let Ok(prepared) = timeout_at(Instant::now() + MAX_LOCKED_WAIT, frames.source.prepare()).await
+            else {
+                continue;
+            };
+            prepared.ok()?;
             frames.hand_over().await.ok()?;
             frames.source.dispatch();
         }

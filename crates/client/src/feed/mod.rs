@@ -25,7 +25,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_graph::overlap;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::flags::FlagFeed;
 pub use self::flags::Flags;
@@ -33,6 +33,9 @@ use self::placement::{Holdings, Placement, Placer};
 use self::survey::Survey;
 use crate::record::Record;
 use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions};
+
+/// A source that has only just opened shows as connected once it has reported, which it does within this time.
+const FIRST_REPORT_DELAY: Duration = Duration::from_millis(500);
 
 /// Where in the stream a feed puts its samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -96,7 +99,10 @@ impl Feed {
             match verdict {
                 Err(error @ (Error::AlreadyFed | Error::PartlyFed { .. })) => return Err(error),
                 Err(error) if is_exact || (asks_nodes && is_in_use) => return Err(error),
-                Err(_) if !asks_nodes => asks_nodes = true,
+                Err(_) if !asks_nodes => {
+                    sleep(FIRST_REPORT_DELAY).await;
+                    asks_nodes = true;
+                }
                 _ => break,
             }
         }

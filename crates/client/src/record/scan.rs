@@ -37,7 +37,7 @@ impl Tuning {
 impl fmt::Display for Tuning {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str(if self.is_inverted == Some(true) { "an inverted band" } else { "a band" })?;
-        self.middle.map_or(Ok(()), |(middle, _)| write!(out, " at {} MHz", middle / 1e6))
+        self.middle.map_or(Ok(()), |(middle, _)| write!(out, " at {} MHz", (middle / 1e3).round() / 1e3))
     }
 }
 

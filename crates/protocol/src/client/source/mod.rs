@@ -273,6 +273,21 @@ impl Source {
         matches!(self.mark, Mark::Done)
     }
 
+    /// Whether it is at work, and so not absent. But once the next token of a sparse input lies beyond the limit, the
+    /// leader takes this to mean that the stream has got there, and fills the others up to it. So it must be sending then.
+    fn is_busy(&self) -> bool {
+        let is_out_of_reach = |writer: &Writer| {
+            let (owed, shown) = positions_around(&writer.id.graph, writer.id.input, writer.replicated);
+            owed >= self.agent.view().marks.limit.0 && owed.saturating_sub(shown) >= writer.id.graph.frame
+        };
+        let is_at_work = self.filling != Filling::Done
+            || self.is_gathering
+            || !self.marked()
+            || self.predecessor.is_some();
+        self.writer().is_some_and(Writer::is_sending)
+            || (is_at_work && !self.writer().is_some_and(is_out_of_reach))
+    }
+
     /// The leader may not hear us, and asks the nodes before it has zeros recorded in our place.
     fn tell_witnesses(&mut self, report: &SourceReport) {
         let (view, peers) = (self.agent.view(), &self.agent.peers);
@@ -416,21 +431,6 @@ impl Client for Source {
             self.tell_witnesses(&report);
         }
         ClientReport::Source(report)
-    }
-
-    /// Whether it is at work, and so not absent. But once the next token of a sparse input lies beyond the limit, the
-    /// leader takes this to mean that the stream has got there, and fills the others up to it. So it must be sending then.
-    fn is_busy(&self) -> bool {
-        let is_out_of_reach = |writer: &Writer| {
-            let (owed, shown) = positions_around(&writer.id.graph, writer.id.input, writer.replicated);
-            owed >= self.agent.view().marks.limit.0 && owed.saturating_sub(shown) >= writer.id.graph.frame
-        };
-        let is_at_work = self.filling != Filling::Done
-            || self.is_gathering
-            || !self.marked()
-            || self.predecessor.is_some();
-        self.writer().is_some_and(Writer::is_sending)
-            || (is_at_work && !self.writer().is_some_and(is_out_of_reach))
     }
 
     /// A cluster of one host has no homes.
