@@ -14,16 +14,12 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B50](B50-after-a-replacements-stage-fails-acknowledged.md) | After a replacement's stage fails, acknowledged input is freed with no output |  | [test_input_that_a_failed_scan_leaves_is_not_freed_unasked](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ends the run. Later acknowledged samples are out of reach |  | [test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B59](B59-a-guest-frees-output-that-is.md) | A guest frees output that is held for the first subscription. Ending the only subscription frees nothing |  | [test_ending_the_only_subscription_lets_the_stream_go_on](../../checks/finds/changes/test_changes_last_subscription.py) | No fix yet |
-| [B60](B60-a-close-or-a-kill-leaves.md) | A close or a kill leaves acknowledged samples without their flags |  | [test_closing_a_live_vdif_stream_leaves_no_sample_without_its_flag](../../checks/finds/gateway/test_gateway_beside_feed.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets](../../checks/finds/gateway/test_gateway_salvage.py) | No fix yet |
 | [A61](A61-readers-pass-the-end-of-a.md) | Readers pass the end of a replaced or removed output, so tokens come twice, or readers disagree |  | [test_k28_readers_agree_on_the_end_although_the_controllers_disk_is_slow](../../checks/finds/record/test_record_ends.py) | No fix yet |
-| [A63](A63-a-slice-forgets-what-it-holds.md) | A slice forgets what it holds: files are doubled or skipped, scans are misaligned, and a gateway loses its origin |  | [test_k72_a_large_file_is_not_taken_for_another](../../checks/finds/record/test_record_files.py) | No fix yet |
 | [A64](A64-an-unset-array-clock-guesses-a.md) | An unset array clock guesses a timestamp's wrap, and all samples are stored a wrap off, as real |  | [test_wraps_are_counted_through_an_outage_of_the_gateway_with_a_new_leader](../../checks/finds/gateway/test_gateway_wraps.py) | No fix yet |
-| [A65](A65-slices-of-different-times-or-rates.md) | Slices of different times or rates are put side by side |  | [test_a_file_of_another_time_is_still_refused_after_its_feed_was_killed](../../checks/finds/files/test_files_joining.py) | No fix yet |
 | [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna |  | [test_losing_the_last_frame_of_a_second_does_not_double_the_rate_of_edv_1](../../checks/finds/files/test_files_vdif.py) | No fix yet |
-| [A67](A67-gaps-between-files-are-closed-up.md) | Gaps between files are closed up, and parts are appended backwards |  | [test_k74_a_gap_between_vdif_files_is_seen](../../checks/finds/record/test_record_files.py) | No fix yet |
 | [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros are flagged as real, and real samples as missing |  | [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py) | No fix yet |
 | [A73](A73-one-flipped-bit-in-one-member.md) | One flipped bit in one member of etcd changes the output. The control store has no checksums |  | [test_a_flipped_bit_in_one_member_of_etcd_changes_no_output_after_down_and_up](../../checks/finds/guards/test_guards_flipped_bits.py) | No fix yet |
 | [A74](A74-nodes-follow-a-control-store-that.md) | Nodes follow a control store that has gone back, after 64 more terms |  | [test_nodes_go_on_refusing_an_old_store_after_many_terms](../../checks/finds/operating/test_operating_backups.py) | No fix yet |
@@ -33,10 +29,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
 | [C76](C76-output-stops-if-a-source-or.md) | Output stops if a source, or all clients, lose only their way to the leader |  | [test_output_goes_on_while_the_source_is_cut_off_from_the_leader](../../checks/finds/changes/test_changes_source_without_leader.py) | No fix yet |
 | [C77](C77-nodes-with-the-default-disk-on.md) | Nodes with the default `--disk` on one file system, and a late source, stop the stream for good |  | [test_a_late_source_finds_room_on_nodes_with_the_default_allowance](../../checks/finds/storage/test_storage_full_file_system.py) | No fix yet |
-| [C79](C79-a-refused-feed-has-ended-the.md) | A refused `feed` has ended the running source, ended a fill or claimed the slice |  | [test_a_refused_feed_does_not_end_the_running_source](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace` and `set` are neither done nor refused |  | [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py) | No fix yet |
-| [C83](C83-a-fill-never-comes-or-fails.md) | A fill never comes, or fails when half done |  | [test_a_source_that_goes_in_the_last_frame_is_filled](../../checks/finds/record/test_record_fill.py) | No fix yet |
 | [C84](C84-one-controller-of-another-release-or.md) | One controller of another release or cluster keeps the others from leading, or from being found |  | [test_a_controller_that_cannot_lead_lets_the_others_lead](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C85](C85-with-slices-of-channels-a-deaf.md) | With slices of channels, a deaf gateway is never taken over |  | [test_a_standby_of_a_slice_of_channels_takes_over_from_a_deaf_gateway](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
@@ -55,7 +49,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F41](F41-a-best-effort-reader-misses-output.md) | A best-effort reader misses output too soon. A host on small disks waits for a best-effort guest |  | [test_a_best_effort_reader_may_trail_by_under_five_seconds](../../checks/finds/record/test_record_best_effort.py) | No fix yet |
 | [F42](F42-a-firing-within-its-budget-is.md) | A firing within its budget is stopped |  | [test_a_firing_within_its_budget_is_not_stopped](../../checks/finds/audit/test_audit_budget.py) | No fix yet |
 | [F45](F45-a-machine-whose-clock-was-reset.md) | A machine whose clock was reset cannot use its credentials |  | [test_a_machine_whose_clock_was_reset_can_use_its_credentials](../../checks/finds/guards/test_guards_clocks.py) | No fix yet |
-| [A58](A58-options-that-change-in-a-run.md) | A slice's first gateway takes options that contradict those of other slices | with its tests | [test_a_new_slice_does_not_swap_the_ids_that_its_neighbour_has](../../tests/gateway/test_changed_options.py) | Mended for restarts, standbys and a new slice's step. Ids are not compared between slices |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
@@ -82,6 +75,15 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A58](A58-options-that-change-in-a-run.md) | A gateway took options that contradicted those of the run's other gateways | with its tests | [test_slice_record.py](../../tests/gateway/test_slice_record.py) | An array of unlike senders needs `--own-senders` |
+| [A63](A63-a-slice-forgets-what-it-holds.md) | A slice forgot what it held: files were doubled or skipped, scans were misaligned, and a gateway lost its origin | with its tests | [test_long_series.py](../../tests/ingest/test_long_series.py) | A file is read once more before it is sent |
+| [A65](A65-slices-of-different-times-or-rates.md) | Slices of different times or rates were put side by side | with its tests | [test_placing_files.py](../../tests/ingest/test_placing_files.py) | Antennas whose headers give different bands need `--at` |
+| [A67](A67-gaps-between-files-are-closed-up.md) | Gaps between files were closed up, and parts were appended backwards | with its tests | [test_placing_files.py](../../tests/ingest/test_placing_files.py) | Filterbanks of one pointing with a gap between them, and short VDIF files of no known rate, need `--at` or `--again` |
+| [B60](B60-a-close-or-a-kill-leaves.md) | A close or a kill left acknowledged samples without their flags | with its tests | [test_placing_files.py](../../tests/ingest/test_placing_files.py) | A bare close opens a second source |
+| [B67](B67-tokens-after-an-interrupted-close.md) | After Ctrl-C in `close`, tokens were acknowledged that never reached the stream | with its tests | [test_interrupted_source.py](../../tests/ingest/test_interrupted_source.py) | An interrupted close cannot be taken back |
+| [C79](C79-a-refused-feed-has-ended-the.md) | A refused `feed` had ended the running source, ended a fill or claimed the slice | with its tests | [test_refused_feed.py](../../tests/ingest/test_refused_feed.py) | A feed asks the controller for its status two or three times more |
+| [C83](C83-a-fill-never-comes-or-fails.md) | A fill never came, or failed when half done | with its tests | [test_last_zeros.py](../../tests/ingest/test_last_zeros.py) | None is known |
+| [C92](C92-send-overruns-its-timeout.md) | Python's `send` overran its timeout after a killed `feed` | with its tests | [test_interrupted_source.py](../../tests/ingest/test_interrupted_source.py) | None is known |
 | [A62](A62-after-replace-packed-samples-are-unpacked.md) | After `replace`, the first program still said what the samples were | with its tests | [test_main_program.py](../../tests/guests/test_main_program.py) | A `.dada` dump across a change of frequency is refused |
 | [C82](C82-a-best-effort-reader-gets-the.md) | A best-effort reader got the run's only program evicted | with its tests | [test_last_program.py](../../tests/guests/test_last_program.py) | The source waits for such a program, as it does for a submitted one |
 | [A71](A71-snr-is-wrong-after-several-stages.md) | `snr` was wrong after several stages. Outages and sidelobes gave false candidates | with its tests | [test_trigger_snr.py](../../tests/clients/test_trigger_snr.py) | Some programs now need `--noise` |
