@@ -20,6 +20,9 @@ data=${RETUNE_DATA:-${TMPDIR:-/tmp}}/retune-data-$SLURM_JOB_ID-$restarts
 # So that two jobs can share a host.
 port=$((20000 + SLURM_JOB_ID % 5000 * 2))
 
+# A faulty program must fail the job now, while there is no input. Status 2 is for an option that only `submit` knows.
+(($# == 0)) || "$retune" check "$@" >/dev/null || (($? == 2))
+
 # A job that is requeued keeps its number, but has lost its nodes' data and may be on other hosts. So it is a new cluster.
 if ((restarts > 0)) && [[ -e $keys ]]; then
     mv -T --backup=numbered "$keys" "$keys.before-restart-$restarts"
@@ -33,48 +36,73 @@ start_controller() {
 start_controller
 trap 'kill $(jobs -p) 2>/dev/null || true' EXIT
 
-# Each task is this function. It starts its node again after a crash, and clears up when the job ends.
+fail() {
+    echo "error: $1" >&2
+    exit 1
+}
+until "$retune" status &>/dev/null; do
+    kill -0 "$controller" 2>/dev/null || fail "the controller has ended"
+    ((SECONDS < 120)) || fail "the controller has not answered in two minutes"
+    sleep 1
+done
+# The first task removes this before it starts its node. So if we can remove it, there is no input.
+unused=$keys/no-node-yet
+mkdir "$unused"
+
+# The end of the job deletes all input, so from here on no failure may end it, not even that of an `echo`.
+set +euo pipefail
+trap : HUP PIPE XFSZ USR1 USR2
+
+# Each task is this function. It starts its node again whenever that ends, and clears up when the job ends.
 node() {
     local dir=$2-$SLURM_PROCID
     local memory=${SLURM_MEM_PER_CPU:+$((SLURM_MEM_PER_CPU * SLURM_CPUS_PER_TASK * 3 / 4))MiB}
-    trap 'rm -rf "$dir"; exit 0' TERM
+    trap 'if has_job_ended; then rm -rf "$dir"; exit 0; fi' TERM
+    rmdir "$3" 2>/dev/null
     while true; do
         "$1" node --dir "$dir" --name "$SLURMD_NODENAME-$SLURM_PROCID" --listen 0.0.0.0:0 \
             --cores "$SLURM_CPUS_PER_TASK" ${memory:+--memory "$memory"}
         sleep 1
     done
 }
-# The loss of a task or of a host must not end the others.
-srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 --label \
-    bash -c "$(declare -f node); node \"\$@\"" node "$retune" "$data" &
-nodes=$!
+# A signal does not prove it, since one may be sent to a task or a step alone.
+has_job_ended() {
+    squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format=%T |
+        grep -qE 'COMPLET|CANCELLED|TIMEOUT|DEADLINE|FAIL|PREEMPTED|OUT_OF_MEMORY|REQUEUE|PENDING'
+}
+start_nodes() {
+    # The loss of a task or of a host must not end the others.
+    srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 --label \
+        bash -c "$(declare -f node has_job_ended); node \"\$@\"" node "$retune" "$data" "$unused" &
+    nodes=$!
+}
+submit_when_up() {
+    local up=0
+    until ((up >= SLURM_NTASKS || up > 0 && SECONDS >= 120)); do
+        sleep 1
+        up=$("$retune" status --json | grep -c '"state": "up"')
+    done
+    ((up >= SLURM_NTASKS)) || echo "going on with $up of $SLURM_NTASKS nodes" >&2
+    if (($# == 0)) || "$retune" submit "$@"; then
+        echo "ready: https://$(hostname):$((port + 1))/"
+    else
+        echo "submit failed, but the cluster stays up: use it by hand, or scancel $SLURM_JOB_ID" >&2
+    fi
+}
 
-# The end of the job deletes all input. So a controller is started again, unless it has never admitted a node.
-check_alive() {
+start_nodes
+submit_when_up "$@" &
+while true; do
+    sleep 1
     if ! kill -0 "$controller" 2>/dev/null; then
-        ((has_served)) || fail "the controller has ended"
         echo "the controller has ended; starting it again" >&2
         start_controller
     fi
-    kill -0 "$nodes" 2>/dev/null || fail "srun has ended, so there are no nodes"
-}
-fail() {
-    echo "error: $1" >&2
-    exit 1
-}
-
-up=0
-has_served=0
-while ((up < SLURM_NTASKS && SECONDS < 120)); do
-    sleep 1
-    check_alive
-    up=$("$retune" status --json | grep -c '"state": "up"') || true
-    ((up == 0)) || has_served=1
-done
-((up > 0)) || fail "no node has come up in two minutes"
-((up >= SLURM_NTASKS)) || echo "going on with $up of $SLURM_NTASKS nodes" >&2
-(($# == 0)) || "$retune" submit "$@"
-echo "ready: https://$(hostname):$((port + 1))/"
-while sleep 1; do
-    check_alive
+    if ! kill -0 "$nodes" 2>/dev/null; then
+        rmdir "$unused" 2>/dev/null && fail "srun has ended, and never started a node"
+        echo "srun has ended; starting it again" >&2
+        # Each try is a request to Slurm's own controller, which the whole site shares.
+        sleep 5
+        start_nodes
+    fi
 done

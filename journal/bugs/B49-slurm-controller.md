@@ -10,7 +10,11 @@ The script failed the job when the controller ended, and each task then deleted 
 
 ## Fix
 
-Once any node has been up, the script starts the controller again.
+The first fix only started the controller again. An independent test at 213cd142 found four more ways out of the script: an `echo` to a full disk under `set -e`,
+a failed `status` at the end of the wait for nodes, a refused `submit`, and the death of `srun`.
+
+Now the script checks the program and the controller before it starts `srun`. After that it has one `exit`, for an `srun` that never started a task. A task asks `squeue` before it deletes its folder.
+All of this was tested with mocks of `srun` and `squeue`, not with Slurm. Killing the script itself, or its host, still ends the job.
 
 ## Tests
 
@@ -18,4 +22,4 @@ Once any node has been up, the script starts the controller again.
 
 ## Cost
 
-A job whose controller keeps failing holds its machines. Speed was not measured.
+A job holds its machines even if its controller, nodes or `srun` keep failing, or its `submit` is refused. If `squeue` fails as the job ends, folders are left behind. Speed was not measured.

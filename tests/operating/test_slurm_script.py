@@ -2,9 +2,12 @@
 
 import contextlib
 import os
+import resource
 import signal
 import socket
 import subprocess
+import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,8 +18,9 @@ import retune
 ONE_TASK = (
     'while [[ $1 == --* ]]; do shift; done; echo $$ > srun.pid; SLURM_PROCID=0 SLURMD_NODENAME=a exec "$@"'
 )
-TWO_TASKS = """while [[ $1 == --* ]]; do shift; done
+TWO_TASKS = """while [[ $1 == --* ]]; do shift; done; echo $$ > srun.pid
 for task in 0 1; do SLURM_PROCID=$task SLURMD_NODENAME=a "$@" & done; wait"""
+COPY = 'frame = 64\n[inputs]\nx = "f32"\n[stages.copy]\nfrom = "x"\n[outputs]\nout = "copy"\n'
 SMALL_RETUNE = f'[[ $1 == node ]] && set -- "$@" --disk 128MiB; exec "{RETUNE}" "$@"'
 
 
@@ -33,8 +37,9 @@ def job(tmp_path):
             break
 
     @contextlib.contextmanager
-    def start(srun, restarts=0, tasks=1):
-        for name, text in ("srun", srun), ("hostname", "echo 127.0.0.1"), ("small", SMALL_RETUNE):
+    def start(srun, restarts=0, tasks=1, arguments=()):
+        mocks = dict(srun=srun, hostname="echo 127.0.0.1", small=SMALL_RETUNE, squeue="cat state")
+        for name, text in mocks.items():
             (tmp_path / name).write_text(f"#!/bin/bash\n{text}\n")
             (tmp_path / name).chmod(0o755)
         slurm = dict(JOB_ID=number, NTASKS=tasks, CPUS_PER_TASK=1, MEM_PER_CPU=512, RESTART_COUNT=restarts)
@@ -42,7 +47,7 @@ def job(tmp_path):
         variables |= dict(PATH=f"{tmp_path}:{os.environ['PATH']}", RETUNE="small", RETUNE_DATA=str(tmp_path))
         with open(tmp_path / "job.log", "w") as log:
             options = dict(cwd=tmp_path, env=variables, stdout=log, stderr=log, start_new_session=True)
-            script = subprocess.Popen(["bash", ROOT / "deploy/slurm/retune.sbatch"], **options)
+            script = subprocess.Popen(["bash", ROOT / "deploy/slurm/retune.sbatch", *arguments], **options)
         try:
             yield script, (tmp_path / "job.log").read_text
         finally:
@@ -59,27 +64,55 @@ def test_a_job_whose_srun_fails_ends_and_is_never_ready(job):
         assert "srun has ended" in log() and "ready:" not in log()
 
 
-def test_a_requeued_job_starts_again_and_ends_with_its_nodes(job, tmp_path):
+def test_a_requeued_job_starts_again_as_a_new_cluster(job, tmp_path):
     for restarts in 0, 1:
         with job(ONE_TASK, restarts) as (script, log):
             wait_for("the job to be ready", lambda: "ready:" in log() or "error:" in log())
             assert "ready:" in log()
-            os.kill(int((tmp_path / "srun.pid").read_text()), signal.SIGKILL)
-            assert script.wait(PATIENCE) == 1
     assert len(list(tmp_path.glob("retune-*/cluster.toml"))) == 2
 
 
-def test_input_outlives_a_crash_of_the_controller(job, tmp_path):
+def test_a_faulty_program_fails_the_job_before_any_node_starts(job, tmp_path):
+    (tmp_path / "bad.toml").write_text(COPY.replace('from = "x"', 'from = "y"'))
+    with job(ONE_TASK, arguments=["bad.toml"]) as (script, _):
+        assert script.wait(PATIENCE) == 1 and not (tmp_path / "srun.pid").exists()
+
+
+def test_a_refused_submit_does_not_end_the_job(job, tmp_path):
+    (tmp_path / "copy.toml").write_text(COPY)
+    with job(ONE_TASK, arguments=["copy.toml", "--no-such-option"]) as (script, log):
+        wait_for("the refusal", lambda: "submit failed" in log() or script.poll() is not None)
+        time.sleep(2)
+        assert script.poll() is None and "ready:" not in log()
+
+
+def family(pid: int) -> list[int]:
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return [pid, *(member for child in children for member in family(int(child)))]
+
+
+@pytest.mark.parametrize("fault", ["controller", "controller with a full log", "srun", "signal to the tasks"])
+def test_input_outlives_all_but_the_end_of_the_job(job, tmp_path, fault):
     program, samples = tmp_path / "copy.toml", np.arange(4096, dtype=np.float32)
-    program.write_text(
-        'frame = 64\n[inputs]\nx = "f32"\n[stages.copy]\nfrom = "x"\n[outputs]\nout = "copy"\n'
-    )
-    with job(TWO_TASKS, tasks=2) as (script, log):
+    program.write_text(COPY)
+    (tmp_path / "state").write_text("RUNNING")
+    with job(TWO_TASKS, tasks=2, arguments=[program]) as (script, log):
         wait_for("the job to be ready", lambda: "ready:" in log())
         cluster = retune.Cluster(next(tmp_path.glob("retune-*/cluster.toml")))
-        cluster.submit(retune.Program.load(program))
         cluster.feed("x", samples, close=True)
-        os.kill(cluster.status()["controller_pid"], signal.SIGKILL)
-        wait_for("the script to notice", lambda: "the controller has ended" in log())
-        assert "error: the controller" not in log()
+        step = family(int((tmp_path / "srun.pid").read_text()))
+        if fault == "controller with a full log":
+            resource.prlimit(script.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        victims = {"srun": step, "signal to the tasks": step[1:]}
+        for pid in victims.get(fault, [cluster.status()["controller_pid"]]):
+            os.kill(pid, signal.SIGTERM if fault == "signal to the tasks" else signal.SIGKILL)
+        time.sleep(3)
+        assert script.poll() is None
+        resource.prlimit(script.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        assert len(list(tmp_path.glob("retune-data-*"))) == 2
         assert np.array_equal(cluster.read("out").all(), samples) and script.poll() is None
+
+        (tmp_path / "state").write_text("COMPLETING")
+        os.killpg(script.pid, signal.SIGTERM)
+        script.wait(PATIENCE)
+        wait_for("the tasks to clear up", lambda: not list(tmp_path.glob("retune-data-*")))
