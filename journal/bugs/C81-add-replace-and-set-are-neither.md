@@ -22,16 +22,9 @@ An independent test of live changes, and one of the operator's tools, at d8f0b98
 - **Fix.** Refuse after `STALL_TIMEOUT`. Better, let a middle plan go if no reader needs it.
 - **Test:** `test_changes_third_change_hangs.py::test_a_third_change_returns_beside_a_slow_reader`.
 
-### `replace` hangs if the nodes take over 250 ms to answer the leader
+### `replace` hung if the nodes took over 250 ms to answer the leader
 
-- **Kind:** hang. **Breaks:** P57, P39. **Takes:** one ordinary fault, a slow link at the leader.
-- **What happens.** Messages between the controller and the nodes take 150 ms each way. All nodes stay up, output flows, and `add` returns in under a second.
-  `replace` is neither carried out nor refused in 45 s. Two slow nodes of four are enough. One is not.
-- **Repeats:** 5 of 5.
-- **Cause,** from the code. `poll_for_replacement` in `controller/steps/amending.rs` clears `pending.polled` once the answer is older than `POLL_INTERVAL`. The same call starts the planning job.
-  When that job returns, a new poll has just been asked for, so `try_to_add` returns early, and `attempt` drops what was prepared. Every round goes the same way.
-- **Fix.** Keep the last answer while the next poll is under way.
-- **Test:** `test_changes_replace_hangs.py::test_replace_returns_although_the_leader_has_a_slow_link`.
+This part is fixed. The loop of polls went with [the fence](../fenced-ends.md), whose test uses such a link.
 
 ### P57
 
@@ -42,6 +35,5 @@ An independent test of live changes, and one of the operator's tools, at d8f0b98
 
 ## Tests
 
-- [test_replace_returns_although_the_leader_has_a_slow_link](../../checks/finds/changes/test_changes_replace_hangs.py)
 - [test_a_third_change_returns_beside_a_slow_reader](../../checks/finds/changes/test_changes_third_change_hangs.py)
 - [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py)

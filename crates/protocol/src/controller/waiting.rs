@@ -10,6 +10,7 @@ use super::observed::Observed;
 use super::progress::eviction::late_state;
 use crate::machine::ms;
 use crate::model::frames::{fed_elements, input_position, input_shape, input_width, position_bytes};
+use crate::model::kept_input::KeptInput;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Standing, Subscription};
 use crate::wire::report::{ConsumerReport, Waiting};
@@ -54,6 +55,11 @@ pub(super) fn waiting_for(
         let last = last.0;
         format!("a guest: no output is left from position {last}, and the input is kept for `retune add`")
     }));
+    let kept = KeptInput::of(seen.view(), &run.graph).filter(|kept| kept.from < seen.view().marks.ingested);
+    lines.extend(
+        kept.filter(|kept| Some(kept.from) != last_removal)
+            .map(|kept| format!("a guest: {}", kept.describe(&run.graph))),
+    );
     lines.extend(waiting_for_room(seen, run));
     let lull = seen.flow().arrivals.lull(seen.now);
     if lines.is_empty() && !run.has_ended() && lull > LATE {
@@ -202,7 +208,7 @@ fn waiting_for_room(seen: Observed, run: &ResolvedRun) -> Option<String> {
                 graph.outputs[*output].name
             )
         }
-        _ if !run.has_subscribers(view) => "a first subscription".into(),
+        _ if run.awaits_any_subscriber(view) => "a first subscription".into(),
         _ => "the floor to rise".into(),
     };
     Some(format!("{whom}: the disks are full, so ingress is held"))

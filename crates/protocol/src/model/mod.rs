@@ -10,6 +10,7 @@ pub mod frames;
 pub(crate) mod homes;
 mod host_rooms;
 pub(crate) mod ids;
+pub(crate) mod kept_input;
 pub(crate) mod kernels;
 pub(crate) mod resolved_view;
 pub(crate) mod revisions;

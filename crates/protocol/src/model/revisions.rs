@@ -177,6 +177,6 @@ pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc
         Amendment::Remove { outputs, at, fault: Some(fault) } => graph.with_fault(outputs, *at, fault),
         Amendment::Retire { floor } => graph.with_retirement(*floor),
         Amendment::Gap { next } => graph.with_gap_until(*next),
-        Amendment::Compacted(_) => graph.clone(),
+        Amendment::Compacted(_) | Amendment::Fence(_) => graph.clone(),
     }))
 }

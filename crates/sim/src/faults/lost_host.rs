@@ -58,7 +58,8 @@ pub(crate) fn check_hosts_of_commit(world: &mut World) {
         view.tables.iter().filter(|it| it.from.is_some() && !it.expired && !view.plans.log.is_empty());
     let tables = in_force.map(|it| check.synced.get(&(run, Key::Table { hash: it.hash, chunk: 0 })));
     let tables = Vec::from_iter(tables.flatten().cloned());
-    let is_snapshot = |key| matches!(key, Key::Snapshot { position, .. } if position == view.marks.floor);
+    let is_snapshot =
+        |key| matches!(key, Key::Snapshot { chunk, .. } if key == view.snapshot_key(view.marks.floor, chunk));
     if !view.marks.snapshot.is_empty() {
         let holders = check.holders(run, is_snapshot);
         check_hosts(world, run, &holders, "the snapshot at the floor");

@@ -29,7 +29,7 @@ pub(super) fn unduly_changed(
         | Amendment::Remove { at, .. }
         | Amendment::Evict { at, .. } => [floor.min(at), at],
         Amendment::Retire { floor } => [floor, end],
-        Amendment::Gap { .. } | Amendment::Compacted(_) => return None,
+        Amendment::Gap { .. } | Amendment::Compacted(_) | Amendment::Fence(_) => return None,
     };
     // Nothing lies before position zero, and it has no snapshot.
     positions.into_iter().filter(|position| position.0 > 0).find_map(|position| {
@@ -58,6 +58,12 @@ impl Observer {
         let saved = marks.saving.as_ref().map_or(marks.floor, |&(position, _)| position);
         let has_no_state = !record.planned.is_sequential() && view.amendments.changed < marks.changed;
         let is_stale = has_no_state && marks.floor > old && !marks.snapshot.is_empty();
+        if let Some(from) = record.freed_without_output(marks.floor).filter(|&from| from >= old) {
+            self.violate(
+                Promise::NothingDiscarded,
+                format!("the input from {} was freed with no output", from.0),
+            );
+        }
         if marks.floor < old || saved < marks.floor || is_stale {
             let what = format!("the floor was at {}, and now the marks are {:?}", old.0, **marks);
             self.violate(Promise::ExactOutput, what);

@@ -2,24 +2,48 @@
 //!
 //! What sources have told this leader is enough to refuse. To consent takes an [inventory poll](crate::wire::inventory_poll).
 
-use retune_graph::{Front, Position};
+use retune_graph::{Fault, Position};
 
 use super::Ingest;
 use crate::Time;
 use crate::controller::Pending;
 use crate::controller::observed::Observed;
+use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::frames::input_position;
+use crate::model::kept_input::KeptInput;
 use crate::model::view::{Adopted, RunId};
 use crate::wire::request::{Adoption, RequestError};
 
+/// While a fault lies beyond what the sources have reported, the nodes are asked this often what they hold.
+const FAULT_POLL_INTERVAL: Time = ms(2000);
+
 impl Ingest {
+    /// The earliest of these faults that lies within the stream. A shard may compute ahead of another slice's source,
+    /// which may yet end the stream before the firing that failed.
+    pub fn first_fault_in_stream(&mut self, seen: Observed, faults: Vec<Fault>) -> Option<Fault> {
+        faults.first()?;
+        let run = seen.running();
+        let first_within = |stored: Vec<u64>| {
+            let front = run.graph.front_given(stored);
+            let is_within = |fault: &&Fault| {
+                let stage = run.graph.stages.iter().position(|stage| stage.name == fault.stage);
+                stage.is_none_or(|stage| fault.firing < front.firings[stage])
+            };
+            faults.iter().filter(is_within).min_by_key(|fault| fault.position).cloned()
+        };
+        first_within(seen.acknowledged_inputs(run))
+            .or_else(|| first_within(self.stored_since(seen, seen.now.saturating_sub(FAULT_POLL_INTERVAL))?))
+    }
+
     /// Whether a plain `stop` may act now. It is refused if it would discard finished output which nobody has confirmed,
     /// or input that is kept for a guest.
     pub fn may_stop(&mut self, seen: Observed, pending: &mut Pending) -> Result<bool, RequestError> {
         let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return Ok(true) };
-        let holds_no_output = run.has_subscribers(view) && view.holding_subscriptions().next().is_none();
-        if holds_no_output && run.graph.last_removal().is_none() {
+        let holds_no_output =
+            !run.awaits_any_subscriber(view) && view.holding_subscriptions().next().is_none();
+        if holds_no_output && run.graph.last_removal().is_none() && KeptInput::of(view, &run.graph).is_none()
+        {
             return Ok(true);
         }
         // A consumer may have confirmed more since its last report.
@@ -141,20 +165,26 @@ impl Ingest {
     }
 }
 
-/// All that can be computed from so many tokens of each input. An output that needs only some of the inputs may
-/// be finished far beyond the slowest.
-fn finished_front(seen: Observed, stored: &[u64]) -> Front {
+/// For each output, the tokens that can be computed from so many tokens of each input. One that needs only some of
+/// the inputs may be finished far beyond the slowest.
+fn finished_tokens<'a>(seen: Observed<'a>, stored: &[u64]) -> impl Fn(usize) -> u64 + use<'a> {
     let (marks, graph) = (&seen.view().marks, &seen.running().graph);
     let reached = stored.iter().enumerate().map(|(input, &tokens)| input_position(graph, input, tokens));
     let furthest = reached.fold(marks.ingested, Position::max);
-    graph.front(marks.fault.as_ref().map_or(furthest, |fault| fault.position.min(furthest)), stored)
+    let whole = graph.front(furthest, stored);
+    let halted = marks.fault.as_ref().map(|fault| graph.front(fault.position.min(furthest), stored));
+    move |output| {
+        // A halt does not stop a guest that reads only inputs, as the next scan does.
+        let halted = halted.as_ref().filter(|_| graph.needs_submitted_stage(graph.outputs[output].stream));
+        graph.output_before(halted.unwrap_or(&whole), output)
+    }
 }
 
 /// The earliest position at which these outputs can end and keep all that `stored` finishes of them.
 pub fn end_of_finished(seen: Observed, outputs: &[usize], stored: &[u64]) -> Position {
-    let (graph, front) = (&seen.running().graph, finished_front(seen, stored));
+    let (graph, finished) = (&seen.running().graph, finished_tokens(seen, stored));
     let ends = outputs.iter().filter_map(|&output| {
-        let last = graph.output_before(&front, output).checked_sub(1)?;
+        let last = finished(output).checked_sub(1)?;
         Some(Position(graph.position_of(graph.outputs[output].stream, last).0 + 1))
     });
     ends.max().unwrap_or_default()
@@ -162,13 +192,13 @@ pub fn end_of_finished(seen: Observed, outputs: &[usize], stored: &[u64]) -> Pos
 
 /// Refuses if output that `stored` finishes has yet to be confirmed, however long its reader has waited for it.
 fn check_all_is_read(seen: Observed, stored: &[u64]) -> Result<(), RequestError> {
-    let (view, run, front) = (seen.view(), seen.running(), finished_front(seen, stored));
+    let (view, run, finished) = (seen.view(), seen.running(), finished_tokens(seen, stored));
     let held = view.holding_subscriptions().map(|it| (it.output, it.confirmed, Some(&it.name)));
     // With no subscription, all output above the floor is held for the first.
-    let unclaimed = run.graph.outputs.numbers().filter(|_| !run.has_subscribers(view));
+    let unclaimed = run.graph.outputs.numbers().filter(|_| run.awaits_any_subscriber(view));
     let unclaimed = unclaimed.map(|output| (output, run.graph.output_before(&run.floor, output), None));
     for (output, read, subscription) in held.chain(unclaimed) {
-        if let tokens @ 1.. = run.graph.output_before(&front, output).saturating_sub(read) {
+        if let tokens @ 1.. = finished(output).saturating_sub(read) {
             let reader = subscription.map_or("any subscription".into(), |it| format!("subscription `{it}`"));
             let how = if run.has_ended() { "read them" } else { "close the input and read them" };
             return Err(format!(
@@ -185,6 +215,12 @@ fn check_all_is_read(seen: Observed, stored: &[u64]) -> Result<(), RequestError>
 /// Refuses if `stored` goes beyond the end of the last output. Nothing has been made of that input yet.
 fn check_no_input_is_kept(seen: Observed, stored: &[u64]) -> Result<(), RequestError> {
     let graph = &seen.running().graph;
+    let kept = KeptInput::of(seen.view(), graph).filter(|kept| Some(kept.from) != graph.last_removal());
+    if let Some(kept) = kept
+        && stored.iter().enumerate().any(|(input, &tokens)| tokens > graph.input_before(input, kept.from))
+    {
+        return Err(kept.describe(graph).into());
+    }
     let Some(last) = graph.last_removal() else { return Ok(()) };
     for (input, tokens) in stored.iter().enumerate() {
         if let tokens @ 1.. = tokens.saturating_sub(graph.input_before(input, last)) {

@@ -21,6 +21,7 @@ use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Client;
 use crate::controller::requests::Pending;
 use crate::machine::ms;
+use crate::model::kept_input::KeptInput;
 use crate::model::resolved_view::Build;
 use crate::model::revisions::amended;
 use crate::model::view::{Amendment, GuestEntry, PackedProgram, Subscription, TableEntry};
@@ -34,7 +35,7 @@ use crate::{Time, ViewVersion};
 /// Each time that this proves too little, it is doubled.
 const START_LEAD: Duration = ms(2000);
 const MAX_DOUBLINGS: u32 = 5;
-/// Outputs end this far ahead of the input at the earliest, so that their readers hear of the end before they pass it.
+/// Outputs end this far ahead of the input at the earliest, which is the time for fencing them. It is doubled likewise.
 const END_LEAD: Duration = ms(1000);
 /// The time between attempts to retire what was removed.
 const RETIRE_INTERVAL: Duration = ms(5000);
@@ -210,6 +211,10 @@ impl Switcher {
         });
     }
 
+    pub fn is_replacing(&self) -> bool {
+        self.order.as_ref().and_then(|order| order.baggage.as_ref()).is_some_and(|it| it.replaces)
+    }
+
     pub fn take_baggage(&mut self) -> Baggage {
         let baggage = self.order.as_mut().and_then(|order| order.baggage.take());
         baggage.expect("a guest is proposed with its baggage")
@@ -246,6 +251,11 @@ fn checked_baggage(
         .map_err(|error| format!("this run has as many guests as it has room for: {error}"))?;
     if let Amendment::Add(guest) = &amending.amendment {
         check_backlog(seen, new, guest.from)?;
+        // It would seem to carry on the run, while the disks filled behind it.
+        let takes_over = addition.replaces || old.last_removal().is_some();
+        if let Some(kept) = KeptInput::of(view, old).filter(|kept| takes_over && kept.from < guest.from) {
+            return Err(kept.describe(old).into());
+        }
     }
     Ok(Baggage { tables: addition.tables.clone(), subscriptions, replaces: addition.replaces })
 }
@@ -300,10 +310,12 @@ pub fn find_end(
     finished: Position,
     at: Option<Position>,
     discard_unread: bool,
+    attempts: u32,
 ) -> Result<End, RequestError> {
     let (graph, floor) = (&seen.running().graph, seen.view().marks.floor);
     let reached = finished.max(seen.view().marks.ingested);
-    let soonest = Position(reached.0 + seen.flow().ingress.over(END_LEAD));
+    let lead = END_LEAD * (1 << attempts.min(MAX_DOUBLINGS));
+    let soonest = Position(reached.0 + seen.flow().ingress.over(lead));
     let earliest = if discard_unread { floor } else { Position(soonest.0.next_multiple_of(graph.frame)) };
     let ends = outputs.iter().map(|&output| graph.outputs[output].life.removal.map(|it| it.at));
     let handover = |at| outputs.iter().map(|&output| graph.handover(output, at)).fold(at, Position::max);
@@ -314,19 +326,18 @@ pub fn find_end(
         return Ok(End::Already(end));
     }
     if wanted < earliest.min(soonest) {
-        let earliest = if discard_unread { floor } else { to_name(seen, reached, 3 * END_LEAD) }.0;
+        let earliest = if discard_unread { floor } else { to_name(seen, reached, 3 * lead) }.0;
         return Err(format!(
             "too late to end at {}; the earliest position that will do is {earliest}",
             wanted.0
         )
         .into());
     }
-    check_inputs_stay_read(graph, outputs, wanted, discard_unread)?;
     Ok(End::New(wanted))
 }
 
 /// Refuses to take its last output from an input. A guest that hangs must be given up all the same, if it holds up others.
-fn check_inputs_stay_read(
+pub fn check_inputs_stay_read(
     graph: &Graph,
     outputs: &[usize],
     at: Position,

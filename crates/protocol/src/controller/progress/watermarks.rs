@@ -11,6 +11,7 @@ use crate::controller::observed::Observed;
 use crate::controller::plans::cut::reach_of_state;
 use crate::machine::ms;
 use crate::model::frames::{first_frame_needed, snapshot_interval};
+use crate::model::kept_input::KeptInput;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::storage::{StorageNeeds, Unopened};
 use crate::model::view::{Subscription, Watermarks};
@@ -91,10 +92,10 @@ pub fn move_bounds(seen: Observed, run: &ResolvedRun, marks: &mut Watermarks) {
     marks.window = next_window(seen, run, marks);
 }
 
-/// How far the floor may rise. With no subscription at all it stays, so that input waits for the first.
+/// How far the floor may rise.
 fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Position {
     let view = seen.view();
-    if !run.has_subscribers(view) {
+    if run.awaits_any_subscriber(view) {
         return Position(0);
     }
     let position = |subscription: &Subscription| {
@@ -103,7 +104,8 @@ fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Posit
         if is_finished { Position(u64::MAX) } else { run.graph.position_of(stream, subscription.confirmed) }
     };
     // A guest's fault can leave no output at all. The input from there on is kept for another guest.
-    let usable = run.graph.last_removal().map_or(marks.ingested, |last| last.min(marks.ingested));
+    let kept = KeptInput::of(view, &run.graph).map(|kept| kept.from);
+    let usable = kept.into_iter().chain(run.graph.last_removal()).fold(marks.ingested, Position::min);
     let held = view.holding_subscriptions().map(position).fold(usable, Position::min);
     // A best-effort consumer that is a moment behind the others should miss nothing, and a shadow needs its input
     // too. They are lent only room that the run can spare, so they can never keep the floor from rising.

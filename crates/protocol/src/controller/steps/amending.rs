@@ -1,10 +1,10 @@
 //! Adds guests to the running program, and removes outputs from it. The decisions are made in `plans/amending.rs`.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use retune_graph::{Position, StageId};
 
+use super::fencing::{Ends, Verdict};
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_to_subscribe;
 use crate::controller::compaction::{Compaction, due_compaction};
@@ -12,19 +12,16 @@ use crate::controller::ingest::endings::end_of_finished;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
 use crate::controller::plans::amending::{
-    Amending, Baggage, End, are_stored, can_start_at, find_end, shortened,
+    Amending, Baggage, End, are_stored, can_start_at, check_inputs_stay_read, find_end, shortened,
 };
 use crate::controller::plans::planner::Refusal;
 use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
 use crate::controller::requests::{Outcome, Pending};
-use crate::machine::ms;
+use crate::model::kept_input::KeptInput;
 use crate::model::view::{Amendment, GuestEntry};
 use crate::wire::bounds::check_amendments;
 use crate::wire::request::{Addition, Reply, RequestError};
-
-/// While a replacement waits, the nodes are asked this often how far the input has got.
-const POLL_INTERVAL: Duration = ms(250);
 
 impl Controller {
     pub(super) fn add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
@@ -37,8 +34,14 @@ impl Controller {
         if let Some(guest) = self.view().amendments.guests().find(|guest| guest.id == addition.id) {
             return Ok(Some(Reply::Amended { at: guest.from }));
         }
+        // What is proposed may yet be committed, so it must not be refused.
+        if matches!(&self.view().amendments.proposed, Some(Amendment::Add(guest)) if guest.id == addition.id)
+        {
+            return Ok(None);
+        }
         let finished = if addition.replaces {
-            self.poll_for_replacement(addition.id, pending)?
+            let outputs = Vec::from_iter(self.observed().running().graph.outputs.numbers());
+            self.poll_finished(&outputs, pending)?
         } else {
             Some(Position(0))
         };
@@ -47,38 +50,46 @@ impl Controller {
             self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?
         {
             pending.attempts += 1;
+            (pending.polled, pending.finished) = (None, None);
             self.propose_amendment(amending, Some(baggage));
             pending.last_attempt = Some(self.view().plans.last_epoch);
         }
         Ok(None)
     }
 
-    /// How far the nodes' input has finished the old outputs, or `None` until they have said. The marks may be far behind
-    /// that, as when the sources cannot reach the leader. A proposal that the input has overtaken is dropped.
-    fn poll_for_replacement(
+    /// How far the nodes' input has finished these outputs, or `None` until they have said. The marks may be far behind
+    /// that, as when the sources cannot reach the leader. It is only a hint for choosing an end.
+    fn poll_finished(
         &mut self,
-        id: u64,
+        outputs: &[usize],
         pending: &mut Pending,
     ) -> Result<Option<Position>, RequestError> {
-        let proposed_start = match &self.view().amendments.proposed {
-            Some(Amendment::Add(guest)) if guest.id == id => Some(guest.from),
-            _ => None,
-        };
-        let since = *pending.polled.get_or_insert(self.now);
-        let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
-            // What is proposed may yet be committed, so it must not be refused.
-            if proposed_start.is_none() {
-                self.ingest.await_inventory_poll(self.observed(), since)?;
+        if pending.finished.is_none() {
+            let since = *pending.polled.get_or_insert(self.now);
+            match self.ingest.stored_since(observed!(self), since) {
+                Some(stored) => pending.finished = Some(end_of_finished(self.observed(), outputs, &stored)),
+                None => _ = self.ingest.await_inventory_poll(self.observed(), since)?,
             }
-            return Ok(None);
-        };
-        pending.polled.take_if(|since| self.now > *since + POLL_INTERVAL);
-        let outputs = Vec::from_iter(self.observed().running().graph.outputs.numbers());
-        let finished = end_of_finished(self.observed(), &outputs, &stored);
-        if proposed_start.is_some_and(|start| start < finished) {
-            self.drop_switch("the input reached the start of a replacement before the nodes were ready");
         }
-        Ok(Some(finished))
+        Ok(pending.finished)
+    }
+
+    /// Whether the proposed plan may be committed now, as far as the outputs go that it ends. Fails if it never may.
+    pub(super) fn are_proposed_ends_clear(&mut self) -> Result<bool, RequestError> {
+        let view = self.view();
+        let (Some(Amendment::Add(guest)), Some(plan), true) =
+            (&view.amendments.proposed, &view.plans.proposed, self.switcher.is_replacing())
+        else {
+            return Ok(true);
+        };
+        let ends = self.observed().running().plans[&plan.epoch].graph.handovers(guest.id, guest.from);
+        match self.check_ends(&ends)? {
+            Verdict::Undecided => Ok(false),
+            Verdict::Clear => Ok(true),
+            Verdict::Overtaken => {
+                Err("the input reached the start of a replacement before the nodes were ready".into())
+            }
+        }
     }
 
     fn propose_amendment(&mut self, Amending { amendment, approved }: Amending, baggage: Option<Baggage>) {
@@ -93,10 +104,13 @@ impl Controller {
     /// Commits the amendment that is proposed, if there is one. Returns the latest cut that its plan may have.
     pub(super) fn commit_amendment(&mut self) -> Result<Position, RequestError> {
         let Some(amendment) = self.view().amendments.proposed.clone() else { return Ok(Position(u64::MAX)) };
+        let mut unclaimed = None;
         let (latest_cut, replacement) = match &amendment {
             Amendment::Add(guest) => {
                 let baggage = self.switcher.take_baggage();
                 let replacement = baggage.replaces.then(|| guest.clone());
+                unclaimed =
+                    (baggage.replaces && baggage.subscriptions.is_empty()).then(|| guest.name.clone());
                 self.admit(guest, baggage).map(|()| (guest.from, replacement))?
             }
             _ => (Position(u64::MAX), None),
@@ -105,6 +119,7 @@ impl Controller {
         self.amend(amendment);
         let graph = self.observed().running().graph.clone();
         replacement.iter().flat_map(|guest| removals(&graph, guest)).for_each(|removal| self.amend(removal));
+        unclaimed.into_iter().for_each(|name| self.await_first_readers(graph.outputs_called(&name)));
         // A best-effort reader that returns must still learn what it has missed.
         let floor = self.observed().running().floor.clone();
         edit!(self, subscriptions).retain(|it| {
@@ -156,22 +171,53 @@ impl Controller {
                 format!("the program has no output or guest `{name}`; `retune status` lists them").into()
             );
         }
-        let (floor, since) = (self.view().marks.floor, *pending.since.get_or_insert(self.now));
         let finished = if discard_unread {
-            floor
+            Some(self.view().marks.floor)
         } else {
-            let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
-                return self.ingest.await_inventory_poll(self.observed(), since);
-            };
-            end_of_finished(self.observed(), &outputs, &stored)
+            self.poll_finished(&outputs, pending)?
         };
-        let wanted = match find_end(self.observed(), &outputs, finished, at, discard_unread)? {
-            End::Already(at) => return Ok(Some(Reply::Amended { at })),
+        let Some(finished) = finished else { return Ok(None) };
+        let end = match pending.fenced.take() {
+            Some(at) => End::New(at),
+            None => find_end(self.observed(), &outputs, finished, at, discard_unread, pending.attempts)?,
+        };
+        let wanted = match end {
+            End::Already(end) => {
+                if discard_unread {
+                    self.discard_kept_input(&outputs, at)?;
+                }
+                return Ok(Some(Reply::Amended { at: end }));
+            }
             End::New(at) => at,
         };
+        check_inputs_stay_read(&graph, &outputs, wanted, discard_unread)?;
+        if !discard_unread {
+            match self.check_ends(&Ends::from([(wanted, outputs.clone())]))? {
+                Verdict::Clear => {}
+                Verdict::Undecided => {
+                    pending.fenced = Some(wanted);
+                    return Ok(None);
+                }
+                Verdict::Overtaken => {
+                    pending.attempts += 1;
+                    (pending.polled, pending.finished) = (None, None);
+                    return Ok(None);
+                }
+            }
+        }
         self.remove_outputs(Amendment::Remove { outputs, at: wanted, fault: None })?;
         self.decide(None, format!("the operator removed `{name}` at position {}", wanted.0));
         Ok(Some(Reply::Amended { at: wanted }))
+    }
+
+    /// Lets the floor pass the input that is kept because these outputs have failed, unless they are to end `at` a later position.
+    fn discard_kept_input(&mut self, outputs: &[usize], at: Option<Position>) -> Result<(), RequestError> {
+        let kept = KeptInput::all(self.view(), &self.observed().running().graph);
+        let from = kept.filter(|kept| outputs.contains(&kept.output)).map(|kept| kept.from).min();
+        let Some(at) = at.or(from).filter(|&at| Some(at) <= from) else { return Ok(()) };
+        self.remove_outputs(Amendment::Remove { outputs: outputs.to_vec(), at, fault: None })?;
+        self.decide(None, format!("the operator discarded the input that was kept from position {}", at.0));
+        Ok(())
     }
 
     /// Ends the outputs of best-effort guests whose state holds the floor down. See [`due_eviction`].
@@ -206,10 +252,11 @@ impl Controller {
         let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return };
         // Nodes forget their faults with each amendment, and report again any that it did not cure.
         let reports = view.roster.alive().filter_map(|node| self.observed().report(node));
-        let fault =
-            reports.filter(|it| it.version >= view.amendments.changed).find_map(|it| it.fault.clone());
-        let Some(fault) = fault.filter(|_| view.marks.fault.is_none()) else { return };
+        let reports =
+            reports.filter(|it| it.version >= view.amendments.changed && view.marks.fault.is_none());
+        let faults = Vec::from_iter(reports.filter_map(|it| it.fault.clone()));
         let (graph, floor) = (run.graph.clone(), view.marks.floor);
+        let Some(fault) = self.ingest.first_fault_in_stream(observed!(self), faults) else { return };
         let stage = graph.stages.iter().position(|it| it.name == fault.stage && it.life.guest.is_some());
         let fault = shortened(fault);
         if let Some(stage) = stage.map(StageId) {

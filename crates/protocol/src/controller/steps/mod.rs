@@ -5,6 +5,7 @@
 
 mod amending;
 mod callers;
+pub mod fencing;
 mod ingest;
 mod membership;
 mod plans;

@@ -127,6 +127,11 @@ impl Controller {
     }
 
     fn commit_plan(&mut self, cut: Position) {
+        match self.are_proposed_ends_clear() {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(why) => return self.drop_switch(why),
+        }
         let (grid, is_amending) = (cut_grid(self.observed()), self.view().amendments.proposed.is_some());
         let cut = match self.commit_amendment() {
             Ok(latest) => cut.min(Position(latest.0 - latest.0 % grid)),

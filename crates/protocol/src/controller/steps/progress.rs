@@ -17,7 +17,9 @@ use crate::controller::progress::watermarks::{
 };
 use crate::controller::requests::Outcome;
 use crate::limits::MAX_GUEST_TABLES;
-use crate::model::view::{HistorySubscriptions, RunId, Subscription, TableEntry};
+use crate::model::view::{
+    ClusterVersion, FIRST_READER, HistorySubscriptions, RunId, Subscription, TableEntry,
+};
 use crate::wire::report::ClientReport;
 use crate::wire::request::{Reply, Request};
 use crate::{Time, ViewVersion};
@@ -94,9 +96,32 @@ impl Controller {
         let subscriptions = edit!(self, subscriptions);
         match old {
             Some(old) => subscriptions[old] = subscription,
-            None => subscriptions.push(subscription),
+            None => {
+                subscriptions.retain(|it| (it.name.as_str(), it.output) != (FIRST_READER, output));
+                subscriptions.push(subscription)
+            }
         }
         Ok(Some(Reply::Subscribed { from }))
+    }
+
+    /// Holds each of these outputs for its first subscription.
+    pub(super) fn await_first_readers(&mut self, outputs: Vec<usize>) {
+        let run = self.observed().running();
+        if *self.view().cluster_version >= ClusterVersion::V30 {
+            let outputs = outputs.into_iter().filter(|&output| !run.graph.outputs[output].life.is_retired());
+            let held =
+                outputs.map(|it| Subscription::of_first_reader(it, run.graph.output_before(&run.floor, it)));
+            let held = Vec::from_iter(held);
+            edit!(self, subscriptions).extend(held);
+        }
+    }
+
+    /// Output that the old version held for want of any subscription stays held.
+    pub(in crate::controller) fn raise_cluster_version(&mut self, to: ClusterVersion) {
+        let run = self.log.draft.run.as_ref().filter(|run| run.awaits_any_subscriber(self.view()));
+        let held = run.map(|run| run.graph.outputs.numbers().collect());
+        *edit!(self, cluster_version) = to;
+        held.into_iter().for_each(|outputs| self.await_first_readers(outputs));
     }
 
     /// `version` is that of the sender's view. Returns false if it is too old to be believed.

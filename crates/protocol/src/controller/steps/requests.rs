@@ -160,7 +160,7 @@ impl Controller {
         }
         self.releases.check_upgrade(&self.describe(), to, force)?;
         tracing::info!(version = %to, force, "finished the upgrade");
-        *edit!(self, cluster_version) = to;
+        self.raise_cluster_version(to);
         self.decide(None, format!("the operator committed cluster version {to}"));
         DONE
     }
@@ -205,7 +205,11 @@ impl Controller {
         // These enter the view at once, so that a new leader would make the first plan in the same way.
         let plans = edit!(self, plans);
         (plans.tune, plans.without, plans.target) = (submission.tune, without, submission.first_plan.to);
+        let outputs = running.graph.outputs.numbers().collect();
         self.log.draft.run = Some(running);
+        if self.view().subscriptions.is_empty() {
+            self.await_first_readers(outputs);
+        }
         self.record_fingerprint();
         self.switcher.start_tuner(observed!(self));
         let nodes = first_plan.nodes.clone();
@@ -236,6 +240,7 @@ impl Controller {
         edit!(self, subscriptions).clear();
         *edit!(self, history) = Default::default();
         self.reset_roster();
+        self.end_checks = Default::default();
         self.ingest.end_run();
         self.progress.end_run();
         self.switcher.end_run();

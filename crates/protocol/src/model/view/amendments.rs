@@ -3,15 +3,44 @@
 use retune_graph::{Fault, Numbers, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{Compacted, PackedProgram};
+use super::{Compacted, Fence, PackedProgram};
 use crate::ViewVersion;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct Amendments {
     /// The graph after the run's first n amendments is *revision* n. The oldest may have been [compacted](Compacted).
     pub(super) log: Vec<AmendmentEntry>,
     /// What the proposed plan brings with it. The two are committed together, or dropped together.
     pub proposed: Option<Amendment>,
+    /// Empty before cluster version 30.
+    pub fence: Fence,
+}
+
+/// [`Amendments`] as they are sent and stored. A released form cannot gain a field, so a fence is the log's last entry.
+#[derive(Serialize, Deserialize)]
+struct Encoded {
+    log: Vec<AmendmentEntry>,
+    proposed: Option<Amendment>,
+}
+
+impl From<Amendments> for Encoded {
+    fn from(mut amendments: Amendments) -> Encoded {
+        if !amendments.fence.is_empty() {
+            amendments.push(ViewVersion(0), Amendment::Fence(amendments.fence.clone()));
+        }
+        Encoded { log: amendments.log, proposed: amendments.proposed }
+    }
+}
+
+impl From<Encoded> for Amendments {
+    fn from(Encoded { mut log, proposed }: Encoded) -> Amendments {
+        let fence = match log.pop_if(|it| matches!(it.amendment, Amendment::Fence(_))) {
+            Some(AmendmentEntry { amendment: Amendment::Fence(fence), .. }) => fence,
+            _ => Fence::default(),
+        };
+        Amendments { log, proposed, fence }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +74,8 @@ pub enum Amendment {
         next: Numbers,
     },
     Compacted(Compacted),
+    /// Only the encoding of [`Amendments::fence`].
+    Fence(Fence),
 }
 
 /// Why an output has ended although nobody removed it.
@@ -146,7 +177,10 @@ impl Amendment {
             Amendment::Add(GuestEntry { from: at, .. })
             | Amendment::Remove { at, .. }
             | Amendment::Evict { at, .. } => Some(*at),
-            Amendment::Retire { .. } | Amendment::Gap { .. } | Amendment::Compacted(_) => None,
+            Amendment::Retire { .. }
+            | Amendment::Gap { .. }
+            | Amendment::Compacted(_)
+            | Amendment::Fence(_) => None,
         }
     }
 }
@@ -163,7 +197,7 @@ mod tests {
             .into_iter()
             .zip((7..).map(ViewVersion))
             .map(|(amendment, version)| AmendmentEntry { version, amendment });
-        let mut amendments = Amendments { log: log.collect(), proposed: None };
+        let mut amendments = Amendments { log: log.collect(), ..Amendments::default() };
         let names = |it: &Amendments| {
             [100, 101, 301].map(|at| (it.revision_at(Position(at)), it.version_at(Position(at)).0))
         };

@@ -56,7 +56,7 @@ impl Amendments {
         let (old, recent) = self.log.split_at(self.log.len() - (self.revision() - revision));
 
         // Guests come first. One may read a stage that only a forgotten guest had kept from ending.
-        let mut new = Amendments::default();
+        let mut new = Amendments { fence: self.fence.clone(), ..Amendments::default() };
         let mut names = self.last_compaction().map_or(Vec::new(), |(_, compacted)| compacted.names.clone());
         let mut joined = graph.guests.iter();
         for entry in old {
@@ -97,7 +97,9 @@ fn endings(log: &[AmendmentEntry], forgotten: &[Joined]) -> Vec<AmendmentEntry> 
             Amendment::Retire { .. } => {
                 _ = endings.pop_if(|it| matches!(it.amendment, Amendment::Retire { .. }))
             }
-            Amendment::Add(_) | Amendment::Gap { .. } | Amendment::Compacted(_) => continue,
+            Amendment::Add(_) | Amendment::Gap { .. } | Amendment::Compacted(_) | Amendment::Fence(_) => {
+                continue;
+            }
         }
         endings.push(entry);
     }

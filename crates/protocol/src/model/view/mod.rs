@@ -9,6 +9,7 @@ mod cluster_version;
 mod compacted;
 mod deflated;
 mod delta;
+mod fence;
 mod fills;
 mod fingerprint;
 mod format;
@@ -40,6 +41,7 @@ pub use adoptions::*;
 pub use amendments::*;
 pub use cluster_version::*;
 pub use compacted::*;
+pub use fence::*;
 pub use fills::*;
 pub use fingerprint::*;
 pub use format::*;
@@ -229,7 +231,7 @@ impl View {
         self.run.as_ref().map(|run| run.id)
     }
 
-    pub(crate) fn snapshot_key(&self, position: Position, chunk: usize) -> Key {
+    pub fn snapshot_key(&self, position: Position, chunk: usize) -> Key {
         Key::Snapshot { position, revision: self.amendments.revision_at(position), chunk }
     }
 

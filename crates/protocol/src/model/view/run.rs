@@ -218,6 +218,16 @@ pub struct Subscription {
     pub is_best_effort: bool,
 }
 
+/// The subscription that holds an output for which none was named. It gives way to the first that is made.
+pub const FIRST_READER: &str = "first-reader";
+
+impl Subscription {
+    pub(crate) fn of_first_reader(output: usize, confirmed: u64) -> Subscription {
+        let (name, slice, since) = (FIRST_READER.into(), Slice::default(), ViewVersion(0));
+        Subscription { name, output, slice, since, confirmed, is_best_effort: false }
+    }
+}
+
 /// The positions that move all the time. All but `window` only rise.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Watermarks {

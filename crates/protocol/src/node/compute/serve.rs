@@ -11,7 +11,7 @@ use retune_graph::{Name, Part, Writer};
 use retune_packing::unpacked_bytes;
 
 use super::Compute;
-use super::answers::{cut_out, detached};
+use super::answers::{cut_out, detached, passes_end};
 use super::results::Role;
 use super::reviews::Reviews;
 use super::trailing::owed_elements;
@@ -33,7 +33,7 @@ pub(super) type Asker = (Link, u64);
 pub(super) struct Demand {
     pub requests: BTreeMap<Asker, ValueRequest>,
     /// Those that speak of a view that we have yet to see or of positions that are far off, that would give watchers
-    /// too many tasks, or whose tasks we are spared.
+    /// too many tasks, whose tasks we are spared, or that reach beyond the end of an output.
     parked: BTreeSet<Asker>,
     /// Those whose askers must first read what they have been sent, or wait for their share of the work.
     blocked: BTreeSet<Asker>,
@@ -41,6 +41,8 @@ pub(super) struct Demand {
     unread: BTreeSet<Key>,
     by_block: BTreeMap<Key, BTreeSet<Asker>>,
     reviews: Reviews,
+    /// The links of subscribers, which may have a member's right.
+    readers: BTreeSet<Link>,
     /// The blocks that are being read from the disk for watchers alone.
     watched_reads: Vec<Label>,
 }
@@ -91,6 +93,7 @@ impl Compute {
             let lowered = request.urgency.filter(|&urgency| urgency == Urgency::Shadow);
             request.urgency = is_watcher.then_some(Urgency::Watch).or(lowered);
         }
+        self.demand.readers.extend(request.urgency.is_none().then_some(link));
         update_urgency(cx, &self.work, link, &mut request);
         let asker = (link, request.id);
         if self.offers.contains(asker) {
@@ -336,6 +339,7 @@ impl Compute {
 
     pub(super) fn cancel_all(&mut self, cx: &mut Context, link: Link) {
         self.offers.withdraw_all(cx, link);
+        self.demand.readers.remove(&link);
         for asker in self
             .demand
             .requests
@@ -533,6 +537,12 @@ impl Compute {
 
     fn send_answer(&mut self, cx: &mut Context, asker: Asker, body: Bytes, crc: u32, epoch: Option<Epoch>) {
         let (link, id) = asker;
+        let is_reader = link != MYSELF && (cx.clients.contains(link) || self.demand.readers.contains(&link));
+        if is_reader && self.demand.requests.get(&asker).is_some_and(|it| passes_end(&cx.agent.resolved, it))
+        {
+            self.demand.parked.insert(asker);
+            return;
+        }
         let body = match link {
             MYSELF => body,
             _ if cx.clients.contains(link) => cx.clients.charge(cx.agent.now, link, body),

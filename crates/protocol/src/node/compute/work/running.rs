@@ -442,6 +442,8 @@ impl Work {
                 });
             }
             Outcome::Fault(fault) => {
+                // A later one may lie beyond the stream's end, where it counts for nothing.
+                self.tally.fault.take_if(|old| fault.position < old.position);
                 self.tally.fault.get_or_insert(fault);
                 self.enter(agent, job, Phase::Failed);
                 agent.hurry();
