@@ -76,11 +76,29 @@ def test_a_halt_does_not_let_a_plain_stop_discard_the_next_scan(bed):
     cluster = bed.start(3)
     cluster.submit(program(bed, "fragile.py:fragile"), subscriptions=["first"])
     cluster.replace(program(bed), "scan2", at=20 * FRAME)
-    cluster.feed("x", DATA, close=True)
+    source = cluster.source("x")
+    source.send(DATA[: 15 * FRAME])
     with pytest.raises(retune.StageFault):
         cluster.read("out", subscription="first").all()
+    require(cluster.status()["state"] == "halted", "the run to halt")
+    source.send(DATA[15 * FRAME :])
+    source.close()
     assert bed.run("unsubscribe", "first").returncode == 0
     assert "of `scan2.out` have not been read" in bed.run("stop").stderr
+
+
+def test_a_fault_that_a_late_reader_meets_in_the_last_scan_does_not_halt_the_next(bed):
+    cluster = bed.start(3)
+    cluster.submit(program(bed, "fragile.py:fragile"))
+    cluster.replace(program(bed), "scan2", at=11 * FRAME)
+    cluster.feed("x", DATA)
+    live = Call(cluster.read("scan2.out").all)
+    with pytest.raises(retune.StageFault):
+        cluster.read("out").all()
+    time.sleep(3)
+    cluster.source("x").close()
+    assert live.ends_within(30) and np.array_equal(live.result(), DATA[11 * FRAME :])
+    assert floor(bed) <= FAILS_AT
 
 
 def test_an_output_that_was_never_subscribed_to_is_held_for_its_own_first_reader(bed):

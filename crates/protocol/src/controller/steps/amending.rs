@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use retune_graph::{Position, StageId};
+use retune_graph::{Life, Position, StageId};
 
 use super::fencing::{Ends, Verdict};
 use crate::controller::Controller;
@@ -247,7 +247,8 @@ impl Controller {
         Ok(())
     }
 
-    /// A fault in a guest's stage ends the outputs that depend on that stage, just before it. Any other halts the run.
+    /// A fault in a guest's stage ends the outputs that depend on that stage, just before it. So does one that a late
+    /// reader meets in a stage whose end the input has passed. Any other halts the run.
     pub(in crate::controller) fn notice_faults(&mut self) {
         let (view, Some(run)) = (self.view(), &self.log.draft.run) else { return };
         // Nodes forget their faults with each amendment, and report again any that it did not cure.
@@ -257,7 +258,9 @@ impl Controller {
         let faults = Vec::from_iter(reports.filter_map(|it| it.fault.clone()));
         let (graph, floor) = (run.graph.clone(), view.marks.floor);
         let Some(fault) = self.ingest.first_fault_in_stream(observed!(self), faults) else { return };
-        let stage = graph.stages.iter().position(|it| it.name == fault.stage && it.life.guest.is_some());
+        let ingested = self.observed().ingested(self.observed().running());
+        let may_fail = |life: Life| life.guest.is_some() || life.is_over(ingested);
+        let stage = graph.stages.iter().position(|it| it.name == fault.stage && may_fail(it.life));
         let fault = shortened(fault);
         if let Some(stage) = stage.map(StageId) {
             let (outputs, write) = (graph.outputs_after(stage), &graph[stage].writes[0]);
