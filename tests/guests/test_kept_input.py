@@ -64,10 +64,11 @@ def test_a_queued_replacement_does_not_free_what_a_failed_one_has_left(bed):
 @pytest.mark.parametrize("has_second", [False, True])
 def test_the_next_scan_starts_only_once_the_kept_input_is_discarded(bed, has_second):
     cluster = fail_a_replacement(bed, has_second)
-    with pytest.raises(retune.ClusterError, match="retune remove scan2 --discard-unread"):
+    failed = "scan2.out" if has_second else "scan2"
+    with pytest.raises(retune.ClusterError, match=f"retune remove {failed} --discard-unread"):
         cluster.replace(program(bed), "scan3")
     assert floor(bed) <= FAILS_AT
-    cluster.remove("scan2", discard_unread=True)
+    cluster.remove(failed, discard_unread=True)
     cluster.replace(program(bed), "scan3")
     assert eventually(lambda: floor(bed) == len(DATA), 20)
 

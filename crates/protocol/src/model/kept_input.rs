@@ -25,30 +25,39 @@ impl KeptInput {
             Amendment::Remove { outputs, at, fault: Some(_) } => Some((outputs, *at, entry.version)),
             _ => None,
         });
-        let kept = faults.flat_map(move |(outputs, at, version)| {
+        faults.flat_map(move |(outputs, at, version)| {
             outputs.iter().filter_map(move |&output| {
-                Some(KeptInput { from: first_orphaned(view, graph, output, at, version)?, output })
+                let from = first_orphaned(view, graph, output, at, version)?;
+                (from >= view.marks.floor && !is_given_up(view, output, from))
+                    .then_some(KeptInput { from, output })
             })
-        });
-        kept.filter(|kept| {
-            kept.from >= view.marks.floor && !view.amendments.log().iter().any(|it| kept.is_given_up_by(it))
         })
-    }
-
-    fn is_given_up_by(self, entry: &AmendmentEntry) -> bool {
-        matches!(&entry.amendment, Amendment::Remove { outputs, at, fault: None }
-            if outputs.contains(&self.output) && *at <= self.from)
     }
 
     /// Says what is kept, and what the operator can do about it.
     pub fn describe(self, graph: &Graph) -> String {
         let (from, output) = (self.from.0, &graph.outputs[self.output].name);
-        let guest = output.split('.').next().unwrap_or(output);
+        // The guest's name would give up its sound outputs too.
+        let has_ended = |name: &&str| {
+            graph
+                .outputs_called(name)
+                .iter()
+                .all(|&it| graph.outputs[it].life.removal.is_some_and(|it| it.whole_until <= self.from))
+        };
+        let name = output.split('.').next().filter(has_ended).unwrap_or(output);
         format!(
             "`{output}` has failed, and the input from position {from} is kept for a guest; add one with `--at {from}`, \
-             or discard that input with `retune remove {guest} --discard-unread`"
+             or discard that input with `retune remove {name} --discard-unread`"
         )
     }
+}
+
+/// Whether the operator has ended an output by `from`.
+fn is_given_up(view: &View, output: usize, from: Position) -> bool {
+    view.amendments.log().iter().any(|entry| {
+        matches!(&entry.amendment, Amendment::Remove { outputs, at, fault: None }
+            if outputs.contains(&output) && *at <= from)
+    })
 }
 
 /// The first position at which the program of an output that failed `at` would have been the oldest on one of its

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use retune_graph::{Life, Position, StageId};
 
-use super::fencing::{Ends, Verdict};
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_to_subscribe;
 use crate::controller::compaction::{Compaction, due_compaction};
+use crate::controller::end_checks::{Ends, Verdict};
 use crate::controller::ingest::endings::end_of_finished;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
@@ -89,6 +89,25 @@ impl Controller {
             Verdict::Overtaken => {
                 Err("the input reached the start of a replacement before the nodes were ready".into())
             }
+        }
+    }
+
+    fn check_ends(&mut self, ends: &Ends) -> Result<Verdict, RequestError> {
+        let verdict = self.end_checks.check(observed!(self), &mut self.ingest, ends);
+        self.publish_fence();
+        verdict
+    }
+
+    /// A new leader has no checks, so this also lifts the fence that the last one left.
+    pub(in crate::controller) fn lift_unwanted_fences(&mut self) {
+        self.end_checks.drop_unwanted();
+        self.publish_fence();
+    }
+
+    fn publish_fence(&mut self) {
+        let fence = self.end_checks.fence(self.observed());
+        if self.view().amendments.fence != fence {
+            edit!(self, amendments).fence = fence;
         }
     }
 

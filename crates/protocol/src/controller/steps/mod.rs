@@ -5,7 +5,6 @@
 
 mod amending;
 mod callers;
-pub mod fencing;
 mod ingest;
 mod membership;
 mod plans;

@@ -1,0 +1,98 @@
+//! Makes sure that no reader has passed an end, before that end is committed.
+//!
+//! The end first enters the view as a *fence*, and a node that knows of it serves no reader beyond it. Once every live
+//! node knows, the nodes are asked what they hold. All that was served without the fence came from that input.
+
+use std::collections::BTreeMap;
+
+use retune_graph::Position;
+
+use crate::controller::ingest::Ingest;
+use crate::controller::ingest::endings::end_of_finished;
+use crate::controller::observed::Observed;
+use crate::model::view::{ClusterVersion, Fence};
+use crate::wire::request::RequestError;
+use crate::{Time, ViewVersion};
+
+/// For each position, the outputs that are to end there.
+pub type Ends = BTreeMap<Position, Vec<usize>>;
+
+/// The ends that are being checked. Each lapses after a tick in which nobody has asked about it.
+#[derive(Default)]
+pub struct EndChecks(BTreeMap<Ends, Check>);
+
+struct Check {
+    fence: Fence,
+    /// The first view that has the fence.
+    version: ViewVersion,
+    began: Time,
+    /// When every live node was seen to have that view.
+    known_since: Option<Time>,
+    is_wanted: bool,
+}
+
+pub enum Verdict {
+    Undecided,
+    /// No reader has passed the ends. That stays true only if the caller adds them to this very draft.
+    Clear,
+    /// The input has passed an end, so a reader may have too.
+    Overtaken,
+}
+
+impl EndChecks {
+    /// Call with every tick until there is a verdict, and then put [`EndChecks::fence`] in the draft.
+    pub fn check(
+        &mut self,
+        seen: Observed,
+        ingest: &mut Ingest,
+        ends: &Ends,
+    ) -> Result<Verdict, RequestError> {
+        let mut check = self.0.remove(ends).unwrap_or_else(|| Check::new(seen, ends));
+        let verdict = check.judge(seen, ingest, ends)?;
+        if matches!(verdict, Verdict::Undecided) {
+            self.0.insert(ends.clone(), Check { is_wanted: true, ..check });
+        }
+        Ok(verdict)
+    }
+
+    pub fn drop_unwanted(&mut self) {
+        self.0.retain(|_, check| std::mem::take(&mut check.is_wanted));
+    }
+
+    pub fn fence(&self, seen: Observed) -> Fence {
+        self.0.values().filter(|_| can_fence(seen)).flat_map(|check| check.fence.counts()).collect()
+    }
+}
+
+impl Check {
+    fn new(seen: Observed, ends: &Ends) -> Check {
+        let graph = &seen.running().graph;
+        let counts = ends.iter().flat_map(|(&at, outputs)| {
+            let front = graph.front(at, &graph.open_ends());
+            outputs.iter().map(move |&output| (output, graph.written(&front, graph.outputs[output].stream)))
+        });
+        Check {
+            fence: counts.collect(),
+            version: seen.log.next(),
+            began: seen.now,
+            known_since: None,
+            is_wanted: true,
+        }
+    }
+
+    fn judge(&mut self, seen: Observed, ingest: &mut Ingest, ends: &Ends) -> Result<Verdict, RequestError> {
+        let knows = |node| seen.report(node).is_some_and(|report| report.version >= self.version);
+        if !can_fence(seen) || seen.view().roster.alive().all(knows) {
+            self.known_since.get_or_insert(seen.now);
+        }
+        let Some(stored) = self.known_since.and_then(|since| ingest.stored_since(seen, since)) else {
+            return ingest.await_inventory_poll(seen, self.began).and(Ok(Verdict::Undecided));
+        };
+        let is_clear = ends.iter().all(|(&at, outputs)| end_of_finished(seen, outputs, &stored) <= at);
+        Ok(if is_clear { Verdict::Clear } else { Verdict::Overtaken })
+    }
+}
+
+fn can_fence(seen: Observed) -> bool {
+    *seen.view().cluster_version >= ClusterVersion::V30
+}
