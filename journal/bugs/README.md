@@ -11,13 +11,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
 | [B48](B48-the-loss-of-the-controllers-folder.md) | The loss of the controller's folder leaves all acknowledged input unreadable, with the defaults of `up` |  | [test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder](../../checks/finds/record/test_record_losses.py) | No fix yet |
-| [B50](B50-after-a-replacements-stage-fails-acknowledged.md) | After a replacement's stage fails, acknowledged input is freed with no output |  | [test_input_that_a_failed_scan_leaves_is_not_freed_unasked](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ends the run. Later acknowledged samples are out of reach |  | [test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
-| [B59](B59-a-guest-frees-output-that-is.md) | A guest frees output that is held for the first subscription. Ending the only subscription frees nothing |  | [test_ending_the_only_subscription_lets_the_stream_go_on](../../checks/finds/changes/test_changes_last_subscription.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets](../../checks/finds/gateway/test_gateway_salvage.py) | No fix yet |
-| [A61](A61-readers-pass-the-end-of-a.md) | Readers pass the end of a replaced or removed output, so tokens come twice, or readers disagree |  | [test_k28_readers_agree_on_the_end_although_the_controllers_disk_is_slow](../../checks/finds/record/test_record_ends.py) | No fix yet |
 | [A64](A64-an-unset-array-clock-guesses-a.md) | An unset array clock guesses a timestamp's wrap, and all samples are stored a wrap off, as real |  | [test_wraps_are_counted_through_an_outage_of_the_gateway_with_a_new_leader](../../checks/finds/gateway/test_gateway_wraps.py) | No fix yet |
 | [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna |  | [test_losing_the_last_frame_of_a_second_does_not_double_the_rate_of_edv_1](../../checks/finds/files/test_files_vdif.py) | No fix yet |
 | [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros are flagged as real, and real samples as missing |  | [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py) | No fix yet |
@@ -75,6 +72,12 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A61](A61-readers-pass-the-end-of-a.md) | Readers passed the end of a replaced or removed output | with its tests | [test_fenced_ends.py](../../tests/guests/test_fenced_ends.py) | `remove` and `replace` take one more commit and poll |
+| [A78](A78-fault-beyond-the-end.md) | A sample beyond the end of the stream halted the run | with its tests | [test_fault_beyond_the_end.py](../../tests/ingest/test_fault_beyond_the_end.py) | A fault is named only when the slowest slice has reached it |
+| [B50](B50-after-a-replacements-stage-fails-acknowledged.md) | After a replacement's stage failed, acknowledged input was freed with no output | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | A failed scan fills the disks until somebody acts, as a halted run does |
+| [B59](B59-a-guest-frees-output-that-is.md) | A guest freed output that was held for the first subscription, and ending the only subscription freed nothing | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | Such a run now waits for a reader of each output |
+| [B65](B65-stop-after-a-halt.md) | After a halt, a plain `stop` discarded the next scan's unread output | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
+| [C91](C91-fault-of-the-last-scan.md) | A late reader of the last scan halted the present one | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
 | [A58](A58-options-that-change-in-a-run.md) | A gateway took options that contradicted those of the run's other gateways | with its tests | [test_slice_record.py](../../tests/gateway/test_slice_record.py) | An array of unlike senders needs `--own-senders` |
 | [A63](A63-a-slice-forgets-what-it-holds.md) | A slice forgot what it held: files were doubled or skipped, scans were misaligned, and a gateway lost its origin | with its tests | [test_long_series.py](../../tests/ingest/test_long_series.py) | A file is read once more before it is sent |
 | [A65](A65-slices-of-different-times-or-rates.md) | Slices of different times or rates were put side by side | with its tests | [test_placing_files.py](../../tests/ingest/test_placing_files.py) | Antennas whose headers give different bands need `--at` |
