@@ -30,7 +30,7 @@ fi
 "$retune" init --dir "$keys" --controllers "$(hostname):$port"
 export RETUNE_CLUSTER=$keys/cluster.toml
 start_controller() {
-    "$retune" controller --dir "$keys/controller" --listen "0.0.0.0:$port" --http "0.0.0.0:$((port + 1))" &
+    "$retune" controller --dir "$keys/controller" --mirror "$data-0/control-mirror" --listen "0.0.0.0:$port" --http "0.0.0.0:$((port + 1))" &
     controller=$!
 }
 start_controller

@@ -128,9 +128,13 @@ impl Lineup {
 
     fn controller(&self, index: usize) -> Process {
         let (port, http) = self.saved.controllers[index];
-        let controller = self.retune(Role::Controller, index, port).flag("http", self.address(http));
+        let mut controller = self.retune(Role::Controller, index, port).flag("http", self.address(http));
         let members = self.etcd_urls();
-        if members.is_empty() { controller } else { controller.flag("etcd", members.join(",")) }
+        if !members.is_empty() {
+            return controller.flag("etcd", members.join(","));
+        }
+        controller.words.extend(["--mirror".into(), self.dir.join("control-mirror").into()]);
+        controller
     }
 
     fn retune(&self, role: Role, index: usize, port: u16) -> Process {

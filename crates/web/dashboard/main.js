@@ -35,7 +35,7 @@ function absences({ nodes, store_members, run }) {
     return names.length ? [`${counted(names.length, what)} ${state}: ${listed}`] : [];
   };
   const filled = (run?.sources ?? []).filter(it => it.absent).map(it => ({ name: sourceName(it), state: "filled with zeros" }));
-  return [...line(filled, "filled with zeros", "source"), ...line(nodes, "down", "node"), ...line(nodes, "silent", "node"), ...line(store_members, "down", "etcd member")];
+  return [...line(filled, "filled with zeros", "source"), ...line(nodes, "down", "node"), ...line(nodes, "silent", "node"), ...line(store_members, "down", store_members[0]?.name.startsWith("/") ? "control store folder" : "etcd member")];
 }
 
 function showHeader(status, mayControl, shortfall) {

@@ -25,6 +25,9 @@ pub struct Controller {
     /// Where the only controller of a cluster keeps its records, if not in etcd
     #[arg(long, required_unless_present = "etcd")]
     dir: Option<PathBuf>,
+    /// A second folder for those records, best on another disk. The run survives the loss of either
+    #[arg(long, value_name = "DIR", conflicts_with = "etcd")]
+    mirror: Option<PathBuf>,
     #[command(flatten)]
     etcd: EtcdArgs,
     /// Serve the dashboard, the API and the metrics here. Beyond loopback this needs credentials
@@ -65,7 +68,7 @@ impl Controller {
                 tracing::info!(url = retune_web::url(&file, known_as(http)), "serving the dashboard");
             }
             let store = match self.dir.filter(|_| etcd.members.is_empty()) {
-                Some(dir) => Store::embedded(dir),
+                Some(dir) => Store::embedded(dir, self.mirror),
                 None => {
                     let name = self.name.unwrap_or_else(|| format!("{}/{address}", host_name()));
                     let cluster = file.name.as_deref().unwrap_or("default");

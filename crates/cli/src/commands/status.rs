@@ -70,6 +70,9 @@ fn store_trouble(StoreMember { name, state }: &StoreMember) -> Option<String> {
     match state {
         StoreMemberState::Up => None,
         StoreMemberState::Learner => Some(format!("etcd member {name} is a learner, and has no vote yet")),
+        StoreMemberState::Down if name.starts_with('/') => {
+            Some(format!("the control store has a single copy, since {name} cannot be written"))
+        }
         StoreMemberState::Down => Some(format!(
             "etcd member {name} is down; start it with `retune etcd` (or `retune up`, if that started it), and never bare"
         )),

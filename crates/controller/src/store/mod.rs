@@ -6,6 +6,7 @@
 //! not hold up the controller, nor a busy controller lose its office.
 
 mod embedded;
+mod embedded_file;
 mod etcd;
 mod etcd_client;
 mod etcd_members;
@@ -34,6 +35,11 @@ pub enum StoreError {
     InUse(PathBuf),
     #[error("the control store {} failed: {reason}", path.display())]
     Embedded { path: PathBuf, reason: redb::Error },
+    #[error(
+        "the copies of the control store in {0:?} have different histories; move away the one that does not belong \
+         to these nodes"
+    )]
+    Diverged(Vec<PathBuf>),
     #[error("cannot use etcd: {0}")]
     Etcd(String),
 }
@@ -84,18 +90,20 @@ pub struct Store {
 }
 
 impl Store {
-    /// A file in `dir`, for a cluster with a single controller.
-    pub fn embedded(dir: PathBuf) -> Store {
-        Store::spawn(None, move || embedded::Embedded::open(&dir))
+    /// A file in `dir`, and a copy of it in `mirror`, for a cluster with a single controller.
+    pub fn embedded(dir: PathBuf, mirror: Option<PathBuf>) -> Store {
+        Store::spawn(None, move |failed| {
+            Ok(embedded::Embedded::new([dir].into_iter().chain(mirror).collect(), failed))
+        })
     }
 
     /// Controllers that give the same `cluster` share records. `controller` must be unique among them.
     pub fn etcd(access: EtcdAccess, cluster: &str, controller: &str) -> Store {
         let (cluster, controller) = (cluster.to_owned(), controller.to_owned());
-        Store::spawn(Some(access.clone()), move || etcd::Etcd::new(&access, &cluster, controller))
+        Store::spawn(Some(access.clone()), move |_| etcd::Etcd::new(&access, &cluster, controller))
     }
 
-    /// The members of etcd, as they were last seen. An embedded store has none.
+    /// The members of etcd, as they were last seen. Of an embedded store, the copies that have failed.
     pub fn members(&self) -> watch::Receiver<Vec<StoreMember>> {
         let mut members = self.members.clone();
         members.mark_changed();
@@ -120,7 +128,7 @@ impl Store {
 
     fn spawn<B: Backend>(
         etcd: Option<EtcdAccess>,
-        open: impl FnOnce() -> Result<B, StoreError> + Send + 'static,
+        open: impl FnOnce(watch::Sender<Vec<StoreMember>>) -> Result<B, StoreError> + Send + 'static,
     ) -> Store {
         let (orders, mut pending) = mpsc::unbounded_channel();
         let (report, events) = mpsc::unbounded_channel();
@@ -129,9 +137,10 @@ impl Store {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.expect("cannot start a runtime").block_on(async {
                 if let Some(Ok(etcd)) = etcd.map(EtcdMembers::new) {
-                    tokio::spawn(keep_surveying(etcd, surveys));
+                    tokio::spawn(keep_surveying(etcd, surveys.clone()));
                 }
-                let terms = async { serve(open()?, &mut pending, |event| _ = report.send(Ok(event))).await };
+                let terms =
+                    async { serve(open(surveys)?, &mut pending, |event| _ = report.send(Ok(event))).await };
                 tokio::select! {
                     Err(error) = terms => drop(report.send(Err(error))),
                     _ = report.closed() => {}

@@ -1,6 +1,7 @@
 //! The control stores, against a real file and a real etcd.
 
 mod etcd;
+mod mirror;
 
 use std::time::Duration;
 
@@ -40,7 +41,7 @@ async fn write_some(store: &mut Store) -> Records {
 #[tokio::test]
 async fn the_embedded_store_has_one_leader_and_keeps_its_records() {
     let dir = tempfile::tempdir().unwrap();
-    let open = || Store::embedded(dir.path().join("controller"));
+    let open = || Store::embedded(dir.path().join("controller"), None);
     let mut first = open();
     assert!(elected(&mut first).await.is_empty());
     let written = write_some(&mut first).await;

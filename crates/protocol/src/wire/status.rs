@@ -80,7 +80,7 @@ impl std::fmt::Display for ProcessRole {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreMember {
-    /// Its peer URL, if it has yet to start for the first time.
+    /// Its peer URL, if it has yet to start for the first time. For a copy of an embedded store, its absolute path.
     pub name: String,
     pub state: StoreMemberState,
 }

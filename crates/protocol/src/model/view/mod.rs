@@ -199,6 +199,11 @@ impl View {
         self.lineage.head(self.version())
     }
 
+    /// Whether this view is `other`, or descends from it.
+    pub fn continues(&self, other: &View) -> bool {
+        self.lineage.extends(self.version(), other.head())
+    }
+
     /// The last version that changed whom to ask for what. Others only moved marks.
     pub fn routing(&self) -> ViewVersion {
         self.routing_without_plans().max(self.plans.changed)

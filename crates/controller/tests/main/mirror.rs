@@ -1,0 +1,67 @@
+//! The embedded store and its mirror, when their files are harmed.
+
+use std::fs;
+use std::path::Path;
+
+use super::*;
+
+const VALUE: &[u8] = b"a value that can be found in the file";
+
+/// Waits for the store before it to let go of its files.
+async fn open(dir: &Path, mirror: Option<&Path>) -> Result<(Store, Records), StoreError> {
+    loop {
+        let mut store = Store::embedded(dir.into(), mirror.map(Into::into));
+        match store.next().await {
+            Ok(StoreEvent::Elected(records)) => return Ok((store, records)),
+            Err(StoreError::InUse(_)) => tokio::time::sleep(Duration::from_millis(10)).await,
+            other => return Err(other.unwrap_err()),
+        }
+    }
+}
+
+async fn commit(store: &mut Store, records: Records) {
+    store.commit(records);
+    assert!(matches!(next(store).await, StoreEvent::Committed));
+}
+
+/// Waits until the file has been closed.
+fn flip_a_bit(dir: &Path) {
+    let path = dir.join("control.redb");
+    while let Err(redb::DatabaseError::DatabaseAlreadyOpen) = redb::Database::open(&path) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let mut bytes = fs::read(&path).unwrap();
+    let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(VALUE)));
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| bytes[at] ^= 1);
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_copy_is_refused_alone_and_repaired_from_its_mirror() {
+    let root = tempfile::tempdir().unwrap();
+    let [dir, mirror, empty] = ["dir", "mirror", "empty"].map(|name| root.path().join(name));
+    commit(&mut open(&dir, Some(&mirror)).await.unwrap().0, put("a", VALUE)).await;
+    flip_a_bit(&dir);
+    assert!(matches!(open(&dir, None).await, Err(StoreError::Embedded { .. })));
+    assert!(matches!(open(&dir, Some(&empty)).await, Err(StoreError::Embedded { .. })));
+    assert_eq!(open(&dir, Some(&mirror)).await.unwrap().1, put("a", VALUE));
+    assert_eq!(open(&dir, None).await.unwrap().1, put("a", VALUE));
+}
+
+#[tokio::test]
+async fn no_commit_is_reported_that_only_a_deleted_file_has() {
+    let root = tempfile::tempdir().unwrap();
+    let dir = root.path().join("dir");
+    let mut store = open(&dir, None).await.unwrap().0;
+    commit(&mut store, put("a", "1")).await;
+    fs::rename(&dir, root.path().join("gone")).unwrap();
+    commit(&mut store, put("b", "2")).await;
+    drop(store);
+
+    let (mut store, records) = open(&dir, None).await.unwrap();
+    assert_eq!(records, [put("a", "1"), put("b", "2")].concat());
+    root.close().unwrap();
+    store.commit(put("c", "3"));
+    assert!(store.next().await.is_err());
+}
