@@ -122,6 +122,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The protocol's constants](constants.md): how many there are, and what detects a slow node.
 - [Frequent weights](frequent-weights.md): a new table every 10 s, on nodes with little to spare.
 - [The harness](harness.md): a load that is never the bottleneck, and faults from outside.
+- [Trusting the control store](trusting-the-control-store.md): a mirror, a checksum, and a history that forgets safely.
 - [Failures on real processes](failures.md): what the simulator could not see.
 - [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.
 - [Attacking each right](rights-check.md): half an hour under each, eight bugs fixed, and two left.

@@ -1,31 +1,21 @@
 # A73: One flipped bit in one member of etcd changes the output. The control store has no checksums
 
-## Status
-
-Open. The fixes that are suggested below are untried.
-
 ## Who found it
 
 An independent test of the guards, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### One flipped bit on one of three members of etcd gives wrong output
+One bit of a table update's position was flipped in the database of one of three members. After a restart the update acted from 33,616 in place of 50,000, and 16,384 tokens were wrong. Neither etcd nor retune had checksums on records, and a new leader believed the first member that answered.
 
-Wrong answer. P2, P5, P38, P59. One ordinary fault, and then a planned restart.
+## Fix
 
-A table is updated at position 50,000. One bit of that position flips in `member/snap/db` of the first member. The other two are sound.
-After `down` and `up`, or a rolling restart of the controller and the nodes, the update acts from 33,616. So 16,384 tokens are wrong, and no command fails.
-After a restart of the controller alone, `tables` listed 33,616 while the nodes still used 50,000. The bit was chosen. It repeated 3 of 3 in each of the two ways.
-
-Cause: etcd's database has no checksums on values, and retune's whole records have none either. `Etcd::load` (controller/src/store/etcd.rs) believes the one member that answers.
-`View::from_entries` takes whatever decodes. By the code, the other sections are as open, such as the marks and the subscriptions.
-
-Fix: seal each record with a checksum. On a mismatch, read another member, and name the damaged one.
-
-Tests: `test_guards_flipped_bits.py`.
+Every commit writes a checksum of all records. A new leader reads members until one fits it, logs the damaged one, and writes the damaged records again. The embedded store has redb verify its file at every start. [The design](../trusting-the-control-store.md) has the other options.
 
 ## Tests
 
-- [test_a_flipped_bit_in_one_member_of_etcd_changes_no_output_after_a_rolling_restart](../../checks/finds/guards/test_guards_flipped_bits.py)
-- [test_a_flipped_bit_in_one_member_of_etcd_changes_no_output_after_down_and_up](../../checks/finds/guards/test_guards_flipped_bits.py)
+`a_flipped_bit_in_one_member_is_not_believed_and_is_repaired` in [etcd.rs](../../crates/controller/tests/main/etcd.rs), and [mirror.rs](../../crates/controller/tests/main/mirror.rs)
+
+## Cost
+
+One more key of 32 bytes in each commit. No controller leads while only damaged members answer. Speed was not measured.

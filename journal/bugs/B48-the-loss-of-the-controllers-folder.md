@@ -1,24 +1,21 @@
 # B48: The loss of the controller's folder leaves all acknowledged input unreadable, with the defaults of `up`
 
-## Status
-
-Open. The fixes that are suggested below are untried.
-
 ## Who found it
 
-An independent test of clients' records, at d8f0b98b.
+An independent test of clients' records, at d8f0b98b. Another, at 213cd142, saw a controller go on committing after its folder was deleted.
 
 ## How it showed, and its cause
 
-### One old or empty folder of the controller ends the run (K24)
+With `controller0` empty, or one `feed` old, the nodes held all 40,960 acknowledged tokens and refused the controller. Its file was the only copy of the view. Nothing checked that the open file still had its name.
 
-- **Kind:** lost data. **Breaks:** P10, P11. **Takes:** the loss of one folder, with the defaults of `retune up`.
-- **What happens.** The nodes hold all 40,960 acknowledged tokens, and refuse the controller. None can be read. The old copy was only one `feed` old.
-- **Repeats:** 4 of 4 for each kind of disk.
-- **Cause.** `Embedded` in `controller/src/store/embedded.rs` is the only copy of the view. `protocol/src/agent/views.rs` can only refuse a store that has gone back.
-- **Fix.** Have nodes store the view, and let a controller take the newest from them. At least give a command that saves the input from nodes' folders.
-- **Test:** `test_record_losses.py::test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder`.
+## Fix
+
+`controller --mirror` commits to a second folder. `up` and the Slurm script give it one. A start verifies both files, and takes the one whose history continues the other's. After each commit, and every second, the controller checks that each file still has its name. It writes a lost copy anew, and `status` names one that it cannot write. [The design](../trusting-the-control-store.md) has the other options.
 
 ## Tests
 
-- [test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder](../../checks/finds/record/test_record_losses.py)
+[test_mirrored_store.py](../../tests/control/test_mirrored_store.py), [mirror.rs](../../crates/controller/tests/main/mirror.rs), [test_slurm_script.py](../../tests/operating/test_slurm_script.py)
+
+## Cost
+
+A commit syncs two files, one after the other. Speed was not measured.

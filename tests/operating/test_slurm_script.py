@@ -91,7 +91,10 @@ def family(pid: int) -> list[int]:
     return [pid, *(member for child in children for member in family(int(child)))]
 
 
-@pytest.mark.parametrize("fault", ["controller", "controller with a full log", "srun", "signal to the tasks"])
+@pytest.mark.parametrize(
+    "fault",
+    ["controller", "controller with a full log", "controller and its folder", "srun", "signal to the tasks"],
+)
 def test_input_outlives_all_but_the_end_of_the_job(job, tmp_path, fault):
     program, samples = tmp_path / "copy.toml", np.arange(4096, dtype=np.float32)
     program.write_text(COPY)
@@ -105,6 +108,9 @@ def test_input_outlives_all_but_the_end_of_the_job(job, tmp_path, fault):
             resource.prlimit(script.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
         victims = {"srun": step, "signal to the tasks": step[1:]}
         for pid in victims.get(fault, [cluster.status()["controller_pid"]]):
+            if fault == "controller and its folder":
+                os.kill(pid, signal.SIGSTOP)
+                next(tmp_path.glob("retune-*/controller")).rename(tmp_path / "lost")
             os.kill(pid, signal.SIGTERM if fault == "signal to the tasks" else signal.SIGKILL)
         time.sleep(3)
         assert script.poll() is None

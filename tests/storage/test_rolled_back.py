@@ -88,5 +88,41 @@ def test_freed_input_gets_no_second_content_from_a_store_that_has_gone_back(bed,
     assert positions in ([], [21 * FRAME]), "a new source begins before what was acknowledged"
 
 
+def crash_loop(bed, terms):
+    for _ in range(terms):
+        kill(bed, "controller")
+        restart(bed, "controller")
+        require(bed.run("status").returncode == 0, "the controller to commit in its term")
+
+
+def test_after_many_terms_nodes_still_refuse_an_old_store_and_follow_the_right_one(bed):
+    cluster = start(bed, 2)
+    store, old, right = (bed._data / name for name in ("controller", "old", "right"))
+    kill(bed, "controller")
+    shutil.copytree(store, old)
+    restart(bed, "controller")
+    (bed.folder / "gain.toml").write_text(PROGRAM)
+    cluster.submit(retune.Program.load(bed.folder / "gain.toml"), lead=0.1, tune=False)
+    cluster.feed("x", noise(10 * FRAME, LANES), close=True)
+
+    kill(bed, "controller", *bed.names)
+    store.rename(right)
+    old.rename(store)
+    restart(bed, "controller")
+    crash_loop(bed, 120)
+    restart(bed, *bed.names)
+    logs = [bed.folder / f"{name}.log" for name in bed.names]
+    assert eventually(lambda: all("rolled back" in log.read_text() for log in logs), 20)
+
+    kill(bed, "controller", *bed.names)
+    store.rename(old)
+    right.rename(store)
+    restart(bed, "controller")
+    crash_loop(bed, 70)
+    restart(bed, *bed.names)
+    reader = Reader(retune.Cluster(bed.file))
+    assert eventually(lambda: reader.tokens == 10 * FRAME, 30)
+
+
 def is_stopped(pid):
     return all("\nState:\tT" in thread.read_text() for thread in Path(f"/proc/{pid}/task").glob("*/status"))

@@ -105,8 +105,9 @@ def test_an_old_run_gets_a_fingerprint_and_no_controller_leads_it_under_another(
     value = base64.b64decode(entry["value"])
     assert value[-16:].hex() == "4eb5aef2d6016cd9b7d8b9e361f8e5a8", "this build would refuse stored runs"
 
-    store(value[:-1] + bytes([value[-1] ^ 1]))
+    # A commit after this change would seal the store without it, and it would count as damage.
     os.kill(site.status()["controller_pid"], signal.SIGKILL)
+    store(value[:-1] + bytes([value[-1] ^ 1]))
     logs = list(cluster.glob("logs/controller*"))
     wait_for("the others to refuse", lambda: sum("the same graph" in log.read_text() for log in logs) == 2)
 

@@ -1,12 +1,10 @@
 """What the tests of this folder share."""
 
 import os
-import struct
 import subprocess
 from pathlib import Path
 
-import numpy as np
-from testbed import Call, require
+from testbed import require
 
 import retune
 
@@ -35,48 +33,10 @@ def start(bed, name):
     bed.spawn(name, *bed._commands[name])
 
 
-def output_for_ones(cluster, tokens, seconds=30):
-    """Feeds ones to the end, and returns the first lane of the output. None if the cluster refuses or waits."""
-
-    def work():
-        with cluster.source("x") as source:
-            source.send(np.ones((tokens, 4), np.float32))
-            source.close()
-        return np.concatenate(list(cluster.read("out")))[:, 0]
-
-    call = Call(work)
-    call.ends_within(seconds)
-    return call.value
-
-
 def flip(path, offset, bit):
     with open(path, "r+b") as file:
         byte = os.pread(file.fileno(), 1, offset)[0]
         os.pwrite(file.fileno(), bytes([byte ^ 1 << bit]), offset)
-
-
-def live_leaves(data):
-    """The byte ranges of the leaf pages that are in use, in etcd's database."""
-    size = struct.unpack_from("<I", data, 24)[0]
-    newest = max((0, size), key=lambda at: struct.unpack_from("<Q", data, at + 64))
-    pages = [struct.unpack_from("<Q", data, newest + 32)[0]]
-    while pages:
-        at = pages.pop() * size
-        kind, count, overflow = struct.unpack_from("<HHI", data, at + 8)
-        for element in range(at + 16, at + 16 + 16 * count, 16):
-            if kind == 1:
-                pages.append(struct.unpack_from("<Q", data, element + 8)[0])
-                continue
-            is_bucket, position, key_bytes, _ = struct.unpack_from("<4I", data, element)
-            if is_bucket and (root := struct.unpack_from("<Q", data, element + position + key_bytes)[0]):
-                pages.append(root)
-        if kind == 2:
-            yield at, at + (overflow + 1) * size
-
-
-def find_in_etcd(database, pattern):
-    data = database.read_bytes()
-    return [at for start, end in live_leaves(data) if (at := data.find(pattern, start, end)) >= 0]
 
 
 class Machines:

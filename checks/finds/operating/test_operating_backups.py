@@ -5,9 +5,8 @@ import shutil
 import subprocess
 import time
 
-import numpy as np
 import pytest
-from operating_kit import NEW, Plant, noise
+from operating_kit import NEW
 from testbed import eventually, require
 
 GAIN = """frame = 4096
@@ -20,59 +19,6 @@ from = "x"
 [outputs]
 out = "gain"
 """
-
-
-def restart_on_an_old_store(folder, times):
-    with Plant(folder) as plant:
-        store, backup = folder / "data/controller", folder / "data/backup"
-        plant.start(3)
-        plant.write("gain.toml", GAIN)
-        plant.save("x.npy", noise(10 * 4096))
-        plant.save("two.npy", np.full(16, 2, np.float32))
-        plant.run("submit gain.toml --subscription first --subscription second")
-        plant.kill("controller")
-        shutil.copytree(store, backup)
-        plant.controller()
-        plant.run("set gains=two.npy --at 8192")
-        plant.run("feed x --from x.npy --close")
-        plant.run("read out --to first.npy --subscription first")
-
-        plant.kill(*plant.processes)
-        shutil.rmtree(store)
-        shutil.copytree(backup, store)
-        plant.controller()
-        for name in plant.options:
-            plant.node(name)
-
-        def has_refused(name):
-            return "rolled back" in plant.log(name)
-
-        require(
-            eventually(lambda: all(map(has_refused, plant.options)), 20),
-            "the nodes to refuse the store at first",
-        )
-        for _ in range(times):
-            plant.kill("controller")
-            plant.controller()
-            plant.status()
-
-        if eventually(lambda: any(it["state"] == "up" for it in plant.nodes().values()), 8):
-            plant.attempt("feed x --from x.npy --close", 20)
-            plant.attempt("read out --to second.npy --subscription second", 20)
-            first, second = plant.load("first.npy"), plant.load("second.npy")
-            differ = (first[: len(second)] != second).any(axis=1).sum()
-            raise AssertionError(
-                f"the nodes follow the old store, and two readers disagree on {differ} tokens"
-            )
-
-
-@pytest.mark.open_bug("A74")
-def test_nodes_go_on_refusing_an_old_store_after_many_terms(tmp_path):
-    restart_on_an_old_store(tmp_path, 100)
-
-
-def test_control_they_refuse_it_after_a_few_terms(tmp_path):
-    restart_on_an_old_store(tmp_path, 40)
 
 
 def start_a_second_cluster(folder, is_a_copy):

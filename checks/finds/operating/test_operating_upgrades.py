@@ -1,80 +1,11 @@
 """The step from bccd3e95, which RETUNE_OLD names."""
 
 import re
-import subprocess
-import threading
-import time
 from pathlib import Path
 
 import pytest
 from operating_kit import COPY, NEW, OLD, PROJECT, Plant, noise
-from testbed import Call, eventually, require
-
-RESTART_SECONDS = 1
-"""As deploy/systemd/retune-controller.service has it."""
-
-
-def leave_one_controller_behind(folder, is_supervised):
-    with Plant(folder, OLD) as plant:
-        plant.start_etcd()
-        addresses, words = plant.addresses, plant.controller_line
-
-        def start(controllers):
-            for index in controllers:
-                plant.spawn(f"controller{index}", words(index))
-            for name in "n0", "n1", "n2":
-                plant.node(name)
-            plant.await_up(*plant.options)
-
-        start([0, 1, 2])
-        plant.write("copy.toml", COPY)
-        plant.run("submit copy.toml")
-        plant.kill(*(name for name in plant.processes if name != "etcd"))
-        # The third controller's machine is off, so it is not upgraded.
-        plant.release = NEW
-        start([0, 1])
-
-        done = threading.Event()
-
-        def run_the_old_one():
-            with open(folder / "old.log", "w") as log:
-                for _ in range(100 if is_supervised else 1):
-                    command = [OLD, "-c", "cluster.toml", *words(2).split()]
-                    plant.processes["controller2"] = subprocess.Popen(command, cwd=folder, stderr=log)
-                    plant.processes["controller2"].wait()
-                    if done.wait(RESTART_SECONDS):
-                        return
-
-        supervisor = Call(run_the_old_one)
-        try:
-            time.sleep(1)
-            # Any change of leader gives it an even chance. This makes it certain.
-            plant.kill("controller0", "controller1")
-            require(
-                eventually(lambda: "another release" in plant.log("old"), 20),
-                "the old controller to refuse the store",
-            )
-            for index in 0, 1:
-                plant.spawn(f"controller{index}", words(index))
-            # Only the new controllers are asked.
-            plant.write("new.toml", f'name = "c{plant.port}"\ncontrollers = {addresses[:2]}\n')
-            has_leader = eventually(lambda: plant.attempt("status", file="new.toml")[0] == 0, 25)
-            assert has_leader, (
-                f"no leader for 30 s; the old controller was elected {plant.log('old').count('another release')} times"
-            )
-        finally:
-            done.set()
-            plant.kill("controller2")
-            supervisor.ends_within(5)
-
-
-@pytest.mark.open_bug("C84")
-def test_a_controller_that_cannot_lead_lets_the_others_lead(tmp_path):
-    leave_one_controller_behind(tmp_path, is_supervised=True)
-
-
-def test_control_it_does_if_nobody_restarts_it(tmp_path):
-    leave_one_controller_behind(tmp_path, is_supervised=False)
+from testbed import eventually, require
 
 
 def restart_one_node(folder, release):

@@ -1,58 +1,19 @@
-"""Caveats K24, K54 and K77: one fault after which acknowledged input can never be read."""
+"""Caveat K77: one fault after which acknowledged input can never be read."""
 
 import contextlib
 import os
-import shutil
 import signal
 import subprocess
 import time
 
 import numpy as np
-import pytest
 from array_site import ROOT
 from record_kit import copying, counting, within
-from testbed import RETUNE, Reader, eventually, free_port, require
+from testbed import RETUNE, eventually, free_port, require
 
 import retune
 
 TOKENS = counting(0, 40_960)
-
-
-def read_after_losing(tmp_path, victim, disk):
-    """A cluster of `retune up` loses one process's folder. Gives what is wrong, if anything."""
-    folder, tokens = tmp_path / "cluster", TOKENS
-    with retune.LocalCluster(3, folder, cores=1, memory="256MiB", disk="256MiB") as cluster:
-        cluster.submit(copying(tmp_path))
-        cluster.feed("x", tokens[:20_480])
-        status = cluster.status()
-        pid = {node["name"]: node["pid"] for node in status["nodes"]}.get(victim, status["controller_pid"])
-        os.kill(pid, signal.SIGSTOP)
-        shutil.copytree(folder / victim, tmp_path / "backup")
-        os.kill(pid, signal.SIGCONT)
-        cluster.feed("x", tokens[20_480:])
-        os.kill(pid, signal.SIGKILL)
-        time.sleep(0.5)
-        shutil.rmtree(folder / victim)
-        shutil.move(tmp_path / "backup", folder / victim) if disk == "old" else shutil.rmtree(
-            tmp_path / "backup"
-        )
-        up = within(25, cluster.restart)
-        reader = Reader(cluster, expected=tokens)
-        if not eventually(lambda: reader.tokens == len(tokens) or reader.call.error, 20) or reader.call.error:
-            said = (folder / "logs/node1.log").read_text().splitlines()[-3:]
-            return f"{reader.tokens} of {len(tokens)} acknowledged tokens came: {reader.call.error}. `up`: {up.error}. A node: {said}"
-        assert reader.is_exact
-
-
-@pytest.mark.parametrize("disk", ["empty", "old"])
-@pytest.mark.open_bug("B48")
-def test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder(tmp_path, disk):
-    assert not read_after_losing(tmp_path, "controller0", disk)
-
-
-@pytest.mark.parametrize("disk", ["empty", "old"])
-def test_control_k24_the_loss_of_a_nodes_folder(tmp_path, disk):
-    assert not read_after_losing(tmp_path, "node0", disk)
 
 
 THREE_TASKS = """while [[ $1 == --* ]]; do shift; done

@@ -47,6 +47,11 @@ struct State<M> {
 /// How things stand with the controllers.
 #[derive(Default)]
 struct Contact {
+    /// How many are listed. They are tried in turn.
+    controllers: usize,
+    refusals_in_a_row: usize,
+    /// The last refusal since a controller was heard.
+    refusal: Option<String>,
     heard_at: Option<Time>,
     last_loss: Option<String>,
     denial: Option<String>,
@@ -58,16 +63,22 @@ impl Contact {
             // It does not renew the lease of a request.
             Event::Message { message: Message::Receiving, .. } => {}
             Event::Message { link: Link::Controller, .. } => {
-                (self.heard_at, self.last_loss) = (Some(now), None)
+                (self.heard_at, self.last_loss, self.refusal) = (Some(now), None, None)
             }
             Event::Lost { why: LinkError::Forbidden(reason), .. } => self.denial = Some(reason.clone()),
-            // Later on this is more likely a stranger on a dead controller's port than a fault of ours.
+            // Later on, or at only some addresses, this is more likely a stranger on a dead controller's port than a fault of ours.
             Event::Lost { link: Link::Controller, why: LinkError::Refused(reason) }
                 if self.heard_at.is_none() =>
             {
-                self.denial = Some(reason.clone());
+                self.refusals_in_a_row += 1;
+                self.refusal = Some(reason.clone());
+                if self.refusals_in_a_row >= self.controllers {
+                    self.denial = Some(reason.clone());
+                }
             }
-            Event::Lost { link: Link::Controller, why } => self.last_loss = Some(why.to_string()),
+            Event::Lost { link: Link::Controller, why } => {
+                (self.refusals_in_a_row, self.last_loss) = (0, Some(why.to_string()));
+            }
             _ => {}
         }
     }
@@ -79,7 +90,8 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
         // The machines bound what they send, and what they ask for.
         let limits = Limits { outbox_bytes: usize::MAX, ..Limits::default() };
         let links = Links::new(access.security.clone(), &access.controllers, limits);
-        let state = Mutex::new(State { machine, contact: Contact::default(), has_work: false });
+        let contact = Contact { controllers: access.controllers.len(), ..Contact::default() };
+        let state = Mutex::new(State { machine, contact, has_work: false });
         let shared = Arc::new(Shared { state, work: Notify::new(), news: Notify::new() });
         let clock = links.clock();
         let task = tokio::spawn(shared.clone().drive(links)).abort_handle();
@@ -154,7 +166,11 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
                     return Ok(result);
                 }
                 if self.clock.now() - contact.heard_at.unwrap_or(began).max(began) > patience {
-                    let why = contact.last_loss.clone().unwrap_or_else(|| "no reply".into());
+                    let why = contact
+                        .refusal
+                        .clone()
+                        .or(contact.last_loss.clone())
+                        .unwrap_or_else(|| "no reply".into());
                     return Err(Error::Unreachable { controllers: self.controllers.clone(), why });
                 }
             }

@@ -49,21 +49,38 @@ pub async fn serve(
     let mut handover = Handover::default();
     loop {
         let records = stand_by(&mut links, &mut store).await?;
-        check_format(&records)?;
-        let view = View::from_entries(&records).map_err(|error| Error::Unreadable(error.to_string()))?;
-        tracing::info!(version = view.version().0, "leading");
-        let (pid, seed) = (std::process::id(), rand::random());
-        let deals = DealLog::from_entries(&records, view.run_id());
-        let mut controller = Controller::new(view, deals, address.clone(), pid, build, seed, links.now())
-            .with_identity(identity(), controllers);
-        if let Some(why) = controller.refusal() {
-            return Err(Error::OtherBuild(why));
-        }
+        let controller = match take_office(&records, address.clone(), controllers, links.now()) {
+            Ok(controller) => controller,
+            Err(error) => {
+                drop(links);
+                store.resign().await;
+                return Err(error);
+            }
+        };
         lead(controller, &mut links, &mut store, &mut handover).await?;
         tracing::warn!("no longer leading");
         let callers: Vec<_> = links.open().map(|(link, _)| link).collect();
         callers.into_iter().for_each(|link| links.close(link));
     }
+}
+
+fn take_office(
+    records: &Records,
+    address: String,
+    controllers: usize,
+    now: Time,
+) -> Result<Controller, Error> {
+    check_format(records)?;
+    let view = View::from_entries(records).map_err(|error| Error::Unreadable(error.to_string()))?;
+    tracing::info!(version = view.version().0, "leading");
+    let (pid, seed) = (std::process::id(), rand::random());
+    let deals = DealLog::from_entries(records, view.run_id());
+    let mut controller =
+        Controller::new(view, deals, address, pid, build, seed, now).with_identity(identity(), controllers);
+    if let Some(why) = controller.refusal() {
+        return Err(Error::OtherBuild(why));
+    }
+    Ok(controller)
 }
 
 /// Hangs up on every caller, which then tries the next controller.

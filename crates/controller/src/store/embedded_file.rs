@@ -26,9 +26,8 @@ impl StoreFile {
     pub fn open(dir: &Path) -> Result<(StoreFile, Records), redb::Error> {
         let open = || {
             let path = dir.join(FILE_NAME);
-            let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-            let identity = identity(&file.metadata()?);
-            let mut database = Database::builder().set_cache_size(CACHE_BYTES).create_file(file)?;
+            let mut database = Database::builder().set_cache_size(CACHE_BYTES).create(&path)?;
+            let identity = identity(&fs::metadata(&path)?);
             // By itself, redb verifies a file only after a crash.
             database.check_integrity()?;
             // A new file's name, and a new folder's, must survive a power cut too.

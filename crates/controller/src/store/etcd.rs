@@ -4,6 +4,9 @@
 //! one that the writer last saw, so its revision is the version of the whole store. A leader with nothing
 //! to commit writes the head alone, and a rival that sees it stand still takes over by the same swap.
 //! Clocks decide only when that is tried, never whether it is safe.
+//!
+//! A new leader believes a member's records only if they fit their [`Seal`]. Earlier releases write no seal, and
+//! what they left is believed if two members agree on it, or if fewer than three are known.
 
 use std::time::Duration;
 
@@ -14,7 +17,8 @@ use tonic::Code;
 use super::etcd_client::{EtcdAccess, EtcdClient};
 use super::etcd_messages::{KeyValue, Keys, Operation, Transaction, Unchanged};
 use super::etcd_patches::Bases;
-use super::{Backend, Ousted, Records, StoreError};
+use super::etcd_seal::Seal;
+use super::{Backend, Ousted, Records, STAND_ASIDE, StoreError};
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -23,15 +27,27 @@ const TAKE_OVER_AFTER: Duration = Duration::from_secs(2);
 /// Long enough for etcd to elect a leader of its own.
 const RESIGN_AFTER: Duration = Duration::from_secs(5);
 const COMPACT_EVERY: Duration = Duration::from_secs(5);
+/// Ends the heads of releases that write seals.
+const SEALS: &str = " seals";
+
+/// One member's copy of the records.
+struct Loaded {
+    member: String,
+    stored: Records,
+    /// `None` if an earlier release made the last commit.
+    fits_seal: Option<bool>,
+}
 
 pub struct Etcd {
     client: EtcdClient,
     head: String,
     records: String,
+    seal_key: String,
     controller: String,
     /// The head's, as we last saw it.
     revision: i64,
     bases: Bases,
+    seal: Seal,
     written_at: Instant,
     compacted_at: Instant,
 }
@@ -42,9 +58,11 @@ impl Etcd {
             client: EtcdClient::new(access)?,
             head: format!("retune/{cluster}/head"),
             records: format!("retune/{cluster}/records"),
+            seal_key: format!("retune/{cluster}/records0seal"),
             controller,
             revision: 0,
             bases: Bases::default(),
+            seal: Seal::default(),
             written_at: Instant::now(),
             compacted_at: Instant::now(),
         })
@@ -57,11 +75,27 @@ impl Etcd {
 
     /// Returns once the head is free, or has stood still while we could see it, or names us: then an
     /// earlier life or term of ours wrote it, and there is nobody to wait for.
+    ///
+    /// It also returns if an earlier release has had the head for as long without a commit. One that refuses
+    /// the store exits at once, and is elected again each time that it is restarted.
     async fn await_vacancy(&mut self) {
         let ours = format!("{} ", self.controller);
         let mut still_since = Instant::now();
+        let mut old_release_since = Instant::now();
         loop {
-            match self.read_head().await {
+            let head = self.read_head().await;
+            match &head {
+                Some(head) if !head.value.ends_with(SEALS.as_bytes()) => {
+                    if old_release_since.elapsed() >= TAKE_OVER_AFTER {
+                        if self.load().await.is_some_and(|it| it.fits_seal.is_some()) {
+                            return self.revision = head.mod_revision;
+                        }
+                        old_release_since = Instant::now();
+                    }
+                }
+                _ => old_release_since = Instant::now(),
+            }
+            match head {
                 Some(head) if head.value.is_empty() || head.value.starts_with(ours.as_bytes()) => {
                     return self.revision = head.mod_revision;
                 }
@@ -79,7 +113,7 @@ impl Etcd {
 
     /// Applies `operations` exactly once, or is deposed.
     async fn swap(&mut self, mut operations: Vec<Operation>) -> Result<(), Ousted> {
-        let head = Bytes::from(format!("{} {:016x}", self.controller, rand::random::<u64>()));
+        let head = Bytes::from(format!("{} {:016x}{SEALS}", self.controller, rand::random::<u64>()));
         operations.push(Operation::put(self.head.clone(), head.clone()));
         let conditions = vec![Unchanged::since(&self.head, self.revision)];
         let transaction = Transaction { conditions, operations };
@@ -110,15 +144,62 @@ impl Etcd {
         Ok(())
     }
 
-    async fn load(&mut self) -> Option<Records> {
-        let found = self.client.read(Keys::under(&self.records)).await.ok()?;
-        Some(
-            found
-                .entries
-                .into_iter()
-                .map(|it| (it.key[self.records.len() + 1..].into(), it.value.into()))
-                .collect(),
-        )
+    /// What the member in use holds.
+    async fn load(&mut self) -> Option<Loaded> {
+        // One read, for one revision. The seal's key comes just after those of the records.
+        let keys = Keys { key: format!("{}/", self.records), end: format!("{}\0", self.seal_key) };
+        let (seal, records): (Vec<_>, Vec<_>) =
+            self.client.read(keys).await.ok()?.entries.into_iter().partition(|it| it.key == self.seal_key);
+        let seal = seal.first().filter(|seal| records.iter().all(|it| it.mod_revision <= seal.mod_revision));
+        let name = |key: &str| key.strip_prefix(&format!("{}/", self.records)).unwrap_or(key).to_owned();
+        let stored: Records = records.into_iter().map(|it| (name(&it.key), it.value.into())).collect();
+        let fits_seal = seal.map(|seal| seal.value == Seal::of(&stored).text());
+        Some(Loaded { member: self.client.member(), stored, fits_seal })
+    }
+
+    /// Reads members in turn until one is sound, and writes again what the others had wrong.
+    async fn load_sound(&mut self) -> Option<Records> {
+        let mut copies: Vec<Loaded> = Vec::new();
+        let members = self.client.member_count();
+        for _ in 0..members {
+            let Some(copy) = self.load().await else { continue };
+            let has_a_twin = || copies.iter().any(|it| it.member != copy.member && it.stored == copy.stored);
+            if copy.fits_seal.unwrap_or_else(|| members < 3 || has_a_twin()) {
+                for damaged in copies.iter().filter(|it| it.stored != copy.stored) {
+                    self.repair(damaged, &copy.stored).await.ok()?;
+                }
+                return Some(copy.stored);
+            }
+            if copy.fits_seal == Some(false) {
+                tracing::error!(member = copy.member, "a member of etcd has damaged records");
+            }
+            copies.push(copy);
+            self.client.use_next_member();
+        }
+        if !copies.is_empty() {
+            tracing::error!("cannot lead: no member of etcd that answers has records that can be verified");
+            // A rival may reach other members.
+            sleep(STAND_ASIDE).await;
+        }
+        None
+    }
+
+    async fn repair(&mut self, damaged: &Loaded, sound: &Records) -> Result<(), Ousted> {
+        for (key, value) in sound.iter().filter(|record| !damaged.stored.contains(record)) {
+            self.write(
+                vec![Operation::put(format!("{}/{key}", self.records), value.clone().into())],
+                Seal::of(sound).text(),
+            )
+            .await?;
+            tracing::warn!(member = damaged.member, key, "wrote a damaged record of etcd again");
+        }
+        Ok(())
+    }
+
+    /// Changes records, and with them the seal.
+    async fn write(&mut self, mut operations: Vec<Operation>, seal: String) -> Result<(), Ousted> {
+        operations.push(Operation::put(self.seal_key.clone(), seal.into()));
+        self.swap(operations).await
     }
 }
 
@@ -129,8 +210,9 @@ impl Backend for Etcd {
         loop {
             self.await_vacancy().await;
             if self.swap(Vec::new()).await.is_ok()
-                && let Some(stored) = self.load().await
+                && let Some(stored) = self.load_sound().await
             {
+                self.seal = Seal::of(&stored);
                 let (bases, records) = Bases::load(stored)?;
                 self.bases = bases;
                 return Ok(records);
@@ -140,13 +222,15 @@ impl Backend for Etcd {
 
     async fn commit(&mut self, changes: Records) -> Result<(), Ousted> {
         let operations = self.bases.encode(changes).into_iter().map(|(key, value)| {
+            self.seal.set(&key, value.as_deref());
             let key = format!("{}/{key}", self.records);
             match value {
                 Some(value) => Operation::put(key, value.into()),
                 None => Operation::delete(&key),
             }
         });
-        self.swap(operations.collect()).await
+        let operations = operations.collect();
+        self.write(operations, self.seal.text()).await
     }
 
     async fn renewal_due(&self) {

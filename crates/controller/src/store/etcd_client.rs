@@ -51,6 +51,20 @@ impl EtcdClient {
         Ok(EtcdClient { members, channel: None, failures_in_a_row: 0 })
     }
 
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
+    /// The URL of the member in use.
+    pub fn member(&self) -> String {
+        self.members[0].uri().to_string()
+    }
+
+    pub fn use_next_member(&mut self) {
+        self.channel = None;
+        self.members.rotate_left(1);
+    }
+
     pub async fn read(&mut self, keys: Keys) -> Result<Found, Status> {
         self.call("/etcdserverpb.KV/Range", keys).await
     }
@@ -102,8 +116,7 @@ impl EtcdClient {
                     tracing::warn!(member = %self.members[0].uri(), reason = status.message(), "etcd failed");
                 }
                 self.failures_in_a_row += 1;
-                self.channel = None;
-                self.members.rotate_left(1);
+                self.use_next_member();
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         }

@@ -142,11 +142,6 @@ impl Keys {
     pub fn one(key: &str) -> Keys {
         Keys { key: key.into(), end: String::new() }
     }
-
-    /// All that begin with `folder` and a slash.
-    pub fn under(folder: &str) -> Keys {
-        Keys { key: format!("{folder}/"), end: format!("{folder}0") }
-    }
 }
 
 impl Operation {

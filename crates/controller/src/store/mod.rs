@@ -12,6 +12,7 @@ mod etcd_client;
 mod etcd_members;
 mod etcd_messages;
 mod etcd_patches;
+mod etcd_seal;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -87,6 +88,7 @@ pub struct Store {
     events: mpsc::UnboundedReceiver<Result<StoreEvent, StoreError>>,
     members: watch::Receiver<Vec<StoreMember>>,
     term: u64,
+    has_rivals: bool,
 }
 
 impl Store {
@@ -119,6 +121,15 @@ impl Store {
         let _ = self.orders.send((self.term, Order::StandAside));
     }
 
+    /// Returns once a rival has had time to take over. A controller that came back sooner would be elected again.
+    pub async fn resign(self) {
+        let has_rivals = self.has_rivals;
+        drop(self);
+        if has_rivals {
+            tokio::time::sleep(STAND_ASIDE).await;
+        }
+    }
+
     /// Loses nothing if cancelled. An error is the last thing that a store says.
     pub async fn next(&mut self) -> Result<StoreEvent, StoreError> {
         let event = self.events.recv().await.expect("the store's thread has ended")?;
@@ -147,7 +158,7 @@ impl Store {
                 }
             })
         });
-        Store { orders, events, members, term: 0 }
+        Store { orders, events, members, term: 0, has_rivals: B::HAS_RIVALS }
     }
 }
 

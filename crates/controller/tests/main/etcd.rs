@@ -1,5 +1,6 @@
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Instant;
 
@@ -14,7 +15,7 @@ struct Members {
     processes: Vec<Child>,
     addresses: Vec<String>,
     tls: Option<EtcdTls>,
-    _dir: tempfile::TempDir,
+    dir: tempfile::TempDir,
 }
 
 impl Members {
@@ -56,7 +57,7 @@ impl Members {
                 .spawn()
                 .expect("these tests need etcd, from Debian's etcd-server")
         });
-        Members { processes: processes.collect(), addresses: clients, tls, _dir: dir }
+        Members { processes: processes.collect(), addresses: clients, tls, dir }
     }
 
     fn store(&self, controller: &str) -> Store {
@@ -176,4 +177,74 @@ async fn commits_go_on_exactly_once_while_each_member_freezes_and_one_dies() {
     }
     drop(store);
     assert_eq!(elected(&mut members.store("next")).await.len(), count);
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_one_member_is_not_believed_and_is_repaired() {
+    const VALUE: &[u8] = b"a value that can be found in the file";
+    let members = Members::start(3);
+    let mut first = members.store("only");
+    elected(&mut first).await;
+    first.commit(put("a", VALUE));
+    assert!(matches!(next(&mut first).await, StoreEvent::Committed));
+    drop(first);
+
+    let (path, began) = (members.dir.path().join("0/member/snap/db"), Instant::now());
+    let mut places = Vec::new();
+    while places.is_empty() {
+        assert!(began.elapsed() < Duration::from_secs(60), "etcd never stored the value");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let bytes = std::fs::read(&path).unwrap();
+        places.extend((0..bytes.len()).filter(|&at| bytes[at..].starts_with(VALUE)));
+    }
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    places.into_iter().for_each(|at| file.write_all_at(&[VALUE[0] ^ 1], at as u64).unwrap());
+
+    assert_eq!(elected(&mut members.store("only")).await, put("a", VALUE));
+    let damaged = EtcdAccess { members: members.addresses[..1].into(), tls: None };
+    assert_eq!(elected(&mut Store::etcd(damaged, "test", "only")).await, put("a", VALUE));
+}
+
+#[tokio::test]
+async fn an_earlier_release_that_is_elected_again_and_again_without_a_commit_is_deposed() {
+    let members = Members::start(1);
+    let mut first = members.store("first");
+    elected(&mut first).await;
+    let written = write_some(&mut first).await;
+    drop(first);
+    let elect_the_old_one = || {
+        let words = ["--endpoints", &members.addresses[0], "put", "retune/test/head", "old 0123456789abcdef"];
+        assert!(Command::new("etcdctl").args(words).output().unwrap().status.success());
+    };
+    elect_the_old_one();
+    let restarts = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            elect_the_old_one();
+        }
+    };
+    let mut second = members.store("second");
+    tokio::select! {
+        records = elected(&mut second) => assert!(records == written),
+        _ = restarts => {}
+    }
+}
+
+#[tokio::test]
+async fn a_controller_that_resigns_and_is_restarted_at_once_lets_a_rival_lead() {
+    let members = Members::start(1);
+    let mut first = members.store("first");
+    elected(&mut first).await;
+    let restarts = async {
+        loop {
+            first.resign().await;
+            first = members.store("first");
+            elected(&mut first).await;
+        }
+    };
+    let mut second = members.store("second");
+    tokio::select! {
+        _ = elected(&mut second) => {}
+        _ = restarts => {}
+    }
 }

@@ -16,7 +16,10 @@ pub(super) const OTHER_VIEW: Duration = ms(1000);
 /// Why a process does not follow the controller. It keeps the view that it had, and all that it has stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ViewRefusal {
-    #[error("the controller's history does not continue ours: its store was rolled back")]
+    #[error(
+        "the controller's history does not continue ours: its store was rolled back, or we have missed \
+         hundreds of its leaders"
+    )]
     RolledBack,
     #[error("the controller belongs to another cluster than this process and its data")]
     OtherCluster,

@@ -52,7 +52,7 @@ pub struct Callers {
 struct Caller {
     /// What it has, or has been sent.
     have: Head,
-    /// For a client that has no view yet: the version that must be committed before it gets one.
+    /// The version that must be committed before it gets its first view from us.
     first_view: Option<ViewVersion>,
     /// When we sent the last update that it is known to have got, or else the first. Its lease counts from then.
     heard: Option<Time>,
@@ -122,7 +122,7 @@ impl Callers {
         caller.heard = caller.heard.max(heard.filter(|&heard| heard <= now));
     }
 
-    /// Sends a new client no view until `version` is committed.
+    /// Sends a new caller no view until `version` is committed.
     pub fn withhold_view(&mut self, link: Link, have: Head, version: ViewVersion) {
         self.greet(link, have).first_view = Some(version);
     }

@@ -2,12 +2,23 @@
 //!
 //! Each leader draws a random term, and only that leader commits versions in it. So a term and a version
 //! stand for the whole history up to there, as the head of a hash chain would.
+//!
+//! The list of terms is bounded. A term that leaves it is covered by a tombstone, which no head matches, so
+//! forgetting can only cause a refusal. Terms that no node has seen go first, since no node can remember them.
 
 use serde::{Deserialize, Serialize};
 
 use crate::ViewVersion;
 
-const TERMS_KEPT: usize = 64;
+/// At most 15 bytes each, within `MAX_OTHER_BYTES`.
+const MAX_ENTRIES: usize = 320;
+/// Shorter histories do not record which terms nodes have seen, since that costs a commit in each term.
+const UNTRACKED_ENTRIES: usize = 64;
+/// The newest entries stay even if no node has seen them, for the sake of clients that have.
+const RECENT_ENTRIES: usize = 32;
+/// In place of a term: what began at this version is forgotten. Just before a term with the same first
+/// version, it says that no node has seen that term.
+const TOMBSTONE: u64 = 0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -29,8 +40,43 @@ impl TermHistory {
         if self.terms.is_empty() {
             self.cluster = term;
         }
+        if self.terms.len() >= UNTRACKED_ENTRIES {
+            self.terms.push((TOMBSTONE, version));
+        }
         self.terms.push((term, version));
-        self.terms.drain(..self.terms.len().saturating_sub(TERMS_KEPT));
+        while self.terms.len() > MAX_ENTRIES {
+            self.forget_a_term();
+        }
+    }
+
+    fn forget_a_term(&mut self) {
+        let old = || (0..self.terms.len() - RECENT_ENTRIES).filter(|&index| self.terms[index].0 != TOMBSTONE);
+        if let Some(index) = old().find(|&index| self.is_unseen_at(index)).or_else(|| old().next()) {
+            self.terms[index].0 = TOMBSTONE;
+        }
+        // Adjacent tombstones merge, except for one that marks the next term as unseen.
+        for index in (1..self.terms.len() - 1).rev() {
+            let is_a_mark = self.terms[index + 1].0 != TOMBSTONE && self.is_unseen_at(index + 1);
+            if self.terms[index - 1].0 == TOMBSTONE && self.terms[index].0 == TOMBSTONE && !is_a_mark {
+                self.terms.remove(index);
+            }
+        }
+    }
+
+    fn is_unseen_at(&self, index: usize) -> bool {
+        index > 0 && self.terms[index - 1] == (TOMBSTONE, self.terms[index].1)
+    }
+
+    /// Whether the newest term is recorded as one that no node has seen.
+    pub(crate) fn is_unseen(&self) -> bool {
+        self.is_unseen_at(self.terms.len().saturating_sub(1))
+    }
+
+    /// Must be committed before any node is sent a view of the newest term.
+    pub(crate) fn mark_seen(&mut self) {
+        if self.is_unseen() {
+            self.terms.remove(self.terms.len() - 2);
+        }
     }
 
     pub(crate) fn head(&self, version: ViewVersion) -> Head {
@@ -43,8 +89,52 @@ impl TermHistory {
             return true;
         }
         let term = self.terms.iter().rev().find(|&&(_, first)| first <= head.version);
+        // Only earlier releases dropped terms without a tombstone. Nothing can be said against those.
         head.cluster == self.cluster
             && head.version <= version
             && term.is_none_or(|&(term, _)| term == head.term)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATEST: ViewVersion = ViewVersion(1_000_000);
+
+    /// Adds terms of ten versions each, and returns a head from each. Branches differ in their terms.
+    fn lead(history: &mut TermHistory, branch: u64, terms: std::ops::Range<u64>, is_seen: bool) -> Vec<Head> {
+        let lead = |number| {
+            history.begin_term(branch << 32 | number, ViewVersion(10 * number + 1));
+            if is_seen {
+                history.mark_seen();
+            }
+            assert!(history.terms.len() <= MAX_ENTRIES);
+            history.head(ViewVersion(10 * number + 5))
+        };
+        terms.map(lead).collect()
+    }
+
+    #[test]
+    fn a_history_that_has_gone_back_is_refused_however_many_terms_follow() {
+        for is_seen in [false, true] {
+            let mut right = TermHistory::default();
+            lead(&mut right, 1, 0..100, true);
+            let mut copy = right.clone();
+            let mut lost = vec![right.head(ViewVersion(1001))];
+            lost.extend(lead(&mut right, 1, 101..200, true));
+            for number in 100..1000 {
+                lead(&mut copy, 2, number..number + 1, is_seen);
+                assert!(lost.iter().all(|&head| !copy.extends(LATEST, head)), "after term {number}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_crash_loop_without_nodes_forgets_no_term_that_a_node_may_remember() {
+        let mut history = TermHistory::default();
+        let seen = lead(&mut history, 1, 0..1000, true);
+        let unseen = lead(&mut history, 1, 1000..5000, false);
+        assert!(seen[720..].iter().chain(&unseen[3984..]).all(|&head| history.extends(LATEST, head)));
     }
 }

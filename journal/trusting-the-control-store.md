@@ -1,0 +1,30 @@
+# Trusting the control store
+
+The control store was believed as it stood. It could be [lost](bugs/B48-the-loss-of-the-controllers-folder.md),
+[damaged](bugs/A73-one-flipped-bit-in-one-member.md) or [old](bugs/A74-nodes-follow-a-control-store-that.md).
+The options that lost were judged by reasoning. None was built or timed.
+
+## A second copy of the embedded store
+
+| option | verdict |
+|---|---|
+| Nodes store the view | A reply would have to wait for nodes' disks, and a new controller for a quorum of nodes. That is a second consensus protocol. |
+| Two files with sequence numbers | d8f0b98b may write the first file during an upgrade, and would not raise the number. |
+| **Two files, ordered by the views' own histories** | Chosen. It needs no new format, and tells an old copy from a foreign one. |
+
+If neither history continues the other, the controller refuses to start. Each may have served clients, and only a person knows which the nodes belong to.
+A copy that cannot be written does not stop commits, or the mirror would double the ways to stop a run. `status` names it.
+
+## Checksums in etcd
+
+A checksum inside each record would be unreadable to d8f0b98b, and would miss a lost record. So one key beside the records seals them all.
+A record with a later revision than the seal shows that an earlier release has committed since. Then two members must agree, if there are three.
+
+## A bounded history of terms
+
+| option | verdict |
+|---|---|
+| Keep every term | A crash loop adds about a megabyte a day, and a commit must fit in etcd. |
+| Nodes remember a refusal | It misses the nodes that were down during the crash loop. |
+| Refuse every head older than the list | A minute of crash loop while the nodes are down would shut all of them out. |
+| **Tombstones, with unseen terms forgotten first** | Chosen. The encoding is unchanged, and nodes of d8f0b98b judge it rightly. |

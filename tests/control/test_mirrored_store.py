@@ -1,0 +1,94 @@
+"""A cluster of `retune up` goes on after the loss of either copy of its control store."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+from testbed import RETUNE, eventually, noise
+
+import retune
+
+PROGRAM = 'frame = 1024\n[inputs]\nx = "f32[lane=4]"\n[stages.copy]\nfrom = "x"\n[outputs]\nout = "copy"\n'
+TOKENS = noise(8192, 4)
+SMALL = dict(cores=1, memory="128MiB", disk="64MiB")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    (tmp_path / "copy.toml").write_text(PROGRAM)
+    with retune.LocalCluster(2, tmp_path / "cluster", **SMALL) as cluster:
+        cluster.submit(retune.Program.load(tmp_path / "copy.toml"))
+        cluster.feed("x", TOKENS[:4096])
+        yield cluster
+
+
+def run(tmp_path, line):
+    return subprocess.run([RETUNE, *line.split()], cwd=tmp_path, capture_output=True, text=True, timeout=150)
+
+
+def restart(tmp_path, harm):
+    assert run(tmp_path, "down --dir cluster").returncode == 0
+    harm()
+    return run(tmp_path, "up --dir cluster --nodes 2")
+
+
+@pytest.mark.parametrize("victim", ["controller0", "control-mirror"])
+@pytest.mark.parametrize("disk", ["empty", "old", "zeroed"])
+def test_the_run_goes_on_after_the_loss_of_one_copy(cluster, tmp_path, victim, disk):
+    folder, backup = tmp_path / "cluster" / victim, tmp_path / "backup"
+
+    def harm():
+        shutil.rmtree(folder)
+        if disk != "empty":
+            backup.rename(folder)
+        if disk == "zeroed":
+            file = folder / "control.redb"
+            file.write_bytes(file.read_bytes()[:4096].ljust(file.stat().st_size, b"\0"))
+
+    assert restart(tmp_path, lambda: shutil.copytree(folder, backup)).returncode == 0
+    cluster.feed("x", TOKENS[4096:], close=True)
+    up = restart(tmp_path, harm)
+    assert up.returncode == 0, up.stderr
+    assert np.array_equal(cluster.read("out").all(), TOKENS)
+
+
+def test_folders_that_are_deleted_under_the_controller_are_written_again(cluster, tmp_path):
+    for name in "controller0", "control-mirror":
+        shutil.rmtree((tmp_path / "cluster" / name).rename(tmp_path / "doomed"))
+        assert eventually((tmp_path / "cluster" / name / "control.redb").exists, 20)
+    cluster.feed("x", TOKENS[4096:], close=True)
+    os.kill(cluster.status()["controller_pid"], signal.SIGKILL)
+    assert restart(tmp_path, lambda: None).returncode == 0
+    assert np.array_equal(cluster.read("out").all(), TOKENS)
+
+
+def test_status_names_a_copy_for_as_long_as_it_cannot_be_written(cluster, tmp_path):
+    def is_named():
+        return "control-mirror cannot be written" in run(tmp_path, "-c cluster/cluster.toml status").stdout
+
+    def unplug():
+        shutil.rmtree(mirror)
+        mirror.symlink_to(tmp_path / "disk")
+
+    mirror = tmp_path / "cluster/control-mirror"
+    assert restart(tmp_path, unplug).returncode == 0 and is_named()
+    (tmp_path / "disk").mkdir()
+    assert eventually(lambda: not is_named(), 20) and (tmp_path / "disk/control.redb").exists()
+
+
+def test_the_copy_of_another_cluster_is_neither_believed_nor_overwritten(cluster, tmp_path):
+    def swap():
+        ours, theirs = (tmp_path / name / "control-mirror" for name in ("cluster", "other"))
+        aside = ours.rename(tmp_path / "aside")
+        theirs.rename(ours)
+        aside.rename(theirs)
+
+    with retune.LocalCluster(1, tmp_path / "other", **SMALL):
+        pass
+    assert "different histories" in restart(tmp_path, swap).stderr
+    assert restart(tmp_path, swap).returncode == 0
+    with retune.LocalCluster(1, tmp_path / "other", **SMALL):
+        pass
