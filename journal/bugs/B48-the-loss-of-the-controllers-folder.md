@@ -18,4 +18,4 @@ With `controller0` empty, or one `feed` old, the nodes held all 40,960 acknowled
 
 ## Cost
 
-A commit syncs two files, one after the other. Speed was not measured.
+A commit syncs two files, one after the other. A copy with no mirror is synced twice, since redb otherwise takes damage for a torn write and undoes the last commit. Speed was not measured.

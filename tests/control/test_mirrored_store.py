@@ -86,9 +86,9 @@ def test_the_copy_of_another_cluster_is_neither_believed_nor_overwritten(cluster
         theirs.rename(ours)
         aside.rename(theirs)
 
-    with retune.LocalCluster(1, tmp_path / "other", **SMALL):
+    with retune.LocalCluster(2, tmp_path / "other", **SMALL):
         pass
     assert "different histories" in restart(tmp_path, swap).stderr
     assert restart(tmp_path, swap).returncode == 0
-    with retune.LocalCluster(1, tmp_path / "other", **SMALL):
+    with retune.LocalCluster(2, tmp_path / "other", **SMALL):
         pass

@@ -126,7 +126,7 @@ fn write_anew(dir: &Path, records: &RecordMap) -> Result<StoreFile, redb::Error>
             StoreFile::open(dir)?.0
         }
     };
-    file.write(records).map(|()| file)
+    file.write(records, true).map(|()| file)
 }
 
 impl Backend for Embedded {
@@ -155,15 +155,16 @@ impl Backend for Embedded {
             if replica.file.is_some() && records != newest {
                 tracing::warn!(dir = %replica.dir.display(), "updating an old or empty copy of the control store");
                 // No record is ever deleted, so this replaces all that it has.
-                replica.attempt(|file| file.write(&self.records));
+                replica.attempt(|file| file.write(&self.records, true));
             }
         }
         self.repair().map(|()| newest.clone())
     }
 
     async fn commit(&mut self, changes: Records) -> Result<(), Ousted> {
+        let is_alone = self.replicas.iter().filter(|replica| replica.file.is_some()).count() < 2;
         for replica in &mut self.replicas {
-            replica.attempt(|file| file.write(changes.iter().map(|(key, value)| (key, value))));
+            replica.attempt(|file| file.write(changes.iter().map(|(key, value)| (key, value)), is_alone));
         }
         self.records.extend(changes);
         if self.has_a_copy() { Ok(()) } else { self.repair().map_err(Ousted::Failed) }

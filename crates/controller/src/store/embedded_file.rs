@@ -54,11 +54,15 @@ impl StoreFile {
         Ok(())
     }
 
+    /// After a crash, redb takes damage to the last commit for a torn write, and silently undoes that commit. A copy
+    /// that `is_alone` has no mirror to restore it, so it commits in two phases, which makes such damage an error.
     pub fn write<'a>(
         &self,
         records: impl IntoIterator<Item = (&'a String, &'a Vec<u8>)>,
+        is_alone: bool,
     ) -> Result<(), redb::Error> {
-        let transaction = self.database.begin_write()?;
+        let mut transaction = self.database.begin_write()?;
+        transaction.set_two_phase_commit(is_alone);
         let mut table = transaction.open_table(RECORDS)?;
         for (key, value) in records {
             table.insert(key.as_str(), value.as_slice())?;

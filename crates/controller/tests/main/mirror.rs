@@ -24,12 +24,8 @@ async fn commit(store: &mut Store, records: Records) {
     assert!(matches!(next(store).await, StoreEvent::Committed));
 }
 
-/// Waits until the file has been closed.
 fn flip_a_bit(dir: &Path) {
     let path = dir.join("control.redb");
-    while let Err(redb::DatabaseError::DatabaseAlreadyOpen) = redb::Database::open(&path) {
-        std::thread::sleep(Duration::from_millis(10));
-    }
     let mut bytes = fs::read(&path).unwrap();
     let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(VALUE)));
     assert!(!places.is_empty());
@@ -42,6 +38,9 @@ async fn a_damaged_copy_is_refused_alone_and_repaired_from_its_mirror() {
     let root = tempfile::tempdir().unwrap();
     let [dir, mirror, empty] = ["dir", "mirror", "empty"].map(|name| root.path().join(name));
     commit(&mut open(&dir, Some(&mirror)).await.unwrap().0, put("a", VALUE)).await;
+    while let Err(redb::DatabaseError::DatabaseAlreadyOpen) = redb::Database::open(dir.join("control.redb")) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
     flip_a_bit(&dir);
     assert!(matches!(open(&dir, None).await, Err(StoreError::Embedded { .. })));
     assert!(matches!(open(&dir, Some(&empty)).await, Err(StoreError::Embedded { .. })));
@@ -64,4 +63,17 @@ async fn no_commit_is_reported_that_only_a_deleted_file_has() {
     root.close().unwrap();
     store.commit(put("c", "3"));
     assert!(store.next().await.is_err());
+}
+
+#[tokio::test]
+async fn damage_after_a_crash_does_not_undo_the_last_commit_of_a_lone_copy() {
+    let root = tempfile::tempdir().unwrap();
+    let [dir, crashed] = ["dir", "crashed"].map(|name| root.path().join(name));
+    let mut store = open(&dir, None).await.unwrap().0;
+    commit(&mut store, put("a", "1")).await;
+    commit(&mut store, put("a", VALUE)).await;
+    fs::create_dir(&crashed).unwrap();
+    fs::copy(dir.join("control.redb"), crashed.join("control.redb")).unwrap();
+    flip_a_bit(&crashed);
+    assert!(matches!(open(&crashed, None).await, Err(StoreError::Embedded { .. })));
 }
