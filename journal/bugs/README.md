@@ -10,7 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [B48](B48-the-loss-of-the-controllers-folder.md) | The loss of the controller's folder leaves all acknowledged input unreadable, with the defaults of `up` |  | [test_k24_acknowledged_input_survives_the_loss_of_the_controllers_folder](../../checks/finds/record/test_record_losses.py) | No fix yet |
 | [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ends the run. Later acknowledged samples are out of reach |  | [test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
@@ -18,8 +17,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A64](A64-an-unset-array-clock-guesses-a.md) | An unset array clock guesses a timestamp's wrap, and all samples are stored a wrap off, as real |  | [test_wraps_are_counted_through_an_outage_of_the_gateway_with_a_new_leader](../../checks/finds/gateway/test_gateway_wraps.py) | No fix yet |
 | [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna |  | [test_losing_the_last_frame_of_a_second_does_not_double_the_rate_of_edv_1](../../checks/finds/files/test_files_vdif.py) | No fix yet |
 | [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros are flagged as real, and real samples as missing |  | [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py) | No fix yet |
-| [A73](A73-one-flipped-bit-in-one-member.md) | One flipped bit in one member of etcd changes the output. The control store has no checksums |  | [test_a_flipped_bit_in_one_member_of_etcd_changes_no_output_after_down_and_up](../../checks/finds/guards/test_guards_flipped_bits.py) | No fix yet |
-| [A74](A74-nodes-follow-a-control-store-that.md) | Nodes follow a control store that has gone back, after 64 more terms |  | [test_nodes_go_on_refusing_an_old_store_after_many_terms](../../checks/finds/operating/test_operating_backups.py) | No fix yet |
 | [A75](A75-a-dump-holds-half-of-a.md) | A dump holds half of a 16-bit number. Fields such as `(ImX, ReX)` are stored swapped |  | [test_fields_in_camel_case_that_put_the_imaginary_part_first_are_refused](../../checks/finds/gateway/test_gateway_senders.py) | No fix yet |
 | [A76](A76-a-fir-with-fewer-taps-than.md) | A `fir` with fewer taps than its step lacks the last token that the manual defines |  | [test_a_fir_with_fewer_taps_than_its_step_has_its_last_token](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes |  | [test_the_name_of_a_subscription_cannot_command_an_operators_terminal](../../checks/finds/guards/test_guards_text.py) | No fix yet |
@@ -28,7 +25,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C77](C77-nodes-with-the-default-disk-on.md) | Nodes with the default `--disk` on one file system, and a late source, stop the stream for good |  | [test_a_late_source_finds_room_on_nodes_with_the_default_allowance](../../checks/finds/storage/test_storage_full_file_system.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace` and `set` are neither done nor refused |  | [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py) | No fix yet |
-| [C84](C84-one-controller-of-another-release-or.md) | One controller of another release or cluster keeps the others from leading, or from being found |  | [test_a_controller_that_cannot_lead_lets_the_others_lead](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C85](C85-with-slices-of-channels-a-deaf.md) | With slices of channels, a deaf gateway is never taken over |  | [test_a_standby_of_a_slice_of_channels_takes_over_from_a_deaf_gateway](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
 | [C87](C87-one-bad-sector-under-an-unacknowledged.md) | One bad sector under an unacknowledged block keeps every source out |  | [test_a_source_opens_beside_a_stray_on_a_bad_sector](../../checks/finds/storage/test_storage_bad_sector.py) | No fix yet |
@@ -72,6 +68,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A73](A73-one-flipped-bit-in-one-member.md) | One flipped bit in one member of etcd changes the output. The control store has no checksums | with its tests | [etcd.rs](../../crates/controller/tests/main/etcd.rs) | One more key of 32 bytes in each commit |
+| [A74](A74-nodes-follow-a-control-store-that.md) | Nodes follow a control store that has gone back, after 64 more terms | with its tests | [term_history.rs](../../crates/protocol/src/model/view/term_history.rs) | A node that misses about 280 terms in which other nodes took part is refused, and needs an empty folder |
+| [B48](B48-the-loss-of-the-controllers-folder.md) | The loss of the controller's folder leaves all acknowledged input unreadable, with the defaults of `up` | with its tests | [test_mirrored_store.py](../../tests/control/test_mirrored_store.py) | A commit syncs two files, one after the other |
+| [C84](C84-one-controller-of-another-release-or.md) | One controller of another release or cluster keeps the others from leading, or from being found | with its tests | [etcd.rs](../../crates/controller/tests/main/etcd.rs) | While one controller is down, a client with wrong credentials learns of them only when its wait for a controller ends |
 | [A61](A61-readers-pass-the-end-of-a.md) | Readers passed the end of a replaced or removed output | with its tests | [test_fenced_ends.py](../../tests/guests/test_fenced_ends.py) | `remove` and `replace` take one more commit and poll |
 | [A78](A78-fault-beyond-the-end.md) | A sample beyond the end of the stream halted the run | with its tests | [test_fault_beyond_the_end.py](../../tests/ingest/test_fault_beyond_the_end.py) | A fault is named only when the slowest slice has reached it |
 | [B50](B50-after-a-replacements-stage-fails-acknowledged.md) | After a replacement's stage failed, acknowledged input was freed with no output | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | A failed scan fills the disks until somebody acts, as a halted run does |
