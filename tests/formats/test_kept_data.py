@@ -123,6 +123,20 @@ def test_a_restarted_reader_forgets_an_open_fill_that_turned_out_empty(shell):
     assert "filled" not in provenance.read_text()
 
 
+@pytest.mark.parametrize(("pattern", "name"), [("out.npy", "out.npy"), ("b{beam}.fil", "b1.fil")])
+def test_a_reader_confirms_nothing_once_its_file_is_deleted(shell, pattern, name):
+    values, provenance = powers(0, 0, 0), shell.folder / f".{pattern.format(beam=0)}.retune"
+    reader = shell.start(f"read out_x --to {pattern}")
+    try:
+        assert eventually(provenance.exists, 60)
+        (shell.folder / name).unlink()
+        feed(shell, values)
+        assert "deleted" in reader.communicate(timeout=60)[0] and reader.returncode == 1
+    finally:
+        reader.kill()
+    assert np.array_equal(shell.output("out_x"), values)
+
+
 def test_the_demo_keeps_anothers_picture(tmp_path):
     (tmp_path / "pulse.png").write_bytes(b"mine")
     assert "--force" in Shell(tmp_path).tries("demo", 120)[1]

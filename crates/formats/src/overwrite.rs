@@ -83,6 +83,16 @@ impl Lock {
         self.file.metadata().is_ok_and(|file| file.len() == 0)
     }
 
+    /// Fails if the file has lost its last name, since whatever is written to it then goes with the lock.
+    pub fn check_not_deleted(&self) -> Result<(), Error> {
+        on_file(&self.path, || match self.file.metadata()? {
+            file if file.is_file() && file.nlink() == 0 && !is_named(&self.file, &self.path) => {
+                Err(Problem::Unfit("it was deleted or replaced while it was being written".into()))
+            }
+            _ => Ok(()),
+        })
+    }
+
     /// Waits until whatever anybody has written to the file is on disk.
     pub fn sync(&self) -> Result<(), Error> {
         on_file(&self.path, || Ok(self.file.sync_data()?))

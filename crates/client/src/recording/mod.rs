@@ -13,7 +13,7 @@ use std::time::Duration;
 use retune_formats::beam_files::{FileSet, Kind};
 use retune_formats::overwrite::Lock;
 use retune_formats::spead::Packetizer;
-use retune_formats::{Labels, Observation, Source};
+use retune_formats::{Labels, Observation, Source, has_extension};
 use retune_protocol::status::Filled;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
@@ -58,7 +58,7 @@ pub struct Recording {
     first: u64,
     /// A pipe has none.
     provenance: Option<(PathBuf, Provenance)>,
-    _locks: Vec<Lock>,
+    locks: Vec<Lock>,
 }
 
 impl Recording {
@@ -77,7 +77,7 @@ impl Recording {
             consumer,
             sink: Sink::Pipe(Box::new(pipe)),
             provenance: None,
-            _locks: Vec::new(),
+            locks: Vec::new(),
         })
     }
 
@@ -100,7 +100,7 @@ impl Recording {
             spawn_blocking(move || Sender::connect(packetizer, spead)).await.expect("connecting panicked");
         let sink = Sink::Spead(sender.map_err(failed(spead.address.to_string().as_ref()))?);
         let consumer = open_afresh(client, output, options, force).await?;
-        Ok(Recording { first: consumer.position(), consumer, sink, provenance: None, _locks: Vec::new() })
+        Ok(Recording { first: consumer.position(), consumer, sink, provenance: None, locks: Vec::new() })
     }
 
     /// Goes on with the file if it is of this run, output and slice. Otherwise starts it afresh, but
@@ -186,7 +186,7 @@ impl Recording {
         provenance.write(path)?;
         let first = provenance.first;
         provenance.fingerprint.take_if(|_| consumer.position() == first);
-        Ok(Recording { consumer, sink, first, provenance: Some((path.into(), provenance)), _locks: locks })
+        Ok(Recording { consumer, sink, first, provenance: Some((path.into(), provenance)), locks })
     }
 
     /// The number of the first token in the file or pipe.
@@ -196,7 +196,7 @@ impl Recording {
 
     /// Returns at the end of the stream, or as soon as `report` fails.
     pub async fn run(self, mut report: impl FnMut(RecordingEvent) -> Result<()>) -> Result<()> {
-        let Recording { mut consumer, mut sink, first, mut provenance, _locks } = self;
+        let Recording { mut consumer, mut sink, first, mut provenance, locks } = self;
         consumer.confirm(consumer.position());
         // None at first, since the provenance may have an open fill of an earlier life that turned out to be empty.
         let mut known: Option<Vec<Filled>> = None;
@@ -255,6 +255,7 @@ impl Recording {
                 None => {
                     note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
                     sink = make_safe(sink, &mut provenance).await?;
+                    check_not_deleted(&locks)?;
                     consumer.confirm(consumer.position());
                     sync_at = None;
                 }
@@ -267,6 +268,7 @@ impl Recording {
             return outcome;
         }
         sink.apart(Sink::end).await?;
+        check_not_deleted(&locks)?;
         consumer.confirm(consumer.position());
         consumer.commit().await?;
         note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
@@ -286,6 +288,12 @@ async fn make_safe(sink: Sink, provenance: &mut Option<(PathBuf, Provenance)>) -
         provenance.write_apart(path).await?;
     }
     Ok(sink)
+}
+
+/// Tokens in a deleted file must not be confirmed. A filterbank is whole without its `.levels`.
+fn check_not_deleted(locks: &[Lock]) -> Result<()> {
+    let mut files = locks.iter().filter(|it| !has_extension(it.path(), "levels"));
+    Ok(files.try_for_each(Lock::check_not_deleted)?)
 }
 
 /// A consumer for a new recording, which must not be empty merely because an earlier one took everything.
