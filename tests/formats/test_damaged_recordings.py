@@ -85,6 +85,26 @@ def test_frames_of_no_true_time_at_the_ends_of_a_file_are_named(tmp_path, loss):
     assert "first 3 frames" in said and "last 2 frames" in said
 
 
+@pytest.mark.parametrize(
+    ("option", "later", "fits"),
+    [
+        ("--slice antenna=0", [0], True),
+        ("--slice antenna=0", [1], False),
+        ("--slice antenna=1", [1], True),
+        ("", [1, 2], False),
+    ],
+)
+def test_a_later_file_puts_no_other_thread_in_an_antennas_place(bed, option, later, fits):
+    shell = Shell.of_cluster(bed)
+    copying(bed.folder, {"x": "i8[antenna=2]"}, f"sample_rate = {RATE}")
+    shell.does("submit p.toml")
+    shell.write("a.vdif", vdif_frames(voltages(20 * SAMPLES, 2)).values())
+    shell.write("b.vdif", vdif_frames(voltages(20 * SAMPLES, len(later)), first=20, threads=later).values())
+    shell.does(f"feed x {option} --from a.vdif")
+    succeeded, said = shell.tries(f"feed x {option} --from b.vdif")
+    assert succeeded if fits else f"threads {later}" in said
+
+
 def blocks(*keys):
     """A whole block is 16 packets of 64 bytes."""
     usual = {"PKTSIZE": 64, "NPKT": 16, "NDROP": 0, "DROPBLK": 0}

@@ -87,6 +87,8 @@ pub enum Error {
         "the headers do not show whether these files begin where the earlier ones of their observation end"
     )]
     UnknownGap { at: u64 },
+    #[error("these files would give the slice the threads {threads:?}, but its earlier files gave it others")]
+    OtherThreads { threads: Vec<u16>, at: u64 },
     #[error("this slice has had more files than it can remember, so it is not known whether these are new")]
     ForgottenFiles { at: u64 },
     #[error(

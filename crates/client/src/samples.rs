@@ -135,6 +135,20 @@ impl Samples {
         })
     }
 
+    /// The ids of the VDIF threads that go into the slice.
+    pub(crate) fn threads(&self) -> Vec<u16> {
+        let all = self.contents().map_or(&[][..], |it| &it.threads);
+        if !matches!(self.origin, Origin::File { holds_more: true, .. }) {
+            return all.into();
+        }
+        let pols = self.whole.axis("pol").map_or(1, |it| self.whole.axes[it].len);
+        let takes = |axis, index| self.whole.axis(axis).is_none_or(|it| self.region.0[it].contains(&index));
+        (0..all.len())
+            .filter(|at| takes("antenna", at / pols) && takes("pol", at % pols))
+            .map(|at| all[at])
+            .collect()
+    }
+
     /// Whether a part of a sample comes before the first token, and is left out.
     pub fn begins_inside_sample(&self) -> bool {
         self.contents().is_some_and(|it| it.begins_inside_sample)

@@ -42,6 +42,8 @@ pub struct Contents {
     pub has_inverted_channels: bool,
     /// Whether the headers list frequencies that are not evenly spaced.
     pub has_uneven_channels: bool,
+    /// VDIF's id of each of the token's antennas and polarisations.
+    pub threads: Vec<u16>,
     /// Whether a part of a sample comes before the first token, and is left out.
     pub begins_inside_sample: bool,
     /// What is left out or assumed, for the user to read.

@@ -259,6 +259,10 @@ fn with_help<T>(outcome: retune_client::Result<T>) -> Result<T> {
         Error::OtherRate { at, .. } | Error::OtherBand { at, .. } | Error::ForgottenScans { at } => {
             format!("if these samples do belong side by side, add --at {at}")
         }
+        Error::OtherThreads { at, .. } => format!(
+            "if a thread is missing, name the file before these too, and give --at with the sample where that one \
+             begins; if the threads were renumbered, add --at {at}"
+        ),
         Error::UnknownGap { at } => format!(
             "name an observation's files in one command, or for VDIF give the program a `sample_rate`; \
              if nothing lies between, add --at {at}"

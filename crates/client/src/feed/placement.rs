@@ -167,6 +167,10 @@ impl Placer {
         if start < held.extent && held.log.has_unfinished() && held.log.end() > Some(start) {
             return Err(Error::UnknownStart { at: start });
         }
+        let threads = self.samples.threads();
+        if held.log.has_other_threads(&threads) {
+            return Err(Error::OtherThreads { threads, at: start });
+        }
         if start > 0 && self.samples.begins_inside_sample() {
             return Err(Error::BeginsInsideSample);
         }
@@ -182,6 +186,9 @@ impl Placer {
             (Hashing::Sampled, of_tokens)
         };
         log.begin(self.digests.of_first(&self.samples, count, hashing)?, start);
+        if version >= ClusterVersion::V30 {
+            log.set_threads(&self.samples.threads());
+        }
         // A short file may not show its own time, but one that continues its observation continues that scan.
         let (end, fits) = (start.saturating_add(count), self.judge(log, start) == Some(Place::Fits));
         let continued = log.scans().last().filter(|it| fits && it.tokens.end == start && it.rate.is_some());

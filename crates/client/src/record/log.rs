@@ -44,6 +44,8 @@ pub(crate) struct FeedLog {
     /// In order. They do not overlap.
     pub(super) scans: Vec<Scan>,
     pub(super) forgotten: Option<Forgotten>,
+    /// Of the ids of the threads in the last VDIF file.
+    pub(super) threads: Option<Digest>,
 }
 
 /// Where an observation lies in the stream, going by the last of its files that was begun. See [`Counter`].
@@ -196,6 +198,15 @@ impl FeedLog {
         });
     }
 
+    /// Whether an earlier VDIF file had other threads than these.
+    pub fn has_other_threads(&self, threads: &[u16]) -> bool {
+        self.threads.zip(digest_of_threads(threads)).is_some_and(|(earlier, ours)| earlier != ours)
+    }
+
+    pub fn set_threads(&mut self, threads: &[u16]) {
+        self.threads = digest_of_threads(threads).or(self.threads);
+    }
+
     /// All of the newest file is in the stream.
     pub fn finish(&mut self) {
         self.newest = self.end().map_or(Newest::Unknown, |end| Newest::Finished { end });
@@ -225,6 +236,11 @@ impl FeedLog {
         self.forgotten = Some(forgotten);
         true
     }
+}
+
+fn digest_of_threads(ids: &[u16]) -> Option<Digest> {
+    (!ids.is_empty())
+        .then(|| digest(blake3::hash(&Vec::from_iter(ids.iter().flat_map(|it| it.to_le_bytes())))))
 }
 
 fn name_of(counter: &Counter) -> Digest {

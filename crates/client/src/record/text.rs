@@ -44,6 +44,7 @@ fn parse_log(list: &str) -> FeedLog {
         _ => (list, Newest::Unknown),
     };
     let mut log = FeedLog {
+        threads: None,
         files: words.split(' ').filter_map(parse_file).collect(),
         newest,
         observations: words.split(' ').filter_map(parse_observation).collect(),

@@ -124,6 +124,7 @@ impl Reader {
             notes,
             damage: damage(&ids, &holes, frame_tokens),
             holes,
+            threads: ids,
             ..Contents::default()
         })
     }
