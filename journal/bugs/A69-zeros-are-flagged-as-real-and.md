@@ -6,6 +6,8 @@ Open. The fixes that are suggested below are untried.
 
 The flags of GUPPI blocks are fixed, as suggested below.
 
+A feed whose flags would go where another input's are is now refused.
+
 ## Who found it
 
 An independent test of file formats, and one of the gateway, at d8f0b98b.
@@ -36,7 +38,6 @@ Cause: `formats/src/guppi/reader.rs`, `Scan::add_file`. Fix: compare `NPKT` with
 
 ## Tests
 
-- [test_a_missing_frame_is_not_flagged_as_real_because_another_inputs_feed_came_first](../../checks/finds/files/test_files_flags.py)
 - [test_a_stretch_that_a_file_has_begun_is_not_flagged_as_real_with_zeros_in_it](../../checks/finds/gateway/test_gateway_beside_feed.py)
 - [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py)
 - [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py), for what is fixed in files

@@ -6,6 +6,8 @@ Open. The fixes that are suggested below are untried.
 
 The VDIF and GUPPI recordings are fixed, as suggested below. A frame or block in which trailing zeros may have begun is flagged.
 
+A dead antenna's next file is now known by its place in its observation.
+
 ## Who found it
 
 An independent test of file formats, and one of the gateway, at d8f0b98b.
@@ -36,7 +38,6 @@ The first test is in `test_gateway_salvage.py`, and the others are in `test_gate
 
 ## Tests
 
-- [test_the_next_file_of_a_dead_antenna_is_not_taken_for_the_last](../../checks/finds/files/test_files_joining.py)
 - [test_a_digitiser_that_changes_to_an_unknown_item_is_named](../../checks/finds/gateway/test_gateway_senders.py)
 - [test_cf32_samples_that_are_described_as_the_manual_says_are_taken](../../checks/finds/gateway/test_gateway_senders.py)
 - [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py), for what is fixed in files

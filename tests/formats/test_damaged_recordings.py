@@ -105,6 +105,32 @@ def test_a_later_file_puts_no_other_thread_in_an_antennas_place(bed, option, lat
     assert succeeded if fits else f"threads {later}" in said
 
 
+def test_a_damaged_file_does_not_get_the_flags_of_another_input(bed):
+    shell, frames = Shell.of_cluster(bed), vdif_frames(voltages(20 * SAMPLES, 2))
+    copying(
+        bed.folder, {"x": "i8[antenna=2]", "y": "i8[antenna=2]", "arrived": flags(2)}, f"sample_rate = {RATE}"
+    )
+    shell.does("submit p.toml")
+    shell.write("x.vdif", frames.values())
+    del frames[7, 1]
+    shell.write("y.vdif", frames.values())
+    shell.does("feed x --from x.vdif")
+    succeeded, said = shell.tries("feed y --from y.vdif")
+    assert not succeeded and "--flags" in said
+
+
+def test_the_next_file_of_a_dead_antenna_is_not_taken_for_the_last(bed):
+    shell = Shell.of_cluster(bed)
+    copying(bed.folder, {"x": "ci8[antenna=2]"})
+    shell.does("submit p.toml")
+    for number in range(2):
+        values = voltages(1000, 2, 2)
+        values[:, 1] = 0
+        shell.write("x.dada", dada(values, NANT=2, OBS_OFFSET=number * values.nbytes))
+        shell.does("feed x --slice antenna=1 --from x.dada")
+    assert bed.cluster.source("x", antenna=range(1, 2)).position == 2000
+
+
 def blocks(*keys):
     """A whole block is 16 packets of 64 bytes."""
     usual = {"PKTSIZE": 64, "NPKT": 16, "NDROP": 0, "DROPBLK": 0}
