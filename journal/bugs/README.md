@@ -15,7 +15,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets](../../checks/finds/gateway/test_gateway_salvage.py) | No fix yet |
 | [A64](A64-an-unset-array-clock-guesses-a.md) | An unset array clock guesses a timestamp's wrap, and all samples are stored a wrap off, as real |  | [test_wraps_are_counted_through_an_outage_of_the_gateway_with_a_new_leader](../../checks/finds/gateway/test_gateway_wraps.py) | No fix yet |
-| [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna |  | [test_losing_the_last_frame_of_a_second_does_not_double_the_rate_of_edv_1](../../checks/finds/files/test_files_vdif.py) | No fix yet |
 | [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros are flagged as real, and real samples as missing |  | [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py) | No fix yet |
 | [A75](A75-a-dump-holds-half-of-a.md) | A dump holds half of a 16-bit number. Fields such as `(ImX, ReX)` are stored swapped |  | [test_fields_in_camel_case_that_put_the_imaginary_part_first_are_refused](../../checks/finds/gateway/test_gateway_senders.py) | No fix yet |
 | [A76](A76-a-fir-with-fewer-taps-than.md) | A `fir` with fewer taps than its step lacks the last token that the manual defines |  | [test_a_fir_with_fewer_taps_than_its_step_has_its_last_token](../../checks/finds/record/test_record_requests.py) | No fix yet |
@@ -68,6 +67,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna | with its tests | [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py) | Renumbered threads need `--at` |
+| [B70](B70-read-confirms-into-a-deleted-file.md) | `read` went on confirming tokens after its file was deleted | with its tests | [test_kept_data.py](../../tests/formats/test_kept_data.py) | One `fstat` for each file at each sync |
 | [A73](A73-one-flipped-bit-in-one-member.md) | One flipped bit in one member of etcd changes the output. The control store has no checksums | with its tests | [etcd.rs](../../crates/controller/tests/main/etcd.rs) | One more key of 32 bytes in each commit |
 | [A74](A74-nodes-follow-a-control-store-that.md) | Nodes follow a control store that has gone back, after 64 more terms | with its tests | [term_history.rs](../../crates/protocol/src/model/view/term_history.rs) | A node that misses about 280 terms in which other nodes took part is refused, and needs an empty folder |
 | [B48](B48-the-loss-of-the-controllers-folder.md) | The loss of the controller's folder leaves all acknowledged input unreadable, with the defaults of `up` | with its tests | [test_mirrored_store.py](../../tests/control/test_mirrored_store.py) | A commit syncs two files, one after the other |
