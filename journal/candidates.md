@@ -32,4 +32,5 @@ We had guessed that the trains would all be found. They are not, since `boxcar` 
 ## Full disks
 
 What the trigger holds can leave no room for the input of its next scores. It lets go only if the scores have stalled for that reason and no other subscription is further back.
+A first version went by the limit of ingress alone. That never falls, so with three of five nodes drained it missed the full disks, and the stream stopped.
 To stall once for each output would throttle the stream, so after the first time it holds at most half of the room.

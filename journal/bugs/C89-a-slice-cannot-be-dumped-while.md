@@ -1,9 +1,5 @@
 # C89: A slice cannot be dumped while another has no source. An 8-bit reader of zeros takes quadratic time
 
-## Status
-
-The reader of zeros is fixed. The dump is open, and its suggested fix is untried.
-
 ## Who found it
 
 An independent test of file formats, at d8f0b98b.
@@ -13,8 +9,8 @@ An independent test of file formats, at d8f0b98b.
 ### Acknowledged samples cannot be dumped while another slice has never been opened
 P168, P88. One source that has not started.
 `dump --slice` says "there is nothing from sample 0 to 0". With `--to` it waits, and had not ended after 10 s.
-Cause: `protocol/src/controller/ingest/inventory_poll.rs`, `stored`, gives 0 until the sources cover the token. That the fetch waits for the same reason is a guess. Fix: require only the slice to be covered.
-`test_a_slice_can_be_dumped_though_another_has_no_source_yet`
+Cause: the controller's count of stored tokens, and the routes to input, both waited until the sources covered the whole token.
+Fixed: only the part that is asked for must be covered.
 
 ### An 8-bit reader crawls while its spectra are zeros
 P7, since the cost has no bound. Plain use, on beams that are zeros from the file's start.
@@ -24,5 +20,5 @@ Fixed: a file is written again only when its own levels have changed, and zeros 
 
 ## Tests
 
-- [test_a_slice_can_be_dumped_though_another_has_no_source_yet](../../checks/finds/files/test_files_written.py)
+- [test_short_dump.py](../../tests/clients/test_short_dump.py)
 - [test_kept_data.py](../../tests/formats/test_kept_data.py), for the reader of zeros

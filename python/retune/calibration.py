@@ -151,7 +151,7 @@ def _source_voltages(matrix: Array, integrate: int | None) -> Array:
 
 def _is_detected(coherence: Array, vector: Array, eigenvalue: float, integrate: int | None) -> Array:
     """Which antennas have more in common with the source than noise alone would give them."""
-    antennas = np.count_nonzero(vector)
+    antennas = int(np.count_nonzero(vector))
     if integrate is None:
         residual = coherence - eigenvalue * np.outer(vector, vector.conj())
         noise = np.linalg.norm(residual) / np.sqrt(max(1, antennas * (antennas - 3) + 1))

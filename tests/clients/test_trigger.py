@@ -101,3 +101,14 @@ def test_what_cannot_work_is_refused(site):
     assert "holds no scores" in site.refusal("trigger beams")
     assert "above zero" in site.refusal("trigger beams --threshold nan")
     assert "from -1 to 1" in site.refusal(FEED.replace("0.25", "25"))
+
+
+def test_what_the_trigger_holds_does_not_stop_a_stream_that_has_lost_most_of_its_disks(site):
+    site.submit("frb", nodes=5, disk="64MiB", frame=65_536, integrate=64)
+    trigger = site.start("trigger")
+    feed = FEED.replace("dm=1.4", "dm=10")
+    site.retune(f"{feed} --until 300000")
+    for node in ["node1", "node2", "node3"]:
+        site.retune(f"drain {node}")
+    site.retune(f"{feed} --until 15000000 --close")
+    assert json.loads(site.finish(trigger).splitlines()[0])["beam"] == 5

@@ -48,6 +48,20 @@ def test_a_sidelobe_of_a_clipped_burst_is_no_second_candidate(bed):
     assert [it["beam"] for it in Trigger(bed).finish()] == [2]
 
 
+def test_a_guest_with_short_blocks_finds_a_burst_just_after_a_rise_and_one_just_after_another(bed):
+    guest, cluster = retune.Program(), bed.start(3)
+    white = guest.stage("whiten", guest.input("detect", "f32[beam=8, channel=64]"), block=256, fft_order=True)
+    sums = guest.stage("dedisperse", white.delayed(199), trials=200, highest=618.92e6, lowest=580.47e6)
+    guest.output("scores", guest.stage("boxcar", sums.delayed(31), block=32))
+    cluster.submit(search())
+    (output,) = cluster.add(guest, "fine").outputs
+    cluster.set_table("gains", np.full((SIZES["antennas"], SIZES["channels"]), 1.1), at=1250 * SPECTRUM)
+    bursts = [burst(1700, 80, 1.6), burst(2330, 80, 2.0), burst(2460, 80, 1.4)]
+    cluster.feed("antennas", retune.Sky(SIZES["antennas"], 1, bursts).samples(12 * BLOCK), close=True)
+    found = Trigger(bed, output).finish()
+    assert len(found) == 3 and all(map(is_of, found, bursts)), brief(found)
+
+
 def after_outages(bed, outages, blocks):
     samples = retune.Sky(SIZES["antennas"], 1, []).samples(blocks * BLOCK + SPECTRUM)
     for start, end, antennas in outages:

@@ -54,6 +54,19 @@ pub(crate) fn is_covered(graph: &Graph, sources: &[SourceEntry], input: usize) -
     fed_elements(graph, sources, input) == input_shape(graph, input).elements()
 }
 
+/// Whether all of this part of an input's token has a source.
+pub(crate) fn is_region_covered(
+    graph: &Graph,
+    sources: &[SourceEntry],
+    input: usize,
+    region: &Region,
+) -> bool {
+    let ours = sources.iter().filter(|source| source.input == input);
+    let parts = ours.filter_map(|source| source_region(graph, source).overlap(region));
+    // The first test is the usual case, and allocates nothing.
+    is_covered(graph, sources, input) || parts.map(|it| it.elements()).sum::<usize>() == region.elements()
+}
+
 /// The length of an input's first axis.
 pub fn input_width(graph: &Graph, input: usize) -> usize {
     graph[graph.inputs[input].stream].shape.axes.first().map_or(1, |axis| axis.len)

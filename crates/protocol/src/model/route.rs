@@ -5,7 +5,7 @@ use retune_graph::{Name, Position, Writer, overlap};
 
 use crate::limits::MAX_BODY_BYTES;
 use crate::model::block::{Key, SourceId};
-use crate::model::frames::{frame_of, frame_tokens, is_covered, source_region};
+use crate::model::frames::{frame_of, frame_tokens, is_covered, is_region_covered, source_region};
 use crate::model::resolved_view::{ResolvedRun, ResolvedView};
 use crate::model::view::{CANDIDATES, PlanEntry, View};
 use crate::{Epoch, Job, Nodes, Urgency, Via};
@@ -128,7 +128,12 @@ impl Router<'_> {
         let graph = &self.run.graph;
         let sources =
             self.resolved.view.sources.iter().enumerate().filter(|(_, source)| source.input == input);
-        if !is_covered(graph, &self.resolved.view.sources, input) {
+        // A task waits for all the sources of its input. A client, such as a dump, needs only those of its slice.
+        let has_sources = match self.me {
+            Some(_) => is_covered(graph, &self.resolved.view.sources, input),
+            None => is_region_covered(graph, &self.resolved.view.sources, input, &name.region),
+        };
+        if !has_sources {
             return None;
         }
         let mut routes = Vec::new();

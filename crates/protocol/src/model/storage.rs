@@ -76,6 +76,15 @@ impl From<NoRoom> for RequestError {
     }
 }
 
+impl View {
+    /// About how many positions of input the serving nodes can hold. After a loss, the limit of ingress overstates that.
+    pub fn input_room(&self, graph: &Graph) -> u64 {
+        let serving = self.roster.serving().map(|node| &self.roster[node].profile);
+        let by_disk = serving.clone().map(|it| (it, (it.disk_bytes >> 20).clamp(1, u32::MAX.into()) as u32));
+        StorageNeeds::new(graph, self, None, Unopened::OneSource).window(by_disk, serving, 0.0)
+    }
+}
+
 impl StorageNeeds {
     /// `newcomer` is a source that the view lacks: its input, and how many elements it has of each token.
     pub fn new(

@@ -39,15 +39,21 @@ impl Hold {
         if !self.is_rationed {
             return needed;
         }
-        let room = self.client.view().marks.limit.0.saturating_sub(self.oldest_stored().0);
+        let room = self.limit().saturating_sub(self.oldest_stored().0);
         needed.max(Position(awaited.0.saturating_sub(room / 2)))
+    }
+
+    /// The position at which the disks are full.
+    fn limit(&self) -> u64 {
+        let view = self.client.view();
+        view.marks.limit.0.min(self.oldest_stored().0.saturating_add(view.input_room(&self.graph)))
     }
 
     /// Whether the disks are full, and the units of work around `position` may be waiting for more input.
     fn lacks_room_for(&self, position: Position) -> bool {
-        let marks = self.client.view().marks;
+        let ingested = self.client.view().marks.ingested.0;
         let span = self.client.plan().and_then(|it| it.plan.pieces.iter().map(|piece| piece.span).max());
-        marks.ingested >= marks.limit && marks.limit.0 <= position.0 + 2 * span.unwrap_or(self.graph.frame)
+        ingested >= self.limit() && ingested <= position.0 + 2 * span.unwrap_or(self.graph.frame)
     }
 
     /// Whether no subscription is further back than one that holds `needed`. If one is, to let go would free nothing.

@@ -18,7 +18,7 @@ use crate::controller::requests::Outcome;
 use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::coverage::Coverage;
-use crate::model::frames::is_covered;
+use crate::model::frames::{input_shape, is_region_covered};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Adopted, View};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
@@ -216,8 +216,9 @@ impl Ingest {
         }
         let (run, inventory_poll) = (seen.running(), self.inventory_poll(seen, since));
         let sources = seen.view().sources.iter().enumerate().filter(|(_, entry)| entry.input == input);
-        // Nothing of an input can be read until all its sources have opened.
-        let is_covered = is_covered(&run.graph, &seen.view().sources, input);
+        // Nothing of a slice can be read until all its sources have opened.
+        let region = range.region(input_shape(&run.graph, input));
+        let is_covered = is_region_covered(&run.graph, &seen.view().sources, input, &region);
         let extents = sources.filter(|(_, it)| it.range.overlaps(range)).map(|(source, _)| {
             let known = seen.acknowledged(run, source);
             inventory_poll.map_or(known, |inventory_poll| inventory_poll.extent(source, known))
