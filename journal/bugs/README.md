@@ -28,7 +28,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
 | [C87](C87-one-bad-sector-under-an-unacknowledged.md) | One bad sector under an unacknowledged block keeps every source out |  | [test_a_source_opens_beside_a_stray_on_a_bad_sector](../../checks/finds/storage/test_storage_bad_sector.py) | No fix yet |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside a damaged one, or with their log on another disk |  | [test_two_sound_members_form_a_majority_beside_a_damaged_one](../../checks/finds/guards/test_guards_etcd_starts.py) | No fix yet |
-| [C89](C89-a-slice-cannot-be-dumped-while.md) | A slice cannot be dumped while another has no source. An 8-bit reader of zeros takes quadratic time |  | [test_a_beam_of_zeros_is_not_written_again_at_every_sync](../../checks/finds/files/test_files_written.py) | No fix yet |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [E19](E19-at-70-load-a-plan-that.md) | At 70% load, a plan that the links cannot carry takes over, and stays |  | [test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links](../../checks/finds/audit/test_audit_rehearsal.py) | No fix yet |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames stalls output for 1 s. It may be that program's own gap |  | [test_a_replacement_with_slower_frames](../../checks/finds/switches/test_switches_stalls.py) | No fix yet |
@@ -67,6 +66,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C89](C89-a-slice-cannot-be-dumped-while.md) | A slice cannot be dumped while another has no source. An 8-bit reader of zeros takes quadratic time | with its tests | [test_short_dump.py](../../tests/clients/test_short_dump.py) | on its page |
 | [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna | with its tests | [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py) | Renumbered threads need `--at` |
 | [B70](B70-read-confirms-into-a-deleted-file.md) | `read` went on confirming tokens after its file was deleted | with its tests | [test_kept_data.py](../../tests/formats/test_kept_data.py) | One `fstat` for each file at each sync |
 | [A73](A73-one-flipped-bit-in-one-member.md) | One flipped bit in one member of etcd changes the output. The control store has no checksums | with its tests | [etcd.rs](../../crates/controller/tests/main/etcd.rs) | One more key of 32 bytes in each commit |
