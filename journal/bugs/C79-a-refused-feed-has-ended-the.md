@@ -10,7 +10,7 @@ An independent test of clients' records, and one of file formats, at d8f0b98b.
 
 ## Fix
 
-[The checks](../slice-record.md) run on the view first, and again after opening. With `--at`, bytes that contradict the stream or that it has released are still found only afterwards.
+[The checks](../slice-record.md) run on the view first, and again after opening. With `--at`, the overlap is read back first if the slice is in use. That is not possible while another slice has yet to open.
 
 ## Tests
 

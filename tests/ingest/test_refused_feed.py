@@ -28,3 +28,17 @@ def test_it_does_not_keep_its_slice(bed):
     np.save(bed.folder / "a.npy", voltages(1000, 2))
     assert "would leave a gap" in shell.tries("feed x --from a.npy --at 100")[1]
     assert shell.tries("feed x --slice antenna=0 --from a.npy")[0]
+
+
+def test_one_that_contradicts_the_stream_does_not_end_the_running_source(bed):
+    shell, values = submitted(bed, dict(x="i8[antenna=2]")), voltages(1000, 2)
+    source = bed.cluster.source("x")
+    source.send(values)
+    source.flush()
+    np.save(bed.folder / "same.npy", values[100:])
+    values[900] = 0
+    np.save(bed.folder / "other.npy", values[100:])
+    assert "other bytes" in shell.tries("feed x --from other.npy --at 100")[1]
+    source.send(values)
+    source.flush()
+    assert shell.tries("feed x --from same.npy --at 100")[0]

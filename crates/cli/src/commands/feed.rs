@@ -208,23 +208,21 @@ impl Feed {
                 refuse_other_labels(&samples, stated, &graph[graph.inputs[input].stream], &slice)?;
             }
             let position = match self.at {
+                Some(at) if self.skip_released => FeedPosition::AtSkippingReleased(at),
                 Some(at) => FeedPosition::At(at),
-                None if self.count.is_some() => FeedPosition::At(0),
+                // A count that is run again goes on with its own numbers.
+                None if self.count.is_some() => FeedPosition::AtSkippingReleased(0),
                 None if self.again => FeedPosition::AppendAgain,
                 None => FeedPosition::Append,
             };
             let flags = flags.map(|(rows, grid)| Flags { input: self.flags.clone(), grid, rows });
             let opening = Feeding::open(&client, &self.input, options, (samples, flags), position);
-            let mut feeding = with_help(waiting(&client, opening).await)?;
+            let feeding = with_help(waiting(&client, opening).await)?;
             if let Some(filled) = feeding.ended_fill() {
                 note!("note: tokens {filled:?} were filled with zeros while this source was absent");
             }
             for omission in feeding.samples().contents().iter().flat_map(|it| &it.notes) {
                 note!("note: {omission}");
-            }
-            // A count that is run again goes on with its own numbers.
-            if self.skip_released || (self.count.is_some() && self.at.is_none()) {
-                feeding.skip_released();
             }
             if let filled @ 1.. = feeding.tokens_filled() {
                 let start = feeding.start();

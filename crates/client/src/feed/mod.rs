@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::flags::FlagFeed;
 pub use self::flags::Flags;
 use self::placement::{Holdings, Placement, Placer};
-use self::survey::Survey;
+use self::survey::{Survey, check_overlap};
 use crate::record::Record;
 use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions};
 
@@ -48,6 +48,8 @@ pub enum FeedPosition {
     AppendAgain,
     /// A file begins at this token whatever came before, and the sky is sent again from there.
     At(u64),
+    /// The same, and all samples whose place the cluster has released are left out.
+    AtSkippingReleased(u64),
 }
 
 pub struct Feed {
@@ -82,8 +84,12 @@ impl Feed {
             // If nothing is at work on the slices, opening them does no harm, and settles any doubt.
             let (mut is_exact, mut is_in_use, version) =
                 (survey.is_exact, survey.is_in_use, survey.held.version);
+            let known_extent = survey.held.extent;
             let placed;
             (placer, placed) = place(placer, survey.held).await;
+            if is_in_use && let Ok(placement) = &placed {
+                check_overlap(&client, &graph, &slice, &samples, placement, known_extent).await?;
+            }
             let mut verdict = placed.and_then(|Placement { log, tokens, .. }| {
                 Record { log, ..slice.record(&client.view()) }.note(version).map(|_| tokens.start)
             });
@@ -131,11 +137,6 @@ impl Feed {
 
     pub fn samples(&self) -> &Samples {
         &self.samples
-    }
-
-    /// Leaves out all samples whose place the cluster has released, even if the log does not show that they were fed.
-    pub fn skip_released(&mut self) {
-        self.source.skip_released_before(u64::MAX);
     }
 
     /// The token of the stream that is the first of the samples.

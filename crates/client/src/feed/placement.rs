@@ -44,7 +44,7 @@ pub(super) struct Placement {
     /// Where the samples lie in the stream.
     pub tokens: Range<u64>,
     pub first_to_send: u64,
-    /// Up to this token, the log shows that they are what the stream has.
+    /// Up to this token, the log or the user says that they are what the stream has.
     pub recorded_end: u64,
     /// The log as it stands while they are being sent.
     pub log: FeedLog,
@@ -64,7 +64,10 @@ impl Placer {
     }
 
     pub fn place(&mut self, held: &Holdings) -> Result<Placement> {
-        let at = if let FeedPosition::At(at) = self.position { Some(at) } else { None };
+        let at = match self.position {
+            FeedPosition::At(at) | FeedPosition::AtSkippingReleased(at) => Some(at),
+            FeedPosition::Append | FeedPosition::AppendAgain => None,
+        };
         if let Some(at) = at.filter(|&at| at > held.extent) {
             return Err(Error::gap(held.extent, at));
         }
@@ -101,6 +104,8 @@ impl Placer {
         // A feed that has sent something was compared before it did, or was placed by the user.
         let is_unplaced = at.is_none() && start >= sent_before && self.samples.is_file();
         let unplaced_scan = log.scans().last().filter(|it| is_unplaced && it.tokens.end > start).cloned();
+        let skips_released = matches!(self.position, FeedPosition::AtSkippingReleased(_));
+        let recorded_end = if skips_released { u64::MAX } else { recorded_end };
         let placement = Placement { tokens, first_to_send, recorded_end, log, unplaced_scan };
         placement.check_beside(&held.neighbours).map(|()| placement)
     }

@@ -1,11 +1,12 @@
 //! What a slice holds, as far as that can be learnt without opening it, which would end its source or its fill.
 
 use retune_graph::{Graph, Rectangle};
+use retune_protocol::frames::frame_tokens;
 use retune_protocol::view::{OPEN_END, View};
 
-use super::placement::{Holdings, Neighbour};
+use super::placement::{Holdings, Neighbour, Placement};
 use crate::record::SliceId;
-use crate::{Client, Result, Source};
+use crate::{Client, Failure, Result, Samples, Source};
 
 pub(super) struct Survey {
     /// Its extent may be too low, unless it `is_exact`.
@@ -41,6 +42,41 @@ impl Survey {
         }
         Ok(Survey { held, is_exact, is_in_use })
     }
+}
+
+/// Refuses samples that contradict the slice's first `extent` tokens, or lie where those have been released. Whatever
+/// cannot be read now is left to the source, which compares all of it again.
+pub(super) async fn check_overlap(
+    client: &Client,
+    graph: &Graph,
+    slice: &SliceId,
+    samples: &Samples,
+    placement: &Placement,
+    extent: u64,
+) -> Result<()> {
+    let (view, first) = (client.view(), placement.first_to_send);
+    let end = placement.tokens.end.min(extent).min(view.input_end(slice.input));
+    let released = frame_tokens(graph, slice.input, view.marks.first_frame).start;
+    if first.max(placement.recorded_end) < released.min(end) {
+        return Err(Failure::Released { end: released.min(view.input_end(slice.input)) }.into());
+    }
+    let mut first = first.max(released);
+    if first >= end {
+        return Ok(());
+    }
+    let end = end.min(client.stored(slice.input, slice.range.clone()).await.unwrap_or(0));
+    let (retriever, whole) = (client.retriever().await?, &graph[graph.inputs[slice.input].stream].shape);
+    let mut stored = retriever.input(slice.input, first..end.max(first), slice.range.region(whole));
+    while first < end
+        && let Ok(Some(theirs)) = stored.next().await
+    {
+        let end = first + (theirs.len() / samples.token_bytes()) as u64;
+        if samples.read(first - placement.tokens.start..end - placement.tokens.start)? != theirs {
+            return Err(Failure::Different { first, end }.into());
+        }
+        first = end;
+    }
+    Ok(())
 }
 
 impl Holdings {
