@@ -1,27 +1,21 @@
-# A75: A dump holds half of a 16-bit number. Fields such as `(ImX, ReX)` are stored swapped
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# A75: A dump held half of a number, and fields such as `(ImX, ReX)` were stored swapped
 
 ## Who found it
 
-An independent test of the gateway, at d8f0b98b.
+An independent test of the gateway at d8f0b98b.
 
 ## How it showed, and its cause
 
-### Smaller ones
+`dump --salvage` merged single bytes, so it had 245 for -11 where two packets met inside a number and one was lost. The names of fields were split only at what is no letter.
 
-| | kind and promise | what happens | cause, and fix | test | repeats |
-|---|---|---|---|---|---|
-| a | wrong answer; P105; one lost packet | Two packets meet inside a 16-bit number, and one is lost. `dump --salvage` has 245 where −11 was sent. | `SalvageMerge::fill` (client/src/gateway/merge.rs) merges single bytes. Merge only whole numbers. | `test_a_dump_has_no_number_...` | 4 of 4 |
-| b | wrong answer; P207; plain use | A59's fix misses `(imagPart, realPart)` and `(ImX, ReX)`. They are stored as real, and swapped. `(quadrature, inphase)` and `(I0, I1, Q0, Q1)` are taken too. | `are_swapped` (formats/src/spead/descriptor.rs) splits names only at what is no letter. Split at capitals too. | `test_fields_in_camel_case_...` | 4 of 4 |
-| c | P79; plain use | For `cf32`, the manual's `[samples, antennas, 2]` and pairs of fields are refused. Only `complex64` is taken. | `check_samples` (the same file) expects one scalar of kind `c`. Take two floats too. | `test_cf32_samples_...` | 4 of 4 |
-| d | P106; one faulty sender | A digitiser that was sound changes to item `0x3301`. All its packets are salvaged, and it is never listed as unusable. | `note_refusal` (client/src/gateway/unusable.rs) ignores unknown items from any sender that ever had a lane. Do so only while it still sends samples. | `test_a_digitiser_that_changes_...` | 4 of 4 |
+## Fix
 
-The first test is in `test_gateway_salvage.py`, and the others are in `test_gateway_senders.py`.
+Only whole elements are merged. Names are split at capitals too, `quadrature` and `inphase` are known, and all pairs of fields are judged together.
 
 ## Tests
 
-- [test_a_dump_has_no_number_of_which_only_one_byte_arrived](../../checks/finds/gateway/test_gateway_salvage.py)
-- [test_fields_in_camel_case_that_put_the_imaginary_part_first_are_refused](../../checks/finds/gateway/test_gateway_senders.py)
+[test_salvaged_dumps.py](../../tests/gateway/test_salvaged_dumps.py), [test_odd_senders.py](../../tests/gateway/test_odd_senders.py)
+
+## Cost
+
+None is known. Speed was not measured.

@@ -8,7 +8,7 @@ import pytest
 from edge_tools import Gateway
 from salvage import salvaged_packets
 from test_senders import submit
-from testbed import eventually, require
+from testbed import Shim, eventually, require
 
 PACKETS = [bytes([it]) * 1000 for it in range(5)]
 """They are not SPEAD, so each is salvaged as it is."""
@@ -75,3 +75,16 @@ def test_a_full_file_that_is_moved_away_is_followed_by_one_of_another_name(bed):
 
     gateway.last_counts()
     assert sorted(salvaged_packets(archive)) == PACKETS
+
+
+def test_a_packet_counts_as_salvaged_only_once_it_is_synced(bed, monkeypatch):
+    broken = bed.folder / "broken"
+    bed.start(2)
+    submit(bed)
+    for name, value in Shim(bed.folder, "failing_syncs", FAIL_WHILE=broken).environment.items():
+        monkeypatch.setenv(name, str(value))
+    gateway = Gateway(bed, "gateway")
+    send(gateway, [0])
+    broken.touch()
+    send(gateway, [1])
+    assert (gateway.counts["salvaged"], gateway.counts["unsaved"]) == (1, 1)

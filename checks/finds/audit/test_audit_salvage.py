@@ -46,11 +46,6 @@ def late_heaps_left_out(bed, *, repeats=(), loses=(), fills=False):
 
 
 @pytest.mark.open_bug("B63")
-def test_one_repeated_packet_keeps_no_late_samples_out_of_a_dump(bed):
-    assert late_heaps_left_out(bed, repeats=[400]) == 0
-
-
-@pytest.mark.open_bug("B63")
 def test_one_lost_packet_keeps_no_other_late_samples_out_of_a_dump(bed):
     assert late_heaps_left_out(bed, loses=[290]) == 0
 

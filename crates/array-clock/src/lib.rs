@@ -6,6 +6,7 @@
 //!
 //! Nothing here is stored. A new leader learns the clock from the gateways.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// How often a gateway reports to the controller, and an active gateway to its standbys.
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+/// A band of which nothing has been heard for this long may be forgotten.
+const BAND_LIFETIME: Duration = Duration::from_secs(60);
 
 /// What a gateway tells the controller.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,8 +90,8 @@ pub enum State {
 pub struct ArrayClock {
     /// The latest vote of each antenna.
     ballots: Vec<Ballot>,
-    /// When an active gateway last heard each antenna, in seconds.
-    heard_by_active: Vec<f64>,
+    /// When an active gateway last heard each antenna, in seconds, for each band.
+    heard_by_active: BTreeMap<Vec<usize>, Vec<f64>>,
     /// Bounds on the clock's offset. It shows `offset + sample_rate * now`.
     min_offset: f64,
     max_offset: f64,
@@ -116,7 +119,7 @@ impl ArrayClock {
                 Ballot { heard_at: never, position: 0, min_offset: 0.0, max_offset: 0.0 };
                 antennas
             ],
-            heard_by_active: vec![never; antennas],
+            heard_by_active: BTreeMap::new(),
             min_offset: 0.0,
             max_offset: 0.0,
             state: State::Unstarted,
@@ -126,7 +129,9 @@ impl ArrayClock {
     }
 
     /// Counts a report's votes and answers it. `ingested` is the position that all the input's sources have reached.
-    pub fn exchange(&mut self, now: Duration, report: &Report, ingested: u64) -> Reply {
+    ///
+    /// `band` tells apart the slices that share antennas. It is where the gateway's slice begins on each later axis.
+    pub fn exchange(&mut self, now: Duration, band: &[usize], report: &Report, ingested: u64) -> Reply {
         let (epoch, seconds) = (*self.epoch.get_or_insert(now), now.as_secs_f64());
         let elapsed_samples = report.sample_rate * seconds;
         if self.state == State::Unstarted {
@@ -136,8 +141,9 @@ impl ArrayClock {
         let (mut front, mut is_active_deaf) = (self.placed, false);
         if let Some(echo) = report.echo.filter(|it| it.epoch == epoch && elapsed_samples.is_finite()) {
             self.record(now, report, report.sample_rate * now.saturating_sub(echo.time).as_secs_f64());
+            self.note_hearing(seconds, band, report);
             front = self.follow_majority(seconds, report);
-            is_active_deaf = self.is_active_deaf(seconds, report);
+            is_active_deaf = self.is_active_deaf(seconds, band, report);
         }
         let [min_position, max_position] =
             [self.min_offset, self.max_offset].map(|it| (it + elapsed_samples).round() as u64);
@@ -163,9 +169,6 @@ impl ArrayClock {
                 if heard_at >= self.ballots[antenna].heard_at {
                     self.ballots[antenna] =
                         Ballot { heard_at, position: vote.position, min_offset, max_offset };
-                }
-                if report.is_active {
-                    self.heard_by_active[antenna] = self.heard_by_active[antenna].max(heard_at);
                 }
             }
         }
@@ -197,12 +200,29 @@ impl ArrayClock {
         live.select_nth_unstable_by_key(majority - 1, |it| it.position).1.position
     }
 
-    fn is_active_deaf(&self, now: f64, report: &Report) -> bool {
+    fn note_hearing(&mut self, now: f64, band: &[usize], report: &Report) {
+        if !report.is_active {
+            return;
+        }
+        let mut times = self.heard_by_active.remove(band).unwrap_or_else(|| {
+            self.heard_by_active
+                .retain(|_, times| times.iter().any(|it| now - it <= BAND_LIFETIME.as_secs_f64()));
+            vec![f64::NEG_INFINITY; self.ballots.len()]
+        });
+        for vote in &report.votes {
+            for antenna in self.antennas_of(vote) {
+                times[antenna] = times[antenna].max(now - vote.age.as_secs_f64());
+            }
+        }
+        self.heard_by_active.insert(band.into(), times);
+    }
+
+    fn is_active_deaf(&self, now: f64, band: &[usize], report: &Report) -> bool {
+        let (times, tolerance) = (self.heard_by_active.get(band), report.tolerance.as_secs_f64());
         // The active gateway's votes are up to an interval old, so only fresh votes are held against it.
         let fresh = report.votes.iter().filter(|it| it.age <= REPORT_INTERVAL);
         let heard = fresh.flat_map(|it| self.antennas_of(it));
-        let shared =
-            heard.clone().filter(|&it| now - self.heard_by_active[it] <= report.tolerance.as_secs_f64());
+        let shared = heard.clone().filter(|&it| times.is_some_and(|times| now - times[it] <= tolerance));
         2 * shared.count() < heard.count()
     }
 
@@ -233,7 +253,7 @@ mod tests {
     fn it_moves_only_as_far_as_most_antennas_demand_and_otherwise_coasts() {
         let mut clock = ArrayClock::new(4);
         let mut read = |seconds, positions: &[u64]| {
-            let reading = clock.exchange(Duration::from_secs(seconds), &report(positions), 100).reading;
+            let reading = clock.exchange(Duration::from_secs(seconds), &[], &report(positions), 100).reading;
             (reading.min_position, reading.state)
         };
         assert_eq!(read(0, &[]), (100, State::Unstarted));
@@ -241,6 +261,14 @@ mod tests {
         assert_eq!(read(0, &[9000, 9000, 5000]), (5000, State::Unset));
         assert_eq!(read(0, &[9000, 4020, 4010, 4000]), (4020, State::Set));
         assert_eq!(read(2, &[9000]), (6020, State::Set));
+    }
+
+    #[test]
+    fn a_gateway_is_deaf_although_that_of_other_channels_hears_its_antennas() {
+        let (mut clock, standby) = (ArrayClock::new(2), report(&[10, 10]));
+        clock.exchange(Duration::ZERO, &[16], &Report { is_active: true, ..standby.clone() }, 0);
+        let found = [0, 16].map(|band| clock.exchange(Duration::ZERO, &[band], &standby, 0).is_active_deaf);
+        assert_eq!(found, [true, false]);
     }
 
     #[test]
@@ -256,7 +284,7 @@ mod tests {
                 let report =
                     Report { sample_rate, tolerance: Duration::MAX, votes: votes.into(), ..report(&[]) };
                 for now in [Duration::ZERO, Duration::from_secs(1)] {
-                    assert_eq!(clock.exchange(now, &report, u64::MAX).at.time, now);
+                    assert_eq!(clock.exchange(now, &[], &report, u64::MAX).at.time, now);
                 }
             }
         }

@@ -14,7 +14,7 @@ use retune_shell::build;
 
 use crate::client::unexpected;
 use crate::driver::Driver;
-use crate::{Client, Result};
+use crate::{Client, Error, Failure, Result};
 
 /// Answers wait in the nodes' memory until they are sent, so only this much is asked for at a time.
 const AHEAD_BYTES: usize = 64 << 20;
@@ -22,6 +22,7 @@ const AHEAD_FRAMES: usize = 16;
 
 /// Once open, it waits out any outage.
 pub struct Retriever {
+    client: Client,
     driver: Driver<StateMachine>,
     graph: Arc<Graph>,
 }
@@ -32,8 +33,8 @@ pub struct Retrieval<'a> {
     input: usize,
     region: Region,
     unasked: Range<u64>,
-    /// Tickets, with the bytes that each stands for.
-    asked: VecDeque<(u64, usize)>,
+    /// Tickets, with the bytes that each stands for and the token at which those end.
+    asked: VecDeque<(u64, usize, u64)>,
 }
 
 impl Client {
@@ -41,7 +42,7 @@ impl Client {
         let (run, graph) = self.run().await?;
         let driver = Driver::start(&self.access, StateMachine::new(run, build, rand::random()));
         driver.until_or_alone(self.patience, |machine| Ok(machine.is_ready()?.then_some(()))).await?;
-        Ok(Retriever { driver, graph })
+        Ok(Retriever { client: self.for_run(run), driver, graph })
     }
 
     /// How many tokens there are of a part of an input. That covers all that was acknowledged before
@@ -78,20 +79,29 @@ impl Retriever {
 impl Retrieval<'_> {
     /// The next tokens, a frame at most.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
-        let Retriever { driver, graph } = self.retriever;
+        let Retriever { client, driver, graph } = self.retriever;
         while !self.unasked.is_empty()
             && self.asked.len() < AHEAD_FRAMES
-            && self.asked.iter().map(|&(_, bytes)| bytes).sum::<usize>() < AHEAD_BYTES
+            && self.asked.iter().map(|&(_, bytes, _)| bytes).sum::<usize>() < AHEAD_BYTES
         {
             let frame = frame_tokens(graph, self.input, frame_of(graph, self.input, self.unasked.start));
             let tokens = self.unasked.start..frame.end.min(self.unasked.end);
             self.unasked.start = tokens.end;
             let name = Name { stream: graph.inputs[self.input].stream, tokens, region: self.region.clone() };
             let bytes = graph.bytes(&name);
-            self.asked.push_back((driver.act(|machine| machine.request(name)), bytes));
+            self.asked.push_back((driver.act(|machine| machine.request(name)), bytes, self.unasked.start));
         }
-        let Some(&(ticket, _)) = self.asked.front() else { return Ok(None) };
-        let bytes = driver.until(|machine| Ok(machine.take(ticket)?)).await?;
+        let Some(&(ticket, _, end)) = self.asked.front() else { return Ok(None) };
+        let take = || driver.until(move |machine| Ok(machine.take(ticket)?));
+        let mut taken = take().await;
+        if let Err(Error::Failed(Failure::Refused(_))) = taken {
+            let part = Rectangle::of_region(&graph[graph.inputs[self.input].stream].shape, &self.region);
+            if client.stored(self.input, part).await.is_ok_and(|stored| stored >= end) {
+                driver.act(|machine| machine.note_stored(ticket));
+                taken = take().await;
+            }
+        }
+        let bytes = taken?;
         self.asked.pop_front();
         Ok(Some(bytes))
     }

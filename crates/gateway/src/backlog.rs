@@ -4,6 +4,7 @@
 //! time. A wrong clock stays behind, or leaves a gap, or stamps a place twice, or runs on into packets that are early.
 
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(10);
 const MAX_RUNS: usize = 256;
 /// How many of a lane's waiting packets are searched for one that the network has repeated.
 const MAX_COMPARED: usize = 256;
+/// How many fingerprints of packets are kept for that purpose: for all lanes together, and for one.
+const MAX_FINGERPRINTS: usize = 1 << 18;
+const MAX_LANE_FINGERPRINTS: usize = 4096;
 
 pub(crate) struct Backlog {
     lanes: Vec<Lane>,
@@ -41,6 +45,8 @@ struct Lane {
     /// The bytes that have been heard and were not early, and those of them that came in time.
     heard: RangeSet,
     in_time: RangeSet,
+    /// Those of its latest packets, which outlast the packets' bytes.
+    fingerprints: VecDeque<u64>,
     /// From then on, until one comes in time, its packets are overdue even if the other antennas have not passed them.
     lags_from: Option<Duration>,
     /// Its clock is in doubt until then. The wait begins with the first packet after a sign of a wrong clock, since a
@@ -99,6 +105,14 @@ impl Lane {
     }
 }
 
+/// A digest of a span's place and of the bytes at its ends. Other samples would differ there, and to read all the
+/// bytes of every packet again would slow the gateway.
+fn fingerprint(span: Span) -> u64 {
+    let (mut hasher, count) = (DefaultHasher::new(), span.bytes.len().min(32));
+    (span.range(), &span.bytes[..count], &span.bytes[span.bytes.len() - count..]).hash(&mut hasher);
+    hasher.finish()
+}
+
 impl Backlog {
     pub fn new(lanes: usize) -> Backlog {
         Backlog { lanes: (0..lanes).map(|_| Lane::default()).collect(), sample_bytes: 0, memory_bytes: 0 }
@@ -151,7 +165,8 @@ impl Backlog {
 
     /// Notes a packet that is not early. `is_held` says whether the frames have the same bytes for its place.
     pub fn hear(&mut self, stamp: Stamp, span: Span, is_held: impl FnOnce() -> bool) {
-        let lane = &mut self.lanes[span.lane];
+        let kept = MAX_FINGERPRINTS.div_ceil(self.lanes.len()).min(MAX_LANE_FINGERPRINTS);
+        let (lane, fingerprint) = (&mut self.lanes[span.lane], fingerprint(span));
         let waiting = lane
             .caught_up
             .iter()
@@ -160,7 +175,13 @@ impl Backlog {
             .chain(lane.behind.iter().map(|it| &it.1));
         let is_copy = || is_held() || waiting.rev().take(MAX_COMPARED).any(|it| it.span() == span);
         let is_new = lane.heard.within(span.range()).next().is_none();
-        let is_second = !is_new && !is_copy();
+        let is_second = !is_new && !is_copy() && !lane.fingerprints.contains(&fingerprint);
+        if is_new {
+            if lane.fingerprints.len() == kept {
+                lane.fingerprints.pop_front();
+            }
+            lane.fingerprints.push_back(fingerprint);
+        }
         for runs in [&mut lane.heard].into_iter().chain((!stamp.is_behind).then_some(&mut lane.in_time)) {
             runs.insert(span.range());
             runs.keep_last(MAX_RUNS);

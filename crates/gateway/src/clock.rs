@@ -35,6 +35,8 @@ pub(crate) struct Clock {
     /// Zeros go by the lower bound and early packets by the upper, so that a slow controller costs no samples.
     min_offset: f64,
     max_offset: f64,
+    /// When position zero was sampled, in seconds, if the time of day says so. It only ever chooses among wraps.
+    anchor: Option<f64>,
     leader: Option<Leader>,
     /// The last exchange in which our votes were counted.
     last: Option<Exchange>,
@@ -67,6 +69,7 @@ impl Clock {
             state: State::Unstarted,
             min_offset: offset,
             max_offset: offset,
+            anchor: None,
             leader: None,
             last: None,
         }
@@ -87,6 +90,16 @@ impl Clock {
         self.last.filter(is_fresh).map(|it| (it.front, it.answered_at))
     }
 
+    pub fn set_anchor(&mut self, seconds: f64) {
+        self.anchor = Some(seconds);
+    }
+
+    /// Where the time of day puts the digitisers, while the clock is unset. It is negative before the origin.
+    pub fn anchored_position(&self, now: Duration) -> Option<i64> {
+        let anchor = self.anchor.filter(|_| !self.is_set())?;
+        Some(((now.as_secs_f64() - anchor) * self.settings.sample_rate?) as i64)
+    }
+
     /// Where the digitisers are thought to be, and whether they may well be much further on.
     pub fn expectation(&self, now: Duration, placed: u64) -> (u64, bool) {
         match self.settings.sample_rate {
@@ -95,11 +108,12 @@ impl Clock {
         }
     }
 
-    pub fn vote(&mut self, lane: usize, stamp: Stamp) {
+    /// `heap_end` is the position at which the packet's heap ends.
+    pub fn vote(&mut self, lane: usize, stamp: Stamp, heap_end: u64) {
         // Packets that have just been overtaken must not set the clock back, or right ones would then look early.
         let has_overtaken =
             |it: Stamp| it.end > stamp.end && stamp.arrival < it.arrival + self.settings.tolerance();
-        if !(stamp.is_behind && self.votes[lane].is_some_and(has_overtaken)) {
+        if !self.votes[lane].is_some_and(|it| has_overtaken(it) && (stamp.is_behind || it.end <= heap_end)) {
             self.votes[lane] = Some(stamp);
         }
         self.first_heard_at.get_or_insert(stamp.arrival);
@@ -109,6 +123,11 @@ impl Clock {
             self.min_offset -= self.samples_in(stamp.arrival);
             self.max_offset = self.min_offset;
         }
+    }
+
+    /// The furthest position that any lane's last packet has reached.
+    pub fn last_heard(&self) -> u64 {
+        self.votes.iter().flatten().map(|it| it.end).max().unwrap_or(0)
     }
 
     pub fn is_behind(&self, arrival: Duration, end: u64) -> bool {

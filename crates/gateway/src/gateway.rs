@@ -100,9 +100,13 @@ impl Gateway {
         let settings = &self.settings;
         let (expected, may_be_further) = self.clock.expectation(arrival, self.window.placed());
         let expected = expected.max(self.window.floor());
-        let max_ahead = if may_be_further { settings.longest_gap } else { 0 };
+        // A time of day that lies before stored samples is wrong.
+        let floor = self.window.floor();
+        let anchored = self.clock.anchored_position(arrival).filter(|&it| floor == 0 || it >= floor as i64);
+        let max_ahead = if may_be_further && anchored.is_none() { settings.longest_gap } else { 0 };
+        let near = anchored.map_or(expected.into(), i128::from).saturating_mul(settings.step.into());
         let timestamp = piece.timestamp.resolve(
-            settings.origin.saturating_add(expected.saturating_mul(settings.step)),
+            near.saturating_add(settings.origin.into()).clamp(0, u64::MAX.into()) as u64,
             max_ahead.saturating_mul(settings.step),
         )?;
         let span = piece.locate(settings, timestamp, expected).inspect_err(|_| {
@@ -131,10 +135,24 @@ impl Gateway {
             if self.window.placed().max(self.window.floor()).saturating_sub(end) <= settings.longest_gap {
                 self.ending.hear_samples(arrival, piece.sender);
             }
-            self.clock.vote(span.lane, stamp);
+            let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
+            let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
+            self.clock.vote(span.lane, stamp, heap_end);
             self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
         }
         Ok(span.lane)
+    }
+
+    /// Takes the time at which position zero was sampled, in seconds. It need only be right to within half a wrap of
+    /// the timestamp.
+    pub fn handle_anchor(&mut self, seconds: f64) {
+        self.clock.set_anchor(seconds);
+    }
+
+    /// How many seconds ago position zero was sampled, if the array clock is set and the controller answers.
+    pub fn stream_age(&self, now: Duration) -> Option<f64> {
+        self.clock.front(now).filter(|_| self.clock.is_set())?;
+        Some(self.clock.position(now) as f64 / self.settings.sample_rate?)
     }
 
     /// Takes back the pieces of a lane, as far as they have not been sent on.
@@ -145,6 +163,11 @@ impl Gateway {
     /// Notes that a sender has said that its stream stops.
     pub fn handle_stop_heap(&mut self, arrival: Duration, sender: SocketAddr) {
         self.ending.hear_stop(arrival, sender);
+    }
+
+    /// Notes that some slice of the input has been closed. That counts as a stop from all this gateway's senders.
+    pub fn handle_input_end(&mut self) {
+        self.ending.hear_input_end();
     }
 
     /// Lets time pass. Every packet that arrived before `now` must have been handled, or zeros could take its place.
@@ -167,7 +190,7 @@ impl Gateway {
         // A reply may be newer than the packets that are still in the socket, and those must get their wait.
         self.mark.raise(now.max(learned_at), front.min(clock.position(now)));
         let furthest = window.placed().min(clock.position(now + self.settings.tolerance()));
-        if let Some(mut cut) = self.ending.advance(now, furthest) {
+        if let Some(mut cut) = self.ending.advance(now, furthest, matches!(self.role, Role::Active { .. })) {
             if self.ending.closes_stream() && !clock.is_set() {
                 // Nobody can be made late any more, so there is no reason to wait for an unset clock.
                 window.review_early(|_| Some(Verdict::Place));
@@ -198,7 +221,10 @@ impl Gateway {
         reply: Reply,
         progress: Option<Progress>,
     ) {
-        self.window.note_front(now, reply.front.min(reply.reading.min_position));
+        let front = reply.front.min(reply.reading.min_position);
+        self.window.note_front(now, front);
+        let heard = self.clock.last_heard().max(self.window.placed()).max(self.adopted);
+        self.ending.hear_front(now, front, heard, self.role != Role::Standby);
         self.clock.handle_reply(asked_at, now, reply);
         self.window.review_early(|stamp| Some(self.clock.judge(self.now, stamp)));
         if self.role == Role::Standby && progress.is_none_or(|it| self.observe(now, it, reply.is_active_deaf))
@@ -216,7 +242,7 @@ impl Gateway {
         let has_work = self.window.closable_end(acknowledged, &self.mark).max(self.window.floor())
             > acknowledged
             || flagged < acknowledged
-            || self.ending.closes_stream();
+            || self.ending.would_close_stream(self.now);
         let has_real_samples = self.window.has_real_samples(acknowledged);
         let seen = Observation { progress, is_active_deaf, has_work, has_real_samples };
         !has_ended && self.takeover.should_take_over(now, seen)
@@ -257,6 +283,12 @@ impl Gateway {
         if matches!(self.role, Role::Active { .. }) {
             self.window.acknowledge(position);
         }
+    }
+
+    /// Corrects `flags` that were read off a predecessor's samples from position `first` on. Zeros are real where the
+    /// predecessor has said so, or where this gateway has heard zeros itself.
+    pub fn flag_real_zeros(&self, first: u64, flags: &mut [u8]) {
+        self.window.flag_real_zeros(first, flags);
     }
 
     /// What to tell the other gateways of the slice, if this one is active.

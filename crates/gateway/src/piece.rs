@@ -133,6 +133,15 @@ impl<'a> Span<'a> {
         (Span { bytes: before, ..self }, Span { start: at, bytes: after, ..self })
     }
 
+    /// The bytes of the lane that its whole stretches take, for those that are all zeros.
+    pub fn zero_stretches(self, settings: &Settings) -> impl Iterator<Item = Range<u64>> {
+        let length = settings.stretch * settings.cell_bytes();
+        let starts = settings.bytes_of(&settings.stretches_within(&self.range())).step_by(length as usize);
+        starts.map(move |start| start..start + length).filter(move |it| {
+            self.split_at(it.start).1.split_at(it.end).0.bytes.iter().all(|&byte| byte == 0)
+        })
+    }
+
     /// Splits it wherever a frame ends.
     pub fn split_by_frame(mut self, lane_bytes: u64) -> impl Iterator<Item = Span<'a>> {
         std::iter::from_fn(move || {

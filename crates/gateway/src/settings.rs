@@ -29,6 +29,8 @@ pub struct Settings {
     pub buffer_bytes: usize,
     /// Whether the stream ends when the senders say that it stops.
     pub close: bool,
+    /// Whether the input has other slices, whose digitisers this gateway may not hear.
+    pub has_neighbours: bool,
 }
 
 impl Settings {

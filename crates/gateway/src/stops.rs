@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 /// If most senders have not said stop, a silence may be a break in the network. It must then last this long.
-const MINORITY_SILENCE: Duration = Duration::from_secs(5);
+pub(crate) const MINORITY_SILENCE: Duration = Duration::from_secs(5);
 const MAX_SENDERS: usize = 1 << 16;
 
 pub(crate) struct Stops {
@@ -30,7 +30,12 @@ impl Stops {
         }
         let is_old = |then: &mut Duration| now.saturating_sub(*then) > self.wait;
         self.stopped -= usize::from(self.senders.entry(sender).or_default().take_if(is_old).is_some());
-        if self.stopped_at.take_if(is_old).is_some() {
+        self.outlive(now);
+    }
+
+    /// Notes that samples went on at `time`, whoever heard them.
+    pub fn outlive(&mut self, time: Duration) {
+        if self.stopped_at.take_if(|then| time.saturating_sub(*then) > self.wait).is_some() {
             // The stream has outlived them. One that was restarted may be back on another port.
             self.senders.retain(|_, stopped_at| stopped_at.is_none());
             self.stopped = 0;

@@ -41,6 +41,8 @@ pub(crate) struct Window {
     real: Vec<RangeSet>,
     /// For each lane, the latest bytes that a standby has supplied.
     supplied: Vec<RangeSet>,
+    /// For each lane, the latest released stretches that arrived as all zeros, and are not known to be stored.
+    zeros: Vec<RangeSet>,
     /// For each lane, how many of the released positions it had.
     real_positions: Vec<u64>,
     /// How many bytes have arrived in the frames from the floor on.
@@ -63,6 +65,7 @@ impl Window {
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
+            zeros: vec![RangeSet::default(); settings.lanes()],
             real_positions: vec![0; settings.lanes()],
             held_bytes: 0,
             supplied_bytes: 0,
@@ -409,7 +412,9 @@ impl Window {
             for gap in gaps(span.range(), self.real[span.lane].within(span.range())) {
                 let is_partial = settings.stretches_within(&gap).is_empty();
                 let cause = if is_partial { Cause::Incomplete } else { Cause::Unconfirmed };
-                self.salvage.save(cause, span.split_at(gap.start).1.split_at(gap.end).0);
+                let unconfirmed = span.split_at(gap.start).1.split_at(gap.end).0;
+                unconfirmed.zero_stretches(settings).for_each(|it| self.zeros[span.lane].insert(it));
+                self.salvage.save(cause, unconfirmed);
             }
         }
         let counts = &mut self.salvage.counts;
@@ -421,8 +426,25 @@ impl Window {
         while let Some(number) = self.frames.first_number().filter(|it| *it < end / settings.frame) {
             self.frames.remove(number);
         }
-        for ranges in self.real.iter_mut().chain(&mut self.supplied) {
+        for ranges in self.real.iter_mut().chain(&mut self.supplied).chain(&mut self.zeros) {
             ranges.keep_last(MAX_SUMMARY_RANGES.div_ceil(settings.lanes()));
+        }
+    }
+
+    /// Sets those of the `flags`, from position `first` on, whose samples are real even if they are stored as zeros.
+    pub fn flag_real_zeros(&self, first: u64, flags: &mut [u8]) {
+        let Settings { tiling, stretch, .. } = &self.settings;
+        for (row, start) in flags.chunks_mut(tiling.flags()).zip((first..).step_by(*stretch as usize)) {
+            let bytes = self.settings.bytes_of(&(start..start + stretch));
+            for lane in 0..tiling.lanes() {
+                let mut held = self.frames.spans(lane, bytes.clone());
+                if self.real[lane].covers(bytes.clone())
+                    || self.zeros[lane].covers(bytes.clone())
+                    || held.any(|it| it.zero_stretches(&self.settings).next().is_some())
+                {
+                    tiling.flags_of(lane).iter().for_each(|&flag| row[flag] = 1);
+                }
+            }
         }
     }
 

@@ -14,6 +14,7 @@ use retune_gateway::{Gateway as Machine, Summary, Supply};
 use retune_net::{Event, Limits, Listener, Right, Switchboard};
 use retune_protocol::block::checksum;
 use retune_protocol::gateway::{Contact, Peer};
+use retune_protocol::view::ClusterVersion;
 use retune_protocol::view::Versions;
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
@@ -21,10 +22,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::GatewayOptions;
+use super::coverage::Coverage;
 use super::reporter::Reporter;
 use super::shared::Shared;
-use crate::Result;
-use crate::driver::Access;
+use crate::{Client, Result};
 
 /// The time from an answer to the next call, unless samples are flowing, and the same after a failure.
 const CALL_INTERVAL: Duration = Duration::from_millis(20);
@@ -39,7 +40,9 @@ const MAX_CALLERS: usize = 64;
 pub(super) struct Links {
     board: Switchboard<Link, Envelope>,
     contact: Contact,
-    layout: u32,
+    client: Client,
+    /// Checksums of the whole layout, which cluster version 29 compares, and of what places this slice's bytes.
+    layouts: [u32; 2],
     /// How many heaps cover the slice.
     lanes: usize,
     /// Both are by the other gateway's id.
@@ -115,11 +118,13 @@ impl Body {
 
 impl Links {
     pub async fn open(
-        access: &Access,
+        client: &Client,
         options: &GatewayOptions,
         layout: &Fitted,
+        coverage: &Coverage,
         lanes: usize,
     ) -> Result<Links> {
+        let access = &client.access;
         let security = access.security.clone().always_encrypted();
         let address = match &options.link {
             Some(address) => *address,
@@ -145,8 +150,19 @@ impl Links {
         };
         let mut board = Switchboard::new(security, Versions::OURS.range(), limits);
         board.listen(listener, Link::Caller, |_| Right::Feed);
-        let layout = checksum(format!("{layout:?}").as_bytes());
-        Ok(Links { board, contact, layout, lanes, calls: BTreeMap::new(), callers: BTreeMap::new() })
+        let ids = coverage.ids_code(&options.layout, layout, coverage.rectangles()[0].first());
+        let ours = (&layout.heap, &layout.order, layout.step, options.layout.placement(), ids);
+        let ours = postcard::to_stdvec(&ours).expect("it is plain data");
+        let layouts = [checksum(format!("{layout:?}").as_bytes()), checksum(&ours)];
+        Ok(Links {
+            board,
+            contact,
+            client: client.clone(),
+            layouts,
+            lanes,
+            calls: BTreeMap::new(),
+            callers: BTreeMap::new(),
+        })
     }
 
     pub fn contact(&self) -> Contact {
@@ -244,7 +260,8 @@ impl Links {
     }
 
     fn is_expected(&self, link: Link, envelope: &Envelope) -> bool {
-        (envelope.to, envelope.layout) == (self.contact.id, self.layout)
+        envelope.to == self.contact.id
+            && self.layouts.contains(&envelope.layout)
             && match link {
                 Link::Dialled(id) => envelope.from == id,
                 Link::Caller(_) => {
@@ -280,7 +297,8 @@ impl Links {
             (call.due, call.is_awaited) = (Instant::now() + LINK_TIMEOUT, true);
         }
         let body = postcard::to_stdvec(body).expect("it is plain data");
-        let (from, layout) = (self.contact.id, self.layout);
+        let is_upgraded = *self.client.view().cluster_version >= ClusterVersion::V30;
+        let (from, layout) = (self.contact.id, self.layouts[usize::from(is_upgraded)]);
         self.board.send(link, &Envelope { from, to, layout, checksum: checksum(&body) }, body.into());
     }
 

@@ -2,8 +2,8 @@
 //!
 //! Blocks are sent many at a time, so it may have left gaps, and samples whose flags were still to come. Gaps in the
 //! samples get what the gateways heard there, or else zeros. The missing flags are then read off the samples: a
-//! stretch that is all zeros is missing. If an antenna really sent nothing but zeros there, that is just as if its heap
-//! had been lost.
+//! stretch that is all zeros is missing, unless this gateway knows that zeros arrived there. If no living gateway heard
+//! them, that is just as if their heap had been lost.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -33,17 +33,30 @@ pub(super) async fn mend(
 ) -> Result<()> {
     let retriever = client.retriever().await?;
     let (receipts, strays) = (samples.source.receipts(), flags.source.stray_bytes());
-    let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays };
+    let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays, witness: Some(shared) };
+    let padded = padded_stretches(samples, coverage.grid.stretch());
+    if let Some(first) = padded.first().filter(|it| it.contains(&samples.source.position())) {
+        // Once it is padded, nobody could tell it from a whole stretch. So this one flag goes first.
+        reading.reach(first.end, &padded).await?;
+        reading.flags.source.flush().await?;
+    }
     // The flags follow as the samples are acknowledged. The disks may not hold all of those, and free none without flags.
     let mend_flags = async {
         let mut reached = 0;
         while reached < end {
             reached = receipts.beyond(reached).await?.min(end);
-            reading.reach(reached, &[]).await?;
+            reading.reach(reached, &padded).await?;
         }
         Ok(())
     };
     tokio::try_join!(mend_samples(samples, shared, end), mend_flags).map(drop)
+}
+
+/// The stretches of which another kind of source has fed only a part. The gateway completes them with zeros.
+fn padded_stretches(Inlet { source, .. }: &Inlet, stretch: u64) -> Vec<Range<u64>> {
+    let edges =
+        [source.position()].into_iter().chain(source.strays().iter().flat_map(|it| [it.start, it.end]));
+    edges.map(|it| it - it % stretch..it.next_multiple_of(stretch)).filter(|it| !it.is_empty()).collect()
 }
 
 async fn mend_samples(samples: &mut Inlet, shared: &Shared, end: u64) -> Result<()> {
@@ -85,7 +98,7 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
     let (retriever, receipts) = (client.retriever().await?, flags.source.receipts());
     let complete = async {
         let strays = flags.source.stray_bytes();
-        let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays };
+        let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays, witness: None };
         loop {
             // The samples' source may not count as absent before the stream has gone on, which needs these flags.
             let status = client.status().await?.run;
@@ -121,7 +134,9 @@ pub(crate) async fn flag_stored_samples(
         client.view().sources.iter().filter(|it| samples.is(it)).flat_map(|it| it.fills.ranges()),
     );
     let mut flags = Inlet { source };
-    FlagReader { retriever: &retriever, coverage, flags: &mut flags, strays }.reach(end, &filled).await?;
+    FlagReader { retriever: &retriever, coverage, flags: &mut flags, strays, witness: None }
+        .reach(end, &filled)
+        .await?;
     Ok(flags.source)
 }
 
@@ -131,6 +146,8 @@ struct FlagReader<'a> {
     coverage: &'a Coverage,
     flags: &'a mut Inlet,
     strays: VecDeque<(u64, Bytes)>,
+    /// A gateway that may have heard those samples.
+    witness: Option<&'a Shared>,
 }
 
 impl FlagReader<'_> {
@@ -155,7 +172,11 @@ impl FlagReader<'_> {
                 let tokens = next * stretch..fill.start.min(until) * stretch;
                 let mut stored = self.retriever.input(*samples, tokens, grid.token().region(slice));
                 while let Some(tokens) = stored.next().await? {
-                    source.send(read_off(&tokens, self.coverage, width)).await?;
+                    let mut flags = read_off(&tokens, self.coverage, width);
+                    if let Some(witness) = self.witness {
+                        witness.lock().machine.flag_real_zeros(source.position() * stretch, &mut flags);
+                    }
+                    source.send(flags.into()).await?;
                 }
             }
         }
@@ -167,7 +188,7 @@ impl FlagReader<'_> {
 }
 
 /// Gives `width` flags for each stretch of `samples`.
-fn read_off(samples: &[u8], Coverage { grid, slice, .. }: &Coverage, width: usize) -> Bytes {
+fn read_off(samples: &[u8], Coverage { grid, slice, .. }: &Coverage, width: usize) -> Vec<u8> {
     let (flag_of_each, element_bytes) = (grid.flag_of_each(slice), grid.token().elem.bytes());
     let token_bytes = flag_of_each.len() * element_bytes;
     let rows = samples.chunks(grid.stretch() as usize * token_bytes).flat_map(|stretch| {

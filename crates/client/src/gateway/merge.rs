@@ -202,9 +202,18 @@ impl SalvageMerge {
                         + index % element_bytes;
                     if !std::mem::replace(&mut is_filled[place], true) {
                         tokens[place] = byte;
-                        self.merged_bytes += 1;
                     }
                 }
+            }
+        }
+        // Packets may meet inside a number, and a part of one would be another number.
+        for (element, filled) in is_filled.chunks(element_bytes).enumerate().filter(|it| it.1.contains(&true))
+        {
+            if filled.contains(&false) {
+                let place = element * element_bytes..(element + 1) * element_bytes;
+                tokens[place.clone()].copy_from_slice(&stored[place]);
+            } else {
+                self.merged_bytes += element_bytes as u64;
             }
         }
         self.position = end;

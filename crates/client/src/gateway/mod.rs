@@ -9,6 +9,7 @@
 //! without its samples, and `mend` can make up the flags that one lacks.
 
 mod active;
+mod anchor;
 mod counts;
 mod coverage;
 mod decoder;
@@ -121,7 +122,7 @@ impl Gateway {
             stream: stream_tag(run.0, samples),
             epoch,
         });
-        let links = Links::open(&client.access, &options, &layout, settings.tiling.lanes()).await?;
+        let links = Links::open(&client, &options, &layout, &coverage, settings.tiling.lanes()).await?;
         let mut post = Post {
             client,
             names: [input.into(), options.flags.clone()],
@@ -143,6 +144,9 @@ impl Gateway {
         let shared_token = address.ip().is_multicast().then_some(token);
         let shared =
             Arc::new(Shared::new(post.settings.clone(), first, decoder, salvager, shared_token, epoch));
+        if let Some(anchor) = anchor::anchor(&post, &stated, first) {
+            shared.change(|machine, _| machine.handle_anchor(anchor - unix_epoch.as_secs_f64()));
+        }
         if let Some(inlets) = &inlets {
             post.activate(inlets, &shared);
         }

@@ -143,6 +143,7 @@ pub(super) fn settings(
             sample_rate,
             buffer_bytes,
             close,
+            has_neighbours: stream.shape.region(&coverage.slice) != stream.shape.whole(),
         });
     };
     Err(Error::Invalid(problem))

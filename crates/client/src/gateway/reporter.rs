@@ -86,10 +86,18 @@ impl Reporter {
             (now, GatewayReport { holds_samples, is_active, clock, health, ..self.template.clone() })
         });
         let reply = self.exchange(report).await?;
+        if has_health && self.has_input_ended() {
+            shared.change(|machine, _| machine.handle_input_end());
+        }
         if let Some(clock) = reply.clock {
             shared.change(|machine, now| machine.handle_reply(asked_at, now, clock, self.progress(&reply)));
         }
         Ok(self.progress(&reply))
+    }
+
+    fn has_input_ended(&self) -> bool {
+        let view = self.client.view();
+        self.template.inputs.iter().any(|&input| view.input_end(input) < u64::MAX)
     }
 
     fn recent_shares(&self, shared: &Shared) -> Vec<f32> {

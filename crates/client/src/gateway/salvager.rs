@@ -21,7 +21,7 @@ use rustix::fs::{Access, access};
 use super::counts::SalvageCounts;
 use crate::{Error, Result};
 
-/// The file is written after so many packets, or when no more are waiting. Only then do they count as salvaged.
+/// The file is written after so many packets, or when no more are waiting.
 const MAX_BATCH: usize = 256;
 
 pub(super) struct SalvageOptions {
@@ -46,8 +46,10 @@ pub(super) struct Salvager {
 }
 
 type Record = (Arrival, Vec<u8>);
+/// A file, and how many packets have just been written to it.
+type Written = (Arc<File>, u64);
 
-/// What the two threads share.
+/// What the threads share.
 struct SalvageFile {
     options: SalvageOptions,
     queued_bytes: AtomicU64,
@@ -61,10 +63,9 @@ struct SalvageFile {
 
 /// The file that is being written.
 struct OpenFile {
-    file: File,
+    file: Arc<File>,
     /// The end of its last whole batch.
     bytes: u64,
-    packets: u64,
 }
 
 /// A name for a new salvage file in `folder`, which is created if need be. The default is the current folder.
@@ -97,7 +98,14 @@ impl Salvager {
         let (queued_bytes, salvaged, unsaved, rotations, problem) = Default::default();
         let file = Arc::new(SalvageFile { options, queued_bytes, salvaged, unsaved, rotations, problem });
         let ((queue, records), shared) = (channel(), file.clone());
-        let writer = Some((queue, std::thread::spawn(move || shared.keep_writing(&records))));
+        let write = move || {
+            let (written, unsynced) = channel();
+            std::thread::scope(|scope| {
+                scope.spawn(|| shared.keep_syncing(unsynced));
+                shared.keep_writing(&records, written);
+            })
+        };
+        let writer = Some((queue, std::thread::spawn(write)));
         Salvager { file, writer, fragments: 0, is_queue_limited: true }
     }
 
@@ -190,14 +198,13 @@ impl SalvageFile {
     }
 
     /// An error costs only its own batch, since the operator may make room at any time.
-    fn keep_writing(&self, records: &Receiver<Record>) {
-        let mut open = None;
+    fn keep_writing(&self, records: &Receiver<Record>, written: Sender<Written>) {
+        let mut open: Option<OpenFile> = None;
         while let Ok(first) = records.recv() {
             let mut batch = Vec::from_iter([first].into_iter().chain(records.try_iter()).take(MAX_BATCH));
             let batch_bytes = batch.iter().map(|(_, it)| record_bytes(it)).sum();
             // Writing to a deleted file succeeds, and saves nothing.
-            if let Some(gone) = open.take_if(|_| matches!(self.path().try_exists(), Ok(false))) {
-                self.close(gone);
+            if open.take_if(|_| matches!(self.path().try_exists(), Ok(false))).is_some() {
                 self.rotations.fetch_add(1, Relaxed);
             }
             let mut file_bytes = open.as_ref().map_or(0, |it| it.bytes).max(HEADER_BYTES);
@@ -210,16 +217,29 @@ impl SalvageFile {
                 fits
             });
             match self.append(&mut open, &batch) {
-                Ok(()) => _ = self.salvaged.fetch_add(batch.len() as u64, Relaxed),
+                Ok(file) => _ = written.send((file, batch.len() as u64)),
                 Err(error) => self.lose(batch.len() as u64, &error.to_string()),
             }
             self.queued_bytes.fetch_sub(batch_bytes, Relaxed);
         }
-        open.into_iter().for_each(|it| self.close(it));
+    }
+
+    /// Packets count as salvaged once they are synced. One sync serves all that was written during the last.
+    fn keep_syncing(&self, unsynced: Receiver<Written>) {
+        while let Ok(first) = unsynced.recv() {
+            let batches = Vec::from_iter([first].into_iter().chain(unsynced.try_iter()));
+            for batches in batches.chunk_by(|one, next| Arc::ptr_eq(&one.0, &next.0)) {
+                let packets = batches.iter().map(|it| it.1).sum();
+                match batches[0].0.sync_data() {
+                    Ok(()) => _ = self.salvaged.fetch_add(packets, Relaxed),
+                    Err(error) => self.lose(packets, &error.to_string()),
+                }
+            }
+        }
     }
 
     /// Creates the file if need be. After an error, it is cut back to its last whole batch.
-    fn append(&self, open: &mut Option<OpenFile>, batch: &[Record]) -> io::Result<()> {
+    fn append(&self, open: &mut Option<OpenFile>, batch: &[Record]) -> io::Result<Arc<File>> {
         let SalvageOptions { destination, epoch, .. } = &self.options;
         let unix_epoch = UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO).saturating_sub(epoch.elapsed());
         let mut pcap = Vec::new();
@@ -227,15 +247,14 @@ impl SalvageFile {
         for (arrival, datagram) in batch {
             writer.write(unix_epoch + arrival.time, arrival.sender, datagram)?;
         }
-        let OpenFile { file, bytes, packets } = match open {
+        let OpenFile { file, bytes } = match open {
             Some(open) => open,
             None => open.insert(self.create()?),
         };
         let new = &pcap[HEADER_BYTES.min(*bytes) as usize..];
         file.write_all_at(new, *bytes).inspect_err(|_| _ = file.set_len(*bytes))?;
         *bytes += new.len() as u64;
-        *packets += batch.len() as u64;
-        Ok(())
+        Ok(file.clone())
     }
 
     fn create(&self) -> io::Result<OpenFile> {
@@ -245,12 +264,7 @@ impl SalvageFile {
         let file = File::create(&path)?;
         sync_folder(&path)?;
         tracing::info!("what cannot go into the stream is being saved in {}", path.display());
-        Ok(OpenFile { file, bytes: 0, packets: 0 })
-    }
-
-    /// If the sync fails, any of the file's packets may be missing.
-    fn close(&self, OpenFile { file, packets, .. }: OpenFile) {
-        file.sync_all().unwrap_or_else(|error| self.lose(packets, &error.to_string()));
+        Ok(OpenFile { file: Arc::new(file), bytes: 0 })
     }
 
     fn lose(&self, packets: u64, why: &str) {

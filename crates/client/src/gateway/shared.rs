@@ -45,8 +45,9 @@ pub(super) struct State {
 struct Lane {
     /// The first that they have.
     antenna: usize,
-    /// Who sent the last.
+    /// Who sent the last, and when.
     sender: SocketAddr,
+    heard_at: Duration,
     /// Whether a piece has been taken since its pieces were last taken back as misread.
     has_pieces: bool,
 }
@@ -80,6 +81,7 @@ impl Shared {
         let lane = |lane| Lane {
             antenna: settings.tiling.ranges_of(lane)[0].start,
             sender: UNKNOWN_SENDER,
+            heard_at: Duration::ZERO,
             has_pieces: false,
         };
         let state = State {
@@ -213,7 +215,7 @@ impl Handler for State {
         match self.machine.handle_piece(piece) {
             Ok(index) => {
                 let lane = &mut self.lanes[index];
-                (lane.sender, lane.has_pieces) = (sender, true);
+                (lane.sender, lane.heard_at, lane.has_pieces) = (sender, time, true);
                 if self.machine.is_holding_back(index) {
                     self.unusable.note_held_back(Arrival { sender, time }, lane.antenna);
                 }
@@ -232,7 +234,9 @@ impl Handler for State {
 
     fn refuse(&mut self, arrival: Arrival, datagram: &[u8], refusal: &Refusal) {
         self.counts.count_refusal(refusal);
-        self.unusable.note_refusal(arrival, refusal, self.lanes.iter().any(|it| it.sender == arrival.sender));
+        let lanes = self.lanes.iter().filter(|it| it.sender == arrival.sender);
+        let silence = lanes.map(|it| arrival.time.saturating_sub(it.heard_at)).min();
+        self.unusable.note_refusal(arrival, refusal, silence);
         self.context(arrival, datagram);
     }
 

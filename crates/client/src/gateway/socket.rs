@@ -1,12 +1,15 @@
 //! Reads datagrams in batches, each with the time at which the kernel received it.
 
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6, UdpSocket};
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nix::errno::Errno;
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::if_nametoindex;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 use nix::sys::time::{TimeVal, TimeValLike};
 use retune_buffer::Buffer;
@@ -42,22 +45,46 @@ pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -
         // Generic receive offload only saves time, so a kernel that lacks it will do.
         _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
         socket.set_reuse_address(address.ip().is_multicast())?;
-        socket.bind(&address.into())?;
-        // By default Linux delivers a group's packets from every interface on which any socket has joined it.
-        match address.ip() {
-            IpAddr::V4(group) if group.is_multicast() => {
-                socket.set_multicast_all_v4(false)?;
-                socket.join_multicast_v4(&group, &interface.unwrap_or(Ipv4Addr::UNSPECIFIED))?
+        // By default Linux delivers the packets of every group that any socket has joined, on any interface. A socket
+        // of IPv6 may hear IPv4 too.
+        socket.set_multicast_all_v4(false)?;
+        if address.is_ipv6() {
+            socket.set_multicast_all_v6(false)?;
+        }
+        match address {
+            SocketAddr::V4(group) if group.ip().is_multicast() => {
+                socket.join_multicast_v4(group.ip(), &interface.unwrap_or(Ipv4Addr::UNSPECIFIED))?
             }
-            IpAddr::V6(group) if group.is_multicast() => {
-                socket.set_multicast_all_v6(false)?;
-                socket.join_multicast_v6(&group, 0)?
+            SocketAddr::V6(group) if group.ip().is_multicast() => {
+                // For IPv6, that option tells only groups apart, and not interfaces.
+                let index = NonZeroU32::new(group.scope_id()).map_or_else(|| routed_interface(group), Ok)?;
+                socket.bind_device_by_index_v6(Some(index))?;
+                socket.join_multicast_v6(group.ip(), index.get())?
             }
             _ => {}
         }
+        socket.bind(&address.into())?;
         Ok(socket.into())
     };
     bind().map_err(Error::Listen)
+}
+
+/// The index of the interface to which the system routes a group. Nothing is sent.
+fn routed_interface(group: SocketAddrV6) -> io::Result<NonZeroU32> {
+    let find = || {
+        let probe = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).ok()?;
+        probe.connect(group).ok()?;
+        let SocketAddr::V6(local) = probe.local_addr().ok()? else { return None };
+        NonZeroU32::new(local.scope_id()).or_else(|| {
+            let is_local =
+                |it: SockaddrStorage| it.as_sockaddr_in6().is_some_and(|it| it.ip() == *local.ip());
+            let owner = getifaddrs().ok()?.find(|it| it.address.is_some_and(is_local))?;
+            NonZeroU32::new(if_nametoindex(owner.interface_name.as_str()).ok()?)
+        })
+    };
+    find().ok_or_else(|| {
+        io::Error::other("no route leads to the group, so name its interface as [GROUP%INDEX]")
+    })
 }
 
 /// Datagrams that were read together, laid end to end.

@@ -35,14 +35,22 @@ impl Entry {
 }
 
 impl UnusableSenders {
-    /// `is_digitiser` says whether other packets of that sender have had a place in the stream.
-    pub fn note_refusal(&mut self, arrival: Arrival, refusal: &Refusal, is_digitiser: bool) {
+    /// If other packets of that sender have had a place in the stream, `silence` is how long ago the last did.
+    pub fn note_refusal(&mut self, arrival: Arrival, refusal: &Refusal, silence: Option<Duration>) {
+        let is_digitiser = silence.is_some();
         let (may_be_stray, warning) = match refusal {
             // A digitiser may send other news beside its samples.
-            Refusal::UnknownItems(_) | Refusal::OtherLayout(..) if is_digitiser => return,
-            Refusal::Misfit(_) | Refusal::Malformed | Refusal::NotVdif | Refusal::Invalid => {
-                (is_digitiser, "")
+            Refusal::UnknownItems(_) | Refusal::OtherLayout(..)
+                if silence.is_some_and(|it| it < MAX_STRAY_SPELL) =>
+            {
+                return;
             }
+            Refusal::UnknownItems(_)
+            | Refusal::OtherLayout(..)
+            | Refusal::Misfit(_)
+            | Refusal::Malformed
+            | Refusal::NotVdif
+            | Refusal::Invalid => (is_digitiser, ""),
             Refusal::Misdescribed(_) | Refusal::MisdescribedBy(..) if is_digitiser => {
                 (false, ", so its earlier samples may have been misread")
             }

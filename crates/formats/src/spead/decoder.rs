@@ -206,8 +206,13 @@ impl Decoder {
         datagram: &[u8],
         handler: &mut impl Handler,
     ) {
-        // A heap of no stated size could never be known to be whole.
-        if !self.options.joins_heaps || packet.is_whole() || packet.heap_bytes.is_none() {
+        // A heap of no stated size could never be known to be whole, but only its first packet need state that.
+        let stands_alone = || {
+            packet.heap_bytes.is_none()
+                && packet.has(self.options.layout.timestamp_item())
+                && self.samples.get(arrival.sender, packet.heap_number).is_none()
+        };
+        if !self.options.joins_heaps || packet.may_be_whole() || stands_alone() {
             return self.decode(arrival, packet, &[(arrival, datagram)], handler);
         }
         if let Some(older) = self.samples.remove_contradicted(arrival, packet, datagram) {

@@ -184,10 +184,12 @@ fn check_integer(item: Item, found: Option<ItemType>) -> Result<Integer, Fault> 
 /// Takes the input's own axes, or those of a sample run together, or a flat array of its numbers or of bytes.
 /// Time may not be run together with the antennas alone, since heaps of fewer antennas are described just so.
 fn check_samples(found: Option<ItemType>, layout: &Layout) -> Result<Option<usize>, Fault> {
-    let mut expected = ItemType::of(&layout.sample);
+    let of = |shape| ItemType::of(shape).in_the_manner_of(found.as_ref());
+    let element = Shape::new(layout.sample.elem, &[]);
+    let (mut expected, element) = (of(&layout.sample), of(&element));
     let stored = layout.items.as_ref().map(|it| &it.stored);
     if let Some(stored) = stored.filter(|it| it.is_reordered || it.packed_bits.is_some()) {
-        return check_stored(found, ItemType::of(&Shape::new(layout.sample.elem, &[])), stored);
+        return check_stored(found, element, stored);
     }
     let flat_sample = [expected.axes.iter().copied().product()];
     let fits = |it: &&ItemType| match &it.axes[..] {
@@ -251,12 +253,25 @@ fn merge_fields(header: &str) -> Option<(String, Vec<&str>)> {
 /// Whether the names of two fields contradict a real part and then an imaginary one.
 fn are_swapped(names: [&str; 2]) -> bool {
     let [first, second] = names.map(|name| {
-        move |word| name.split(|it: char| !it.is_alphabetic()).any(|it| it.eq_ignore_ascii_case(word))
+        let words = words_of(name);
+        move |word| words.split(' ').any(|it| it == word)
     });
-    ["im", "imag", "imaginary"].into_iter().any(first)
-        || ["re", "real"].into_iter().any(second)
+    ["im", "imag", "imaginary", "quadrature"].into_iter().any(&first)
+        || ["re", "real", "inphase"].into_iter().any(&second)
         || (first("i") && second("r"))
         || (first("q") && second("i"))
+}
+
+/// The words of a name such as `im_x` or `ImX`, in lower case and with spaces between them.
+fn words_of(name: &str) -> String {
+    let (letters, mut words) = (Vec::from_iter(format!(" {name} ").chars()), String::new());
+    for three in letters.windows(3) {
+        if three[1].is_uppercase() && (three[0].is_lowercase() || three[2].is_lowercase()) {
+            words.push(' ');
+        }
+        words.push(if three[1].is_alphabetic() { three[1].to_ascii_lowercase() } else { ' ' });
+    }
+    words
 }
 
 /// Whether the axes have PySPEAD's size. In narrower ones, some length would show in the high bytes.
@@ -270,6 +285,15 @@ impl ItemType {
 
     fn of(shape: &Shape) -> ItemType {
         ItemType::from_numpy(&describe(shape)).expect("it is a NumPy header")
+    }
+
+    /// Complex floats become a last axis of two real ones, if `other` has real ones.
+    fn in_the_manner_of(mut self, other: Option<&ItemType>) -> ItemType {
+        if self.scalar.kind == 'c' && other.is_some_and(|it| it.scalar.kind == 'f') {
+            (self.scalar.kind, self.scalar.bits) = ('f', self.scalar.bits / 2);
+            self.axes.push(Some(2));
+        }
+        self
     }
 
     fn parse(descriptor: &Packet) -> Option<ItemType> {
@@ -298,7 +322,10 @@ impl ItemType {
         let (Header { code, dims }, storage) = Header::parse(&header)?;
         let (kind, bytes) = code.trim_start_matches(['<', '|']).split_at_checked(1)?;
         let bits = 8 * u64::from(bytes.parse::<u8>().ok()?);
-        let is_swapped = fields.as_chunks().0.iter().copied().any(are_swapped);
+        // All real parts are read as one name, and all imaginary ones as another, to catch `(I0, I1, Q0, Q1)`.
+        let pairs = fields.as_chunks::<2>().0;
+        let [first, second] = [0, 1].map(|part| Vec::from_iter(pairs.iter().map(|it| it[part])).join(" "));
+        let is_swapped = are_swapped([&first, &second]);
         let scalar =
             Scalar { kind: kind.parse().ok()?, bits, is_big_endian: storage.is_big_endian, is_swapped };
         let axes = dims.into_iter().chain([fields.len() as u64]).map(Some).collect();

@@ -113,7 +113,13 @@ impl Heap {
         let timestamps = packet.immediate(TIMESTAMP).zip(self.joined().immediate(TIMESTAMP));
         let before = self.datagrams.range(..(packet.end(), 0)).next_back();
         let overlapped = before.filter(|((_, end), _)| *end > packet.offset);
-        (packet.address_bits, packet.heap_bytes) == (self.head.address_bits, self.head.heap_bytes)
+        let fits = match (packet.heap_bytes, self.head.heap_bytes) {
+            (Some(theirs), Some(ours)) => theirs == ours,
+            (Some(theirs), None) => self.datagrams.keys().all(|&(_, end)| end <= theirs),
+            (None, ours) => ours.is_none_or(|it| packet.end() <= it),
+        };
+        packet.address_bits == self.head.address_bits
+            && fits
             && timestamps.is_none_or(|(theirs, ours)| theirs == ours)
             && overlapped.is_none_or(|(_, (_, bytes))| bytes == datagram)
             && self.words.len() + packet.words.len() <= MAX_WORDS
@@ -123,6 +129,7 @@ impl Heap {
     fn add(&mut self, arrival: Arrival, packet: &Packet, datagram: &[u8]) -> usize {
         let new_words: Vec<_> = packet.item_words().filter(|it| !self.words.contains(it)).collect();
         self.words.extend(new_words);
+        self.head.heap_bytes = self.head.heap_bytes.or(packet.heap_bytes);
         self.datagrams.insert((packet.offset, packet.end()), (arrival, datagram.to_vec()));
         for (&(start, _), (_, bytes)) in self.datagrams.range((self.prefix.len(), 0)..) {
             if start != self.prefix.len() {

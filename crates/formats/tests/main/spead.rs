@@ -188,6 +188,17 @@ fn joining_takes_reordered_and_repeated_packets_and_salvages_those_of_a_heap_tha
 }
 
 #[test]
+fn joining_takes_a_heap_whose_size_only_its_first_packet_states() {
+    for rotation in 0..4 {
+        let mut sent = Heap { states_size: false, ..Heap::new(1, 0, 0) }.packets(32, false);
+        sent[0] = Heap::new(1, 0, 0).packets(32, false).remove(0);
+        sent.rotate_left(rotation);
+        let found = decode(DecoderOptions { joins_heaps: true, ..options() }, sent);
+        assert_eq!((found.exact_heaps(), found.refusals), (1.0, vec![]));
+    }
+}
+
+#[test]
 fn joining_keeps_apart_two_heaps_of_one_number_that_overlap_or_have_a_pause_between_them() {
     let [old, new] = [0, 9].map(|it| Heap::new(5, it * HEAP, 0).packets(64, false));
     let joining = DecoderOptions { joins_heaps: true, ..options() };

@@ -205,7 +205,7 @@ impl Process {
                 (Call::Asking(report), Some((clock, started_at))) => {
                     // Each leader has a time of its own.
                     let reply =
-                        clock.exchange(time(now + 7 * *started_at), &report, position(around.ingested));
+                        clock.exchange(time(now + 7 * *started_at), &[], &report, position(around.ingested));
                     let answer = Call::Answering(reply, slice.progress(now, now >= around.full_until));
                     self.call =
                         Some((asked_at, now + around.dice.random_range(0..=around.call_delay), answer));

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use retune_gateway::{Gateway, Piece, Settings, Timestamp};
+use retune_array_clock::{LeaderTime, Reading, Reply, State};
+use retune_gateway::{Gateway, Piece, Progress, Settings, Timestamp};
 
 /// A heap has this many samples, and each digitiser sends one a millisecond.
 const HEAP: u64 = 8;
@@ -22,6 +23,38 @@ struct Array {
 
 impl Array {
     fn new(origin: u64) -> Array {
+        Array::standby(origin, false).activated()
+    }
+
+    fn activated(mut self) -> Array {
+        self.gateway.handle_opened(Duration::from_millis(self.millis), 0, 0);
+        self
+    }
+
+    /// It hears nothing, and the controller says whether other gateways do.
+    fn run_deaf(&mut self, millis: u64, do_others_hear: bool) {
+        for _ in 0..millis / 50 {
+            self.run(50, 0);
+            let (now, position) = (Duration::from_millis(self.millis), self.millis * HEAP);
+            let reply = Reply {
+                at: LeaderTime { epoch: Duration::ZERO, time: now },
+                reading: Reading { min_position: position, max_position: position, state: State::Set },
+                front: if do_others_hear { position } else { 0 },
+                is_active_deaf: false,
+            };
+            let progress = Progress {
+                acknowledged: 0,
+                flagged: 0,
+                silence: Some(Duration::ZERO),
+                is_absent: false,
+                has_ended: false,
+                can_store: false,
+            };
+            self.gateway.handle_reply(now, now, reply, Some(progress));
+        }
+    }
+
+    fn standby(origin: u64, has_neighbours: bool) -> Array {
         let settings = Settings {
             tiling: crate::layout::plain(0..4, 1, 1),
             alignment: HEAP,
@@ -34,6 +67,7 @@ impl Array {
             longest_gap: LONGEST_GAP * HEAP,
             buffer_bytes: 1 << 20,
             close: true,
+            has_neighbours,
         };
         Array { gateway: Gateway::new(settings, 0), origin, millis: 0 }
     }
@@ -126,5 +160,36 @@ fn in_a_silence_most_senders_end_the_stream_at_once_one_ends_it_late_and_a_stran
         array.run(10, 3);
         ports.for_each(|port| array.stop(port));
         assert_eq!((array.ends_in_silence_of(SOON), array.ends_in_silence_of(LONG)), (soon, late));
+    }
+}
+
+#[test]
+fn a_slices_stop_ends_the_stream_only_if_the_other_slices_fall_silent_with_it() {
+    for do_others_go_on in [true, false] {
+        let mut array = Array::standby(0, true).activated();
+        array.run(10, 1);
+        array.stop(0);
+        array.run_deaf(2 * SOON, false);
+        assert!(array.gateway.is_listening(), "the others may be in a break");
+        array.run_deaf(SOON, do_others_go_on);
+        array.run_deaf(LONG, false);
+        assert_eq!(array.gateway.is_listening(), do_others_go_on);
+        array.gateway.handle_input_end();
+        array.run_deaf(SOON, false);
+        assert!(!array.gateway.is_listening());
+    }
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_after_a_stop_does_not_end_a_stream_that_has_gone_on() {
+    for mut array in [Array::standby(0, false), Array::new(0)] {
+        array.run_deaf(50, false);
+        array.run(10, 4);
+        array.stop(0);
+        assert!(!array.ends_in_silence_of(LONG));
+        array.run_deaf(50, true);
+        let mut array = array.activated();
+        array.run_deaf(LONG, false);
+        assert!(array.gateway.is_listening());
     }
 }

@@ -133,7 +133,7 @@ impl World {
     }
 
     pub fn start_gateway(&mut self, index: usize) {
-        let is_alone = self.gateways_of(index) == 0;
+        let (is_alone, has_neighbours) = (self.gateways_of(index) == 0, self.slices.len() > 1);
         let (slice, setup) = (&mut self.slices[index], &self.around.setup);
         if slice.has_ended {
             return;
@@ -150,6 +150,7 @@ impl World {
             longest_gap: position(600 * SECOND),
             buffer_bytes: setup.buffer_packets * PACKET_BYTES,
             close: setup.close,
+            has_neighbours,
         };
         let first = if is_alone { slice.end } else { slice.reported.1 };
         let mut process = Process::new(

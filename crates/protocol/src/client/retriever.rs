@@ -3,7 +3,7 @@
 //! It holds nothing back and tells the controller nothing, so it cannot stall a stream. The price is that what
 //! it asks for may be released first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +33,8 @@ pub struct Retriever {
     /// The answers so far for each stretch.
     stretches: BTreeMap<u64, (Name, Vec<Part>)>,
     next_stretch: u64,
+    /// The stretches that are known to be stored.
+    stored: BTreeSet<u64>,
     chunks: BTreeMap<Key, Chunk>,
 }
 
@@ -43,9 +45,9 @@ enum Chunk {
 
 impl Retriever {
     pub fn new(run: RunId, build: Build, seed: u64) -> Retriever {
-        let (stretches, chunks) = Default::default();
+        let (stretches, stored, chunks) = Default::default();
         let agent = Agent::new(build, seed);
-        Retriever { agent, run, puller: Puller::new(), stretches, next_stretch: 0, chunks }
+        Retriever { agent, run, puller: Puller::new(), stretches, next_stretch: 0, stored, chunks }
     }
 
     pub fn resolved(&self) -> &ResolvedView {
@@ -65,6 +67,11 @@ impl Retriever {
         self.next_stretch
     }
 
+    /// Notes that a stretch has been acknowledged, so that it is awaited even if a shorter slice has ended the stream.
+    pub fn note_stored(&mut self, ticket: u64) {
+        self.stored.insert(ticket);
+    }
+
     pub fn take(&mut self, ticket: u64) -> Result<Option<Bytes>, Failure> {
         self.is_ready()?;
         let (run, name) =
@@ -76,11 +83,14 @@ impl Retriever {
                 _ if name.tokens.start < oldest => format!(
                     "the input before token {oldest} has been released; `submit --keep SECONDS` keeps more"
                 ),
-                end if name.tokens.end > end => format!("the stream has ended after {end} tokens"),
+                end if name.tokens.end > end && !self.stored.contains(&ticket) => {
+                    format!("the stream has ended after {end} tokens")
+                }
                 _ => return Ok(None),
             };
             return Err(Failure::Refused(why));
         }
+        self.stored.remove(&ticket);
         let (name, parts) = self.stretches.remove(&ticket).expect("it was just seen");
         Ok(Some(assemble(&parts, &name, Buffer::new)))
     }

@@ -37,7 +37,8 @@ impl Ingest {
             samples.into_iter().chain(flags).for_each(|source| self.absences.excuse(now, source));
         }
         let gateways = &mut self.gateways;
-        let clock = report.clock.as_ref().map(|votes| gateways.vote(now, array, votes, ingested));
+        let clock =
+            report.clock.as_ref().map(|votes| gateways.vote(now, array, &report.parts[0], votes, ingested));
         Ok(GatewayReply { clock, progress, peers: gateways.register(now, link, report) })
     }
 }

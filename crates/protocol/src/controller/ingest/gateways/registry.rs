@@ -92,10 +92,15 @@ impl Gateways {
         &mut self,
         now: Time,
         (input, antennas): (usize, usize),
+        part: &Rectangle,
         report: &clock::Report,
         ingested: u64,
     ) -> clock::Reply {
-        self.clocks.entry(input).or_insert_with(|| ArrayClock::new(antennas)).exchange(now, report, ingested)
+        let band = Vec::from_iter(part.ranges().skip(1).map(|it| it.start));
+        self.clocks
+            .entry(input)
+            .or_insert_with(|| ArrayClock::new(antennas))
+            .exchange(now, &band, report, ingested)
     }
 
     /// Describes the gateways that are connected. They share one allowance of senders, so that a status stays small.

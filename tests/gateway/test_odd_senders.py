@@ -1,6 +1,7 @@
-"""What a gateway makes of senders' descriptors and items."""
+"""What a gateway makes of senders' descriptors, items and long heaps."""
 
 import socket
+import struct
 
 import numpy as np
 import pytest
@@ -34,8 +35,7 @@ def pairs(names, type="i1"):
     return items_of(shape=(64,), dtype=np.dtype([(name, type) for name in names.split()]))
 
 
-@pytest.mark.parametrize("names", ["imagPart realPart", "ImX ReX"])
-@pytest.mark.open_bug("A75")
+@pytest.mark.parametrize("names", ["imagPart realPart", "ImX ReX", "quadrature inphase"])
 def test_fields_in_camel_case_that_put_the_imaginary_part_first_are_refused(bed, names):
     assert not is_taken(bed, "ci8[antenna=1]", pairs(names))[0], (
         "they are real in the stream, with their parts swapped"
@@ -47,7 +47,6 @@ def test_control_such_fields_with_underscores_are_refused(bed):
 
 
 @pytest.mark.parametrize("form", ["last axis", "fields"])
-@pytest.mark.open_bug("F36")
 def test_cf32_samples_that_are_described_as_the_manual_says_are_taken(bed, form):
     items = pairs("re im", "<f4") if form == "fields" else items_of(shape=(64, 1, 2), dtype="<f4")
     taken, complaints = is_taken(bed, "cf32[antenna=1]", items)
@@ -77,7 +76,6 @@ def other_item(bed, was_sound):
     )
 
 
-@pytest.mark.open_bug("F36")
 def test_a_digitiser_that_changes_to_an_unknown_item_is_named(bed):
     other_item(bed, was_sound=True)
 
@@ -108,10 +106,20 @@ def long_heaps(bed, is_reordered):
     )
 
 
-@pytest.mark.open_bug("B62")
 def test_whole_heaps_that_outlast_the_wait_are_kept_although_their_packets_are_reordered(bed):
     long_heaps(bed, is_reordered=True)
 
 
 def test_control_whole_heaps_that_outlast_the_wait_are_kept(bed):
     long_heaps(bed, is_reordered=False)
+
+
+def test_a_heap_whose_size_only_its_first_packet_states_is_joined(bed):
+    bed.start(2).submit(copying(bed, "ci8[antenna=1]", 1))
+    gateway = Gateway(bed, "gateway", "--join-heaps", "--wait=2")
+    words = [1 << 63 | id << 48 | value for id, value in {1: 1, 3: 64, 4: 64}.items()]
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.sendto(spead(1, {0x1600: 0}, b"\1" * 64, size=128), gateway.address)
+        sender.sendto(struct.pack(">4B2H3Q", 0x53, 4, 2, 6, 0, 3, *words) + b"\1" * 64, gateway.address)
+    require(eventually(lambda: gateway.counts.get("packets") == 2, 20), "the packets to be heard")
+    assert stop(gateway)["real_samples"] == 64

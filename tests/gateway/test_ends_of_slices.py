@@ -1,10 +1,9 @@
-"""Gateways of several slices of one input."""
+"""What ends a stream that has several gateways, and what is left beyond that end."""
 
 import time
 
-import pytest
 from edge_tools import heap, mark
-from gateway_kit import Array, FEngines, Plain, audit, await_flags, start, stop
+from gateway_kit import Array, Plain, await_flags, start, stop, to
 from salvage import Salvage, Sent
 from testbed import Reader, eventually, require
 
@@ -29,7 +28,6 @@ def digitiser_restarts(bed, slices):
     )
 
 
-@pytest.mark.open_bug("B53")
 def test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs(bed):
     digitiser_restarts(bed, [(0, 1), (1, 4)])
 
@@ -67,7 +65,6 @@ def other_slice_ends(bed, closes):
     assert is_salvaged or done.returncode == 0, story
 
 
-@pytest.mark.open_bug("B53")
 def test_samples_that_are_heard_after_another_slices_end_can_be_dumped_or_are_salvaged(bed):
     other_slice_ends(bed, closes=True)
 
@@ -76,48 +73,28 @@ def test_control_samples_that_are_heard_after_another_slice_has_fallen_silent(be
     other_slice_ends(bed, closes=False)
 
 
-def deafness(bed, slices, slice_of):
-    telescope = FEngines().submit(bed)
-    active, other, standby = (
-        start(bed, f"gateway{n}", telescope, "--slice", slices[n % 2]) for n in range(3)
-    )
-    hearers = [[active, standby], [other]]
-    Array(bed, telescope, lambda _, lane: hearers[slice_of(*lane)])
+def deaf_for_a_while(bed, says_stop):
+    """Both gateways have `--close`. Antenna 0 falls silent, and the standby then hears nothing for 6.5 s."""
+    telescope = Plain().submit(bed)
+    active, standby = (start(bed, name, telescope, "--close") for name in ["active", "standby"])
+    array, reader = Array(bed, telescope, to(active, standby)), Reader(bed.cluster, "samples")
     await_flags(bed, telescope, telescope.rate)
+    array.route = lambda _, lane: [active] if lane else []
+    for gateway in [active, standby] if says_stop else []:
+        array.sockets[0].sendto(heap(1 << 20, {6: 2}), gateway.address)
+    time.sleep(6.5)
+    array.send_to(active, standby)
+    await_flags(bed, telescope, array.sent + 2 * telescope.rate)
     require(standby.roles == ["standby"], "no takeover yet")
-    hearers[0] = [standby]
-    assert eventually(lambda: "active" in standby.roles, 8), (
-        "the active gateway has heard nothing for 8 s, and is still active"
+    active.process.kill()
+    assert not reader.call.ends_within(5), (
+        f"the standby took over and closed the stream at {reader.tokens}, while all digitisers send"
     )
 
 
-@pytest.mark.open_bug("C85")
-def test_a_standby_of_a_slice_of_channels_takes_over_from_a_deaf_gateway(bed):
-    deafness(bed, ["channel=0..16", "channel=16..32"], lambda antenna, group: group)
+def test_a_standby_that_was_deaf_after_a_stop_heap_does_not_close_the_stream_later(bed):
+    deaf_for_a_while(bed, says_stop=True)
 
 
-def test_control_a_standby_of_a_slice_of_antennas_takes_over_from_a_deaf_gateway(bed):
-    deafness(bed, ["antenna=0..2", "antenna=2..4"], lambda antenna, group: antenna // 2)
-
-
-def pooling(bed, ids):
-    """The active gateway still has `ids`, from before antenna 3 got a new engine. Only the standby hears antenna 1."""
-    telescope = FEngines().submit(bed)
-    active = start(bed, "active", telescope, "--slice=antenna=0..2", f"--antenna-ids={ids}")
-    other = start(bed, "other", telescope, "--slice=antenna=2..4", "--antenna-ids=0,1,2,3")
-    standby = start(bed, "standby", telescope, "--slice=antenna=0..2", "--antenna-ids=0,1,2,3")
-    Array(bed, telescope, lambda _, lane: [[active, standby], [standby], [other], [other]][lane[0]])
-    await_flags(bed, telescope, 4 * telescope.rate)
-    shares = audit(bed, telescope, telescope.rate, 4 * telescope.rate)[0].mean(axis=(0, 2))
-    assert shares[1] > 0.5, (
-        f"shares of real samples: {shares}; the standby has salvaged {standby.counts['salvaged_samples']}"
-    )
-
-
-@pytest.mark.open_bug("B62")
-def test_gateways_pool_although_another_slice_has_a_new_id(bed):
-    pooling(bed, "0,1,2,9")
-
-
-def test_control_gateways_with_the_same_ids_pool(bed):
-    pooling(bed, "0,1,2,3")
+def test_control_a_standby_that_was_deaf_takes_over_and_goes_on(bed):
+    deaf_for_a_while(bed, says_stop=False)

@@ -1,9 +1,8 @@
-"""While the array clock is unset, a gateway guesses in which wrap a timestamp lies."""
+"""Wraps of the timestamp are counted rightly before the array clock is set."""
 
 import datetime
 import time
 
-import pytest
 from gateway_kit import Array, Plain, acknowledged, audit, await_flags, start, stop, to
 from testbed import eventually, require
 
@@ -24,9 +23,11 @@ def assert_nothing_wrong(bed, telescope):
     )
 
 
-def outage(bed, seconds, restarts_controller):
+def outage(bed, seconds, restarts_controller, **changes):
     """A wrap takes 5.1 s."""
-    telescope = counter(1 << 22).submit(bed)
+    telescope = counter(1 << 22)
+    vars(telescope).update(changes)
+    telescope.submit(bed)
     array = Array(bed, telescope, to(first := start(bed, "first", telescope)))
     await_flags(bed, telescope, telescope.rate)
     stop(first)
@@ -38,11 +39,10 @@ def outage(bed, seconds, restarts_controller):
         require(eventually(lambda: bed.nodes_that_are("up") == bed.names, 20), "the controller to be back")
     array.send_to(second := start(bed, "second", telescope))
     time.sleep(2)
-    stop(second)
+    assert stop(second)["real_samples"] > 0
     assert_nothing_wrong(bed, telescope)
 
 
-@pytest.mark.open_bug("A64")
 def test_wraps_are_counted_through_an_outage_of_the_gateway_with_a_new_leader(bed):
     outage(bed, 6, restarts_controller=True)
 
@@ -61,10 +61,13 @@ def early_start(bed, seconds):
     assert_nothing_wrong(bed, telescope)
 
 
-@pytest.mark.open_bug("A64")
 def test_an_origin_that_lies_a_tenth_of_a_wrap_ahead_is_not_taken_for_a_past_one(bed):
     early_start(bed, 4)
 
 
 def test_control_an_origin_that_lies_just_ahead(bed):
     early_start(bed, 1)
+
+
+def test_wraps_are_counted_through_such_an_outage_although_the_start_is_unknown(bed):
+    outage(bed, 6, restarts_controller=True, start="unknown")

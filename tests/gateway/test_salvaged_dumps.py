@@ -42,7 +42,6 @@ def late_stretch(bed, fills_buffer, duplicates):
     assert lacking == 0, f"the dump lacks {lacking} of {len(sky)} samples that the salvage file has"
 
 
-@pytest.mark.open_bug("B63")
 def test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets(bed):
     late_stretch(bed, fills_buffer=True, duplicates=True)
 
@@ -67,7 +66,6 @@ def lost_packet(bed, cut):
     assert not is_wrong.any(), f"the dump has {dump[is_wrong]} where {sky[is_wrong]} was sent"
 
 
-@pytest.mark.open_bug("A75")
 def test_a_dump_has_no_number_of_which_only_one_byte_arrived(bed):
     lost_packet(bed, 129)
 
