@@ -10,13 +10,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ends the run. Later acknowledged samples are out of reach |  | [test_one_digitisers_stop_does_not_end_the_stream_while_other_slices_hear_theirs](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
-| [B62](B62-right-packets-miss-the-stream-another.md) | Right packets miss the stream: another slice's new id cuts the link to a standby, and reordered long heaps count as early |  | [test_gateways_pool_although_another_slice_has_a_new_id](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
-| [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_late_samples_are_dumped_despite_a_full_buffer_and_duplicated_packets](../../checks/finds/gateway/test_gateway_salvage.py) | No fix yet |
-| [A64](A64-an-unset-array-clock-guesses-a.md) | An unset array clock guesses a timestamp's wrap, and all samples are stored a wrap off, as real |  | [test_wraps_are_counted_through_an_outage_of_the_gateway_with_a_new_leader](../../checks/finds/gateway/test_gateway_wraps.py) | No fix yet |
-| [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros are flagged as real, and real samples as missing |  | [test_real_samples_that_are_zeros_keep_their_flags_through_takeovers](../../checks/finds/gateway/test_gateway_restarts.py) | No fix yet |
-| [A75](A75-a-dump-holds-half-of-a.md) | A dump holds half of a 16-bit number. Fields such as `(ImX, ReX)` are stored swapped |  | [test_fields_in_camel_case_that_put_the_imaginary_part_first_are_refused](../../checks/finds/gateway/test_gateway_senders.py) | No fix yet |
+| [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A76](A76-a-fir-with-fewer-taps-than.md) | A `fir` with fewer taps than its step lacks the last token that the manual defines |  | [test_a_fir_with_fewer_taps_than_its_step_has_its_last_token](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes |  | [test_the_name_of_a_subscription_cannot_command_an_operators_terminal](../../checks/finds/guards/test_guards_text.py) | No fix yet |
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
@@ -24,7 +19,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C77](C77-nodes-with-the-default-disk-on.md) | Nodes with the default `--disk` on one file system, and a late source, stop the stream for good |  | [test_a_late_source_finds_room_on_nodes_with_the_default_allowance](../../checks/finds/storage/test_storage_full_file_system.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace` and `set` are neither done nor refused |  | [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py) | No fix yet |
-| [C85](C85-with-slices-of-channels-a-deaf.md) | With slices of channels, a deaf gateway is never taken over |  | [test_a_standby_of_a_slice_of_channels_takes_over_from_a_deaf_gateway](../../checks/finds/gateway/test_gateway_slices.py) | No fix yet |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
 | [C87](C87-one-bad-sector-under-an-unacknowledged.md) | One bad sector under an unacknowledged block keeps every source out |  | [test_a_source_opens_beside_a_stray_on_a_bad_sector](../../checks/finds/storage/test_storage_bad_sector.py) | No fix yet |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside a damaged one, or with their log on another disk |  | [test_two_sound_members_form_a_majority_beside_a_damaged_one](../../checks/finds/guards/test_guards_etcd_starts.py) | No fix yet |
@@ -32,7 +26,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E19](E19-at-70-load-a-plan-that.md) | At 70% load, a plan that the links cannot carry takes over, and stays |  | [test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links](../../checks/finds/audit/test_audit_rehearsal.py) | No fix yet |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames stalls output for 1 s. It may be that program's own gap |  | [test_a_replacement_with_slower_frames](../../checks/finds/switches/test_switches_stalls.py) | No fix yet |
 | [F35](F35-status-hides-a-full-store-advises.md) | `status` hides a full store, advises emptying a sound one, and shows an ended member of etcd as up |  | [test_a_full_store_is_shown_after_the_cluster_has_shrunk](../../checks/finds/operating/test_operating_status.py) | No fix yet |
-| [F36](F36-five-kinds-of-ordinary-recording-and.md) | Five kinds of ordinary recording, and documented `cf32` descriptors, are refused. A sender of unknown items is not named |  | [test_cf32_samples_that_are_described_as_the_manual_says_are_taken](../../checks/finds/gateway/test_gateway_senders.py) | No fix yet |
 | [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks cross it up to twice, so a source falls behind. Third copies stay while a source is away |  | [test_third_copies_are_freed_while_a_source_is_away](../../checks/finds/storage/test_storage_third_copies_beside_a_late_source.py) | No fix yet |
 | [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks cannot be continued. A node that is refused says nothing, and spoils its folder |  | [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [F39](F39-up-on-a-copy-of-a.md) | `up` on a copy of a folder harms the running cluster. An empty name keeps nodes out. A node stays unused. `[true]` discards output |  | [test_a_node_that_was_taken_out_with_a_stall_is_in_service_once_it_is_started](../../checks/finds/operating/test_operating_nodes.py) | No fix yet |
@@ -66,6 +59,15 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A64](A64-an-unset-array-clock-guesses-a.md) | An unset array clock guessed a timestamp's wrap | with its tests | [test_wraps.py](../../tests/gateway/test_wraps.py) | The gateways' time of day must be right to half a wrap |
+| [A69](A69-zeros-are-flagged-as-real-and.md) | Zeros were flagged as real, and real samples as missing | with its tests | [test_mended_flags.py](../../tests/gateway/test_mended_flags.py) | None is known |
+| [A75](A75-a-dump-holds-half-of-a.md) | A dump held half of a number, and fields such as `(ImX, ReX)` were stored swapped | with its tests | [test_salvaged_dumps.py](../../tests/gateway/test_salvaged_dumps.py) | None is known |
+| [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ended the run | with its tests | [test_ends_of_slices.py](../../tests/gateway/test_ends_of_slices.py) | An input of several slices closes 5 s later |
+| [B62](B62-right-packets-miss-the-stream-another.md) | Right packets missed the stream | with its tests | [test_standbys_of_slices.py](../../tests/gateway/test_standbys_of_slices.py) | None is known |
+| [B64](B64-heaps-that-state-their-size-once.md) | `--join-heaps` joined no heap whose later packets leave out its size | with its tests | [test_odd_senders.py](../../tests/gateway/test_odd_senders.py) | None is known |
+| [B69](B69-salvage-was-not-synced.md) | The salvage file was synced only when it was closed | with its tests | [test_salvage_file.py](../../tests/gateway/test_salvage_file.py) | The disk is synced for as long as packets are salvaged |
+| [C85](C85-with-slices-of-channels-a-deaf.md) | With slices of channels, a deaf gateway was never taken over | with its tests | [test_standbys_of_slices.py](../../tests/gateway/test_standbys_of_slices.py) | None is known |
+| [F36](F36-five-kinds-of-ordinary-recording-and.md) | Ordinary recordings and `cf32` descriptors were refused, and a sender of unknown items was not named | with its tests | [test_odd_senders.py](../../tests/gateway/test_odd_senders.py) | None is known |
 | [C89](C89-a-slice-cannot-be-dumped-while.md) | A slice cannot be dumped while another has no source. An 8-bit reader of zeros takes quadratic time | with its tests | [test_short_dump.py](../../tests/clients/test_short_dump.py) | on its page |
 | [A66](A66-one-lost-frame-or-a-dead.md) | One lost frame or a dead digitiser moves a VDIF file's samples in time, or to another antenna | with its tests | [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py) | Renumbered threads need `--at` |
 | [B70](B70-read-confirms-into-a-deleted-file.md) | `read` went on confirming tokens after its file was deleted | with its tests | [test_kept_data.py](../../tests/formats/test_kept_data.py) | One `fstat` for each file at each sync |
