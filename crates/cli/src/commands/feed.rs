@@ -168,7 +168,7 @@ impl Feed {
             let slice = self.slice.slice()?;
             let options = SourceOptions { slice: slice.clone(), host: self.host.clone(), ..SourceOptions::default() };
             if self.from.is_empty() && self.sky.is_none() && self.count.is_none() {
-                return waiting(&client, client.close_input(&self.input, options)).await.into_diagnostic();
+                return waiting(&client, retune_client::close_input(&client, &self.input, options)).await.into_diagnostic();
             }
             let statements = client.statements().into_diagnostic()?;
             let first = self.first_position(&client, &graph, input).await?;

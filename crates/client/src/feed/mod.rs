@@ -27,6 +27,7 @@ use retune_graph::overlap;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub use self::close::close_input;
 use self::flags::FlagFeed;
 pub use self::flags::Flags;
 use self::placement::{Holdings, Placement, Placer};
