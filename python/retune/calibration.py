@@ -154,7 +154,7 @@ def _is_detected(coherence: Array, vector: Array, eigenvalue: float, integrate: 
     antennas = int(np.count_nonzero(vector))
     if integrate is None:
         residual = coherence - eigenvalue * np.outer(vector, vector.conj())
-        noise = np.linalg.norm(residual) / np.sqrt(max(1, antennas * (antennas - 3) + 1))
+        noise = float(np.linalg.norm(residual)) / max(1, antennas * (antennas - 3) + 1) ** 0.5
     else:
         noise = integrate**-0.5
     shared = coherence @ vector - coherence.diagonal() * vector
