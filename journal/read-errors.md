@@ -29,7 +29,7 @@ Reading the other paths that free something found four more ways to lose a good 
 
 One decision still needs a verdict on the bytes. A restarted source passes over a damaged block that no other node knows of, since
 it would otherwise wait for ever for a block that was never acknowledged. That now takes eleven wrong checksums in a row, over more than ten seconds.
-I/O errors never count, so the source waits until the disk recovers or its node is stopped and forgotten.
+I/O errors count only while the disk passes its probe. Otherwise the source waits until the disk recovers or its node is stopped and forgotten.
 
 ## What remains
 

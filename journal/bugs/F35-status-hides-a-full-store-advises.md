@@ -18,8 +18,8 @@ An independent test of the operator's tools, at d8f0b98b.
   Neither `status` nor the waiting `feed` says that the disks are full.
 - **Repeats.** 4 of 4, for each of three cases.
 - **Cause.** `RunStatus::store_used` and `waiting_for_room` go by `marks.limit`, which never falls. `is_half_full` already allows for that.
-- **Fix.** Go by the smaller of the limit and `capacity`, and let `waiting_for_room` heed `is_out_of_room`.
-- **Test.** `test_operating_status.py::test_a_full_store_is_shown_after_the_cluster_has_shrunk`
+- **Fixed.** The limit in `status` goes no further than the disks in service can hold, and `status` names full disks once input has stopped.
+- **Test.** [test_room_by_host.py](../../tests/storage/test_room_by_host.py)
 
 ### P58
 
@@ -39,4 +39,3 @@ An independent test of the operator's tools, at d8f0b98b.
 
 - [test_status_names_a_member_of_etcd_that_ended_before_it_was_asked](../../checks/finds/operating/test_operating_status.py)
 - [test_a_node_of_another_cluster_is_not_taken_for_a_loss_in_the_control_store](../../checks/finds/operating/test_operating_status.py)
-- [test_a_full_store_is_shown_after_the_cluster_has_shrunk](../../checks/finds/operating/test_operating_status.py)

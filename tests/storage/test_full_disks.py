@@ -58,12 +58,15 @@ def wait_until(what, condition):
 
 
 def shrink_to_two_nodes(cluster):
+    """Returns the limit that six nodes had."""
     wait_until("the limit to count on six nodes", lambda: cluster.status()["run"]["limit"] > 700)
+    limit = cluster.status()["run"]["limit"]
     nodes = [f"node{index}" for index in range(4)]
     subprocess.run([*COMMAND, "-c", cluster.file, "drain", *nodes], check=True, timeout=TIMEOUT)
+    return limit
 
 
-def wait_until_full(cluster):
+def wait_until_full(cluster, limit):
     def stored():
         return [node["stored_bytes"] for node in cluster.status()["nodes"] if node["state"] == "up"]
 
@@ -77,15 +80,15 @@ def wait_until_full(cluster):
 
     wait_until("the last two nodes to fill up", are_full)
     run = cluster.status()["run"]
-    assert all(source["acknowledged"] < run["limit"] for source in run["sources"]), "there was room for all"
+    assert all(source["acknowledged"] < limit for source in run["sources"]), "there was room for all"
 
 
 def test_there_is_still_room_for_a_snapshot(cluster, pool):
     x = submit(cluster, accumulate)
     source = cluster.source("x")
-    shrink_to_two_nodes(cluster)
+    limit = shrink_to_two_nodes(cluster)
     pool.submit(lambda: (source.send(x), source.close()))
-    wait_until_full(cluster)
+    wait_until_full(cluster, limit)
     output = pool.submit(cluster.read("y").all)
     np.testing.assert_array_equal(output.result(TIMEOUT), x.cumsum(axis=0))
 
@@ -99,9 +102,9 @@ def test_there_is_still_room_for_a_source_that_lags(cluster, pool):
     x = submit(cluster, negate)
     wide, narrow = range(3072), range(3072, LANES)
     early, late = cluster.source("x", wide), cluster.source("x", narrow)
-    shrink_to_two_nodes(cluster)
+    limit = shrink_to_two_nodes(cluster)
     pool.submit(feed, early, wide)
-    wait_until_full(cluster)
+    wait_until_full(cluster, limit)
     pool.submit(feed, late, narrow)
     output = pool.submit(cluster.read("y").all)
     np.testing.assert_array_equal(output.result(TIMEOUT), -x)

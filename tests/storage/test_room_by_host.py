@@ -81,3 +81,14 @@ def test_a_drain_is_refused_if_the_other_disks_could_not_carry_the_program(bed):
     )
     start(bed, 6, disk="32MiB").submit(retune.Program.load(path), tune=False)
     assert_drain_is_refused(bed, "n0", "n1", "n2", "n3", why="too small for this program")
+
+
+def test_a_full_store_is_shown_after_the_cluster_has_shrunk(bed):
+    cluster = submit(bed, "abcdef")
+    source = cluster.source("x")
+    require(eventually(lambda: cluster.status()["run"]["limit"] > 200 * FRAME, 10), "a limit for six nodes")
+    require(bed.run("drain", "n0", "n1", "n2", "n3").returncode == 0, "the drain to succeed")
+    Call(source.send, unpackable(200))
+    await_rest(source)
+    run = cluster.status()["run"]
+    assert run["ingested"] > 0.95 * run["limit"] and "the disks are full" in str(bed.waiting_for())

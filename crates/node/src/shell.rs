@@ -10,7 +10,7 @@ use retune_protocol::ReceiptKey;
 use retune_protocol::StateMachine;
 use retune_protocol::ViewRefusal;
 use retune_protocol::block::Label;
-use retune_protocol::node::{Effect, Event, Memo, Node};
+use retune_protocol::node::{Effect, Event, Headroom, Memo, Node};
 use retune_protocol::report::Meters;
 use retune_protocol::view::{OtherVersion, RunId};
 use retune_shell::Links;
@@ -72,7 +72,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         writer: Writer::start(store, outcomes),
         settings,
         run: None,
-        snapshot_bytes: None,
+        headroom: None,
         refusal: None,
         disk_trouble: None,
         peak_client_bytes: 0,
@@ -161,8 +161,8 @@ fn read_back(store: &Store, blocks: &Recovered) -> Vec<Label> {
 struct Shell {
     settings: Settings,
     run: Option<RunId>,
-    /// What the writer was last told to keep for snapshots.
-    snapshot_bytes: Option<u64>,
+    /// What the writer was last told to keep.
+    headroom: Option<Headroom>,
     node: Node,
     links: Links,
     events: UnboundedReceiver<Event>,
@@ -240,6 +240,7 @@ impl Shell {
             Effect::Net(net) => self.links.perform(net, &self.node),
             Effect::Write(label, bytes) => {
                 self.keep_headroom();
+                self.writer.set_near_end(self.node.near_end());
                 self.writer.send(Change::Write(label, bytes));
             }
             Effect::Free(label) => self.writer.send(Change::Free(label)),
@@ -269,12 +270,12 @@ impl Shell {
         }
     }
 
-    /// Only a snapshot can free the input of a program with state, so its room is taken before any block's.
+    /// The room that the floor needs in order to rise is taken before any block's.
     fn keep_headroom(&mut self) {
-        if let Some(bytes) = self.node.snapshot_bytes()
-            && self.snapshot_bytes.replace(bytes) != Some(bytes)
+        if let Some(headroom) = self.node.headroom()
+            && self.headroom.replace(headroom) != Some(headroom)
         {
-            self.writer.send(Change::KeepHeadroom(bytes));
+            self.writer.send(Change::KeepHeadroom(headroom));
         }
     }
 

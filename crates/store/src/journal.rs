@@ -121,6 +121,21 @@ impl Head {
         Some(Sealed(self.pages_of(index), twice))
     }
 
+    /// Whether both copies of a leaf that has been synced can be read. The index 0 is that of the head.
+    pub fn is_intact(&self, disk: &dyn Disk, index: u64) -> bool {
+        self.pages_of(index).into_iter().flatten().all(|page| {
+            let copy = page..page + 1;
+            let copy = std::slice::from_ref(&copy);
+            if index == 0 {
+                return matches!(either_copy(disk, copy, |it: &Head| it.nonce == self.nonce), Ok(Some(_)));
+            }
+            matches!(
+                either_copy(disk, copy, |it: &Leaf| (it.nonce, it.index) == (self.nonce, index)),
+                Ok(Some(_))
+            )
+        })
+    }
+
     /// The heads that can be read, the newest first. After torn tries, the two copies of one may differ.
     pub fn read_all(disk: &dyn Disk, retry: &mut Retry) -> Result<Vec<Head>> {
         let mut heads = Vec::<Head>::new();

@@ -27,6 +27,7 @@
 
 mod canary;
 mod disk;
+mod file_name;
 mod huge_pages;
 mod journal;
 mod lock;

@@ -10,6 +10,7 @@ use retune_buffer::{Buffer, PAGE};
 
 use crate::canary::Pattern;
 use crate::disk::{self, Disk, Writes};
+use crate::file_name::FileName;
 use crate::journal::{Entry, FIRST_EXTENT, Head, PAGES_PER_LEAF, deal};
 use crate::lock::{Lock, sync_folder};
 use crate::payload::{Paged, Place, pages_for};
@@ -57,6 +58,9 @@ pub struct Store {
     high_water: u64,
     /// So many pages are never handed back.
     reserved: u64,
+    /// The leaf of the journal that was last read again.
+    scrubbed: u64,
+    name: Option<FileName>,
     _lock: Option<Lock>,
 }
 
@@ -65,6 +69,8 @@ pub struct Store {
 struct Headroom {
     is_favoured: fn(&[u8]) -> bool,
     pages: u64,
+    /// So many free pages above those are kept for [urgent](Store::write_urgently) records.
+    urgent_pages: u64,
     /// The pages of the favoured records, until they can be used again.
     used: u64,
 }
@@ -97,7 +103,7 @@ impl Store {
             (store, found.set_aside) = (open()?.0, Some(aside));
         }
         sync_folder(dir)?;
-        Ok((Store { _lock: Some(lock), ..store }, found))
+        Ok((Store { name: Some(FileName::of(dir, "blocks")?), _lock: Some(lock), ..store }, found))
     }
 
     pub(crate) fn on(disk: Arc<dyn Disk>, allowance: u64) -> Result<(Store, Found)> {
@@ -113,7 +119,7 @@ impl Store {
             live_pages: pages(&live),
             space: Space::around([&live[..], &head.extents, &[FIRST_EXTENT]].concat(), limit),
             allowed_pages,
-            headroom: Headroom { is_favoured: |_| false, pages: 0, used: 0 },
+            headroom: Headroom { is_favoured: |_| false, pages: 0, urgent_pages: 0, used: 0 },
             head,
             next_leaf: None,
             synced_end: (!damaged).then_some(end),
@@ -123,6 +129,8 @@ impl Store {
             shunned: VecDeque::new(),
             high_water: 0,
             reserved: 0,
+            scrubbed: 0,
+            name: None,
             _lock: None,
         };
         Ok((store, Found { labels, memo, damaged, set_aside: None }))
@@ -149,7 +157,17 @@ impl Store {
     ///
     /// After an error none of them is in the store, and writing them again starts from nothing.
     pub fn write(&mut self, group: &[Record]) -> Result<()> {
+        self.write_group(group, false)
+    }
+
+    /// The same, but into the room of [`Store::keep_urgent_room`]. It is for when the file system is full.
+    pub fn write_urgently(&mut self, group: &[Record]) -> Result<()> {
+        self.write_group(group, true)
+    }
+
+    fn write_group(&mut self, group: &[Record], is_urgent: bool) -> Result<()> {
         assert!(group.iter().all(|record| record.label.len() <= MAX_LABEL), "a label is too long");
+        self.check_name()?;
         // Only the last record of a label counts. An earlier one must not outlive it in a torn group.
         let mut seen = BTreeSet::new();
         let mut group: Vec<_> = group.iter().rev().filter(|record| seen.insert(&record.label)).collect();
@@ -158,7 +176,7 @@ impl Store {
         if self.next_leaf.is_none() {
             self.begin_journal(0)?;
         }
-        let places = self.find_room(group)?;
+        let places = self.find_room(group, is_urgent)?;
         let result = self.commit(group, &places);
         let extents = places.iter().flat_map(|place| place.extents.clone());
         match result {
@@ -169,6 +187,24 @@ impl Store {
             Err(_) => self.shun(extents),
         }
         result
+    }
+
+    /// Fails if the store's file is no longer in its folder. Every write and probe then fails too, but reads go on.
+    fn check_name(&self) -> Result<()> {
+        Ok(self.name.as_ref().map_or(Ok(()), FileName::check)?)
+    }
+
+    /// Checks that a restart would find the records, and writes a new journal if it finds this one damaged.
+    ///
+    /// Each call reads the journal's head, and then further leaves in turn for as long as it `may_go_on`.
+    pub fn scrub_journal(&mut self, mut may_go_on: impl FnMut() -> bool) -> Result<()> {
+        self.check_name()?;
+        let Some(end) = self.next_leaf else { return Ok(()) };
+        let next = end.min(self.scrubbed + 1);
+        let mut leaves =
+            (next..end).chain(1..next).take_while(|_| may_go_on()).inspect(|&index| self.scrubbed = index);
+        let is_intact = |index| self.head.is_intact(&*self.reader.disk, index);
+        if is_intact(0) && leaves.all(is_intact) { Ok(()) } else { self.begin_journal(0) }
     }
 
     /// Replaces the memo, which is up to [`MAX_MEMO`] bytes of the caller's. It reaches the disk with the next write or
@@ -236,11 +272,17 @@ impl Store {
     /// Other records take that room only when the allowance has no other. After a restart, call this before
     /// [`Store::write`] or [`Store::shrink`].
     pub fn keep_headroom(&mut self, bytes: u64, is_favoured: fn(&[u8]) -> bool) {
-        let headroom = Headroom { is_favoured, pages: bytes.div_ceil(PAGE as u64), used: 0 };
+        let headroom = Headroom { is_favoured, pages: bytes.div_ceil(PAGE as u64), ..self.headroom };
         let live: u64 =
             self.reader.places().iter().map(|(label, it)| headroom.share_of(label, &it.extents)).sum();
         let freed: u64 = self.freed.iter().map(|(label, extents)| headroom.share_of(label, extents)).sum();
         self.headroom = Headroom { used: live + freed, ..headroom };
+        self.allocate_headroom();
+    }
+
+    /// Adds `bytes` to the headroom, for [`Store::write_urgently`].
+    pub fn keep_urgent_room(&mut self, bytes: u64) {
+        self.headroom.urgent_pages = bytes.div_ceil(PAGE as u64);
         self.allocate_headroom();
     }
 
@@ -259,16 +301,29 @@ impl Store {
         Ok(())
     }
 
+    /// The free pages below this one are kept for the favoured records.
+    fn favoured_end(&self) -> u64 {
+        self.space.end_of_lowest(self.headroom.pages.saturating_sub(self.headroom.used))
+    }
+
     /// The free pages below this one are the headroom.
     fn headroom_end(&self) -> u64 {
-        self.space.end_of_lowest(self.headroom.pages.saturating_sub(self.headroom.used))
+        let Headroom { pages, used, urgent_pages, .. } = self.headroom;
+        let end = self.space.end_of_lowest(pages.saturating_sub(used).saturating_add(urgent_pages));
+        end.min(self.allowed_pages).max(self.favoured_end())
     }
 
     /// Most stores never use their headroom, so it must not take the room that all need for other records.
     fn allocate_headroom(&self) {
-        let (disk, step) = (&self.reader.disk, self.headroom.pages.div_ceil(HEADROOM_STEPS));
-        let spare = self.headroom.pages.saturating_mul(FREE_PER_HEADROOM);
-        let gaps = self.space.gaps_within(0..self.headroom_end());
+        let Headroom { pages, urgent_pages, .. } = self.headroom;
+        self.allocate_if_plenty(0..self.favoured_end(), pages);
+        self.allocate_if_plenty(self.favoured_end()..self.headroom_end(), pages.saturating_add(urgent_pages));
+    }
+
+    fn allocate_if_plenty(&self, within: Extent, pages: u64) {
+        let (disk, step) = (&self.reader.disk, pages.div_ceil(HEADROOM_STEPS).max(1));
+        let spare = pages.saturating_mul(FREE_PER_HEADROOM);
+        let gaps = self.space.gaps_within(within);
         gaps.flat_map(|gap| gap.clone().step_by(step as usize).map(move |at| at..gap.end.min(at + step)))
             .take_while(|_| disk.free_pages().is_ok_and(|free| free > spare))
             .for_each(|extent| disk.allocate(extent));
@@ -283,27 +338,30 @@ impl Store {
         self.space.take(pages, self.headroom_end()..self.allowed_pages)
     }
 
-    fn find_room(&mut self, group: &[&Record]) -> Result<Vec<Place>> {
-        if let Some(places) = self.take_places(group) {
+    fn find_room(&mut self, group: &[&Record], is_urgent: bool) -> Result<Vec<Place>> {
+        if let Some(places) = self.take_places(group, is_urgent) {
             return Ok(places);
         }
         if !self.freed.is_empty() {
             self.commit(&[], &[])?;
         }
         self.shunned.drain(..).for_each(|extent| self.space.give_back(extent));
-        self.take_places(group).ok_or(Error::OverAllowance)
+        self.take_places(group, is_urgent).ok_or(Error::OverAllowance)
     }
 
-    fn take_places(&mut self, group: &[&Record]) -> Option<Vec<Place>> {
+    fn take_places(&mut self, group: &[&Record], is_urgent: bool) -> Option<Vec<Place>> {
         let mut places = Vec::<Place>::new();
-        let headroom_end = self.headroom_end();
+        let (favoured_end, headroom_end) = (self.favoured_end(), self.headroom_end());
+        let lowest = if is_urgent { favoured_end } else { headroom_end };
         for Record { label, payload, checksum } in group {
             let (pages, allowed) = (pages_for(payload), self.allowed_pages);
             let first_choice =
-                if (self.headroom.is_favoured)(label) { 0..headroom_end } else { headroom_end..allowed };
+                if (self.headroom.is_favoured)(label) { 0..headroom_end } else { lowest..allowed };
             let extents = match pages {
                 0 => Some(Vec::new()),
-                _ => self.space.take(pages, first_choice).or_else(|| self.space.take(pages, 0..allowed)),
+                _ => [first_choice, favoured_end..allowed, 0..allowed]
+                    .into_iter()
+                    .find_map(|within| self.space.take(pages, within)),
             };
             let Some(extents) = extents else {
                 places
@@ -338,6 +396,7 @@ impl Store {
         payloads.iter().zip(places).for_each(|(payload, place)| writes.lay(&place.extents, payload.slices()));
         leaves.iter().for_each(|leaf| leaf.add_to(&mut writes));
         writes.write_and_sync(&*self.reader.disk)?;
+        self.check_name()?;
         self.synced(first + leaves.len() as u64);
         self.is_proven = group.is_empty();
         Ok(())

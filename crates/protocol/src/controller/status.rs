@@ -3,6 +3,7 @@
 use retune_compiler::NodeId;
 
 use super::Controller;
+use super::ingest::disks::reachable_limit;
 use super::membership::doubts::{is_all_input_freed, last_holders};
 use super::membership::hosts::unverified_nodes;
 use super::membership::leaving::scarce;
@@ -179,7 +180,7 @@ impl Controller {
             frame: graph.frame,
             ingested: view.marks.ingested.0,
             floor: view.marks.floor.0,
-            limit: view.marks.limit.0,
+            limit: reachable_limit(self.observed(), run).0,
             horizon: settings.lead.map(|_| view.marks.horizon.0),
             earliest_update: earliest_update(self.observed()).map(|position| position.0),
             ingest_rate: self.progress.flow().ingress.rate() * bytes,

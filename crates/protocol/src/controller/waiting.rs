@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use retune_compiler::{NodeId, bytes_text};
 
+use super::ingest::disks::are_disks_filled;
 use super::membership::doubts::last_holders;
 use super::observed::Observed;
 use super::progress::eviction::late_state;
@@ -186,7 +187,9 @@ fn waiting_for_sources(seen: Observed, run: &ResolvedRun, status: &RunStatus, in
 
 fn waiting_for_room(seen: Observed, run: &ResolvedRun) -> Option<String> {
     let (view, graph) = (seen.view(), &run.graph);
-    if view.marks.ingested < view.marks.limit {
+    // The limit never falls, so the disks of a cluster that has shrunk fill up before it is reached.
+    let has_stopped = !run.has_ended() && seen.flow().arrivals.lull(seen.now) > LATE;
+    if view.marks.ingested < view.marks.limit && !(has_stopped && are_disks_filled(seen, run)) {
         return None;
     }
     let position = |it: &&Subscription| graph.position_of(graph.outputs[it.output].stream, it.confirmed);

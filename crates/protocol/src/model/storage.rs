@@ -186,6 +186,11 @@ impl StorageNeeds {
         rooms(nodes, |profile| (profile.disk_bytes as f64 * DISK_SHARE - self.fixed_disk).max(0.0)).at_best()
     }
 
+    /// How many positions of unpacked input take so many bytes.
+    pub fn positions_in(&self, bytes: f64) -> u64 {
+        (bytes / self.disk_per_position) as u64
+    }
+
     /// Whether a node that stores so much has filled the part of its disk that is meant for blocks.
     pub fn is_filled(&self, node: &Profile, stored_bytes: u64) -> bool {
         // It takes a block only if that leaves room to replace one.

@@ -492,3 +492,15 @@ fn a_store_full_of_tiny_records_can_be_emptied() {
     (0..held).for_each(|index| store.free(&tiny(index).label));
     store.write(&[record(0, 4 << 20, 0)]).unwrap();
 }
+
+#[test]
+fn urgent_records_have_room_on_a_full_file_system_and_leave_that_of_the_favoured() {
+    let (mut store, disk) = on_frail_disk(1 << 30);
+    keep_headroom(&mut store);
+    store.keep_urgent_room(400_000);
+    disk.state().full_from = Some(2048);
+    let next = fill(&mut store, 0);
+    let urgent = (next..).take_while(|&label| store.write_urgently(&[record(label, 100_000, 0)]).is_ok());
+    assert!(urgent.count() >= 3);
+    store.write(&[record(1000, SNAPSHOT, 0), record(1001, SNAPSHOT, 0)]).unwrap();
+}

@@ -1,7 +1,7 @@
 //! The store, its lock and its memo on a real file system.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::record;
@@ -108,4 +108,34 @@ fn a_file_with_no_readable_journal_is_set_aside_and_not_written_over() {
     let (mut store, found) = Store::open(dir.path(), 1 << 30).unwrap();
     store.write(&[record(1, 1 << 20, 2)]).unwrap();
     assert!(found.damaged && fs::read(found.set_aside.unwrap()).unwrap() == noise);
+}
+
+#[test]
+fn a_store_whose_folder_has_gone_takes_nothing_more_but_can_be_read() {
+    let parent = tempfile::tempdir().unwrap();
+    let (dir, first) = (parent.path().join("node"), record(0, 100, 0));
+    let mut store = Store::open(&dir, 1 << 30).unwrap().0;
+    store.write(std::slice::from_ref(&first)).unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+    assert!(store.write(&[record(1, 100, 0)]).is_err() && store.probe(0).is_err());
+    let _successor = Store::open(&dir, 1 << 30).unwrap();
+    assert!(store.write(&[record(1, 100, 0)]).is_err());
+    assert_eq!(store.read(&first.label).unwrap(), first);
+}
+
+#[test]
+fn rot_anywhere_in_the_journal_is_mended_before_a_restart() {
+    for leaf in 0..8 {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = Store::open(dir.path(), 1 << 30).unwrap().0;
+        let records = Vec::from_iter((0..8).map(|label| record(label, 100, label)));
+        records.chunks(1).for_each(|group| store.write(group).unwrap());
+        let file = fs::File::options().write(true).open(dir.path().join("blocks")).unwrap();
+        file.write_all_at(&[0; 16_384], leaf * 16_384).unwrap();
+        file.sync_all().unwrap();
+        store.scrub_journal(|| true).unwrap();
+        drop(store);
+        let store = Store::open(dir.path(), 1 << 30).unwrap().0;
+        records.iter().for_each(|it| assert_eq!(store.read(&it.label).unwrap(), *it, "leaf {leaf}"));
+    }
 }

@@ -100,6 +100,16 @@ pub fn are_disks_filled(seen: Observed, run: &ResolvedRun) -> bool {
     roster.serving().any(is_filled) && !roster.is_safe_on(roster.serving().filter(|&node| !is_filled(node)))
 }
 
+/// How far input can go before the floor rises. The limit never falls, so a cluster that has shrunk fills up before it.
+pub fn reachable_limit(seen: Observed, run: &ResolvedRun) -> Position {
+    let (view, marks) = (seen.view(), &seen.view().marks);
+    let needs = StorageNeeds::new(&run.graph, view, None, Unopened::OneSource);
+    let room = needs.bytes_that_fit(view.roster.serving().map(|node| &view.roster[node].profile));
+    let positions = needs.positions_in(room + savings(seen, run, &needs).bytes / 2.0);
+    let end = (marks.first_frame * run.graph.frame).saturating_add(positions);
+    marks.limit.min(marks.ingested.max(Position(end.max(run.least_limit(marks.floor)))))
+}
+
 /// The nodes that get new input, each with its share.
 fn input_shares(seen: Observed<'_>) -> &[(NodeId, u32)] {
     seen.view().placements.0.last().map_or(&[], |placement| &placement.shares)

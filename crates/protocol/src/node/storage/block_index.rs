@@ -363,11 +363,11 @@ impl BlockIndex {
     }
 
     /// Returns whether this put the block in quarantine.
-    pub fn read_failed(&mut self, label: Label, error: ReadError) -> bool {
+    pub fn read_failed(&mut self, label: Label, error: ReadError, is_disk_sound: bool) -> bool {
         self.end_read(label);
         let (body, held) = (self.cache.get(&label.key).cloned(), self.take(label));
         held.into_iter().for_each(|held| self.quarantine.insert(held));
-        self.quarantine.failed(label, error);
+        self.quarantine.failed(label, error, is_disk_sound);
         // The body in memory may be the last good one. It is refused only if a later block is on its way.
         if let Some((held, body)) = held.zip(body) {
             let _ = self.put(held.item, body, None);
@@ -460,7 +460,7 @@ mod tests {
     fn with_unreadable(bytes: Bytes) -> BlockIndex {
         let mut block_index = BlockIndex::default();
         block_index.recover(vec![(label(&bytes), bytes.len())]);
-        assert!(block_index.read_failed(label(&bytes), ReadError::Checksum));
+        assert!(block_index.read_failed(label(&bytes), ReadError::Checksum, false));
         block_index
     }
 
@@ -491,7 +491,7 @@ mod tests {
         let mut block_index = BlockIndex::default();
         write(&mut block_index, LONG, true);
         block_index.check(label(&LONG));
-        assert!(block_index.read_failed(label(&LONG), ReadError::Checksum));
+        assert!(block_index.read_failed(label(&LONG), ReadError::Checksum, false));
         block_index.written(label(&LONG), true, ViewVersion(0));
         assert_eq!((block_index.body(KEY), block_index.quarantine.is_empty()), (Some(LONG), true));
     }
@@ -578,7 +578,7 @@ mod tests {
     fn after_a_restart_the_earlier_block_is_kept_until_the_later_has_been_read() {
         let mut block_index = BlockIndex::default();
         block_index.recover(vec![(label(&LONG), LONG.len()), (label(&SHORT), SHORT.len())]);
-        block_index.read_failed(label(&LONG), ReadError::Io);
+        block_index.read_failed(label(&LONG), ReadError::Io, false);
         assert_eq!(freed(&mut block_index), []);
         block_index.read_succeeded(label(&LONG), LONG);
         assert_eq!(freed(&mut block_index), [label(&SHORT)]);

@@ -39,12 +39,20 @@ const SNAPSHOTS: Range<Key> = Key::Snapshot { position: Position(0), revision: 0
     chunk: 0,
 };
 
+/// What a node has its file system set aside, since that may fill up before the allowance does.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Headroom {
+    pub snapshot_bytes: u64,
+    /// For the front, and this node's share of the near input.
+    pub near_input_bytes: u64,
+}
+
 #[derive(Default)]
 pub(super) struct DiskReserve {
     footprint: Footprint,
     disk_bytes: u64,
     /// The most that snapshots take.
-    pub snapshot_bytes: u64,
+    snapshot_bytes: u64,
     largest_block: u64,
     /// What near input leaves free.
     spare_bytes: u64,
@@ -113,7 +121,13 @@ impl DiskReserve {
         self.free_bytes(block_index, total) < Some(self.spare_bytes)
     }
 
-    fn near_end(&self, view: &View, run: &ResolvedRun) -> u64 {
+    pub fn headroom(&self) -> Headroom {
+        let frame_bytes = self.front_bytes - self.spare_bytes;
+        let share = (self.near_frames as f64 * self.share_bytes) as u64;
+        Headroom { snapshot_bytes: self.snapshot_bytes, near_input_bytes: share.saturating_add(frame_bytes) }
+    }
+
+    pub fn near_end(&self, view: &View, run: &ResolvedRun) -> u64 {
         let least_limit = run.least_limit(run.bounds.floor).div_ceil(run.graph.frame);
         least_limit.max(view.marks.first_frame.saturating_add(self.near_frames))
     }

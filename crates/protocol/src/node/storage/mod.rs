@@ -43,6 +43,7 @@ use self::copying::CalmOffers;
 use self::credits::Credits;
 use self::disk_health::DiskHealth;
 use self::disk_reserve::DiskReserve;
+pub use self::disk_reserve::Headroom;
 pub use self::excess_replicas::RELEASE_TIMEOUT;
 use self::excess_replicas::{ExcessReplicas, Keeper};
 use self::fetches::Fetches;
@@ -160,9 +161,12 @@ impl Storage {
         self.largest_block_bytes
     }
 
-    /// The most disk that the run's snapshots take.
-    pub fn snapshot_bytes(&self) -> u64 {
-        self.disk_reserve.snapshot_bytes
+    pub fn headroom(&self) -> Headroom {
+        self.disk_reserve.headroom()
+    }
+
+    pub fn near_end(&self, agent: &Agent) -> u64 {
+        agent.resolved.run.as_ref().map_or(0, |run| self.disk_reserve.near_end(agent.view(), run))
     }
 
     /// The bytes that senders have offered and have yet to deliver, of the frames before `frame`.
@@ -244,7 +248,7 @@ impl Storage {
         self.block_index.recover(current);
         // Only the retries can show that a block is damaged, so this read does not count towards that.
         for label in std::mem::take(&mut self.unreadable) {
-            self.block_index.read_failed(label, ReadError::Io);
+            self.block_index.read_failed(label, ReadError::Io, false);
         }
         self.block_index.out.extend(old.into_iter().map(|(label, _)| Effect::Free(label)));
     }

@@ -17,7 +17,8 @@ const MIN_RETRY_DELAY: Duration = ms(125);
 const MAX_RETRY_DELAY: Duration = ms(2000);
 /// Keeps a disk that fails as a whole from flooding its node and the network with retries.
 const MAX_RETRIES_PER_TICK: usize = 16;
-/// A block counts as damaged after this many wrong checksums in a row, which takes more than ten seconds.
+/// A block counts as damaged after this many failed reads in a row for which the disk as a whole is not to blame.
+/// That takes more than ten seconds.
 const DAMAGED_AFTER_READS: u32 = 11;
 
 #[derive(Default)]
@@ -30,7 +31,7 @@ struct Suspect {
     held: Held,
     retry_at: Time,
     retry_delay: Duration,
-    wrong_checksums: u32,
+    bad_reads: u32,
 }
 
 impl Quarantine {
@@ -42,8 +43,7 @@ impl Quarantine {
     pub fn insert(&mut self, held: Held) {
         let label = held.item.label;
         self.remove(label);
-        let suspect =
-            Suspect { held, retry_at: Time::ZERO, retry_delay: MIN_RETRY_DELAY, wrong_checksums: 0 };
+        let suspect = Suspect { held, retry_at: Time::ZERO, retry_delay: MIN_RETRY_DELAY, bad_reads: 0 };
         self.retries.insert((suspect.retry_at, label));
         self.blocks.entry(label.key).or_default().push(suspect);
     }
@@ -58,13 +58,11 @@ impl Quarantine {
         Some(suspect.held)
     }
 
-    /// Records another failed read of a block, if it is here.
-    pub fn failed(&mut self, label: Label, error: ReadError) {
+    /// Records another failed read of a block, if it is here. An I/O error of a sound disk is that of a bad sector.
+    pub fn failed(&mut self, label: Label, error: ReadError, is_disk_sound: bool) {
         if let Some(suspect) = self.find(label) {
-            suspect.wrong_checksums = match error {
-                ReadError::Checksum => suspect.wrong_checksums.saturating_add(1),
-                ReadError::Io => 0,
-            };
+            let counts = matches!(error, ReadError::Checksum) || is_disk_sound;
+            suspect.bad_reads = if counts { suspect.bad_reads.saturating_add(1) } else { 0 };
         }
     }
 
@@ -92,12 +90,12 @@ impl Quarantine {
 
     /// The blocks whose bytes are most probably lost.
     pub fn damaged(&self) -> impl Iterator<Item = Item> {
-        self.suspects().filter(|it| it.wrong_checksums >= DAMAGED_AFTER_READS).map(|it| it.held.item)
+        self.suspects().filter(|it| it.bad_reads >= DAMAGED_AFTER_READS).map(|it| it.held.item)
     }
 
     /// All the others, whose bytes may well be sound.
     pub fn undecided(&self) -> impl Iterator<Item = Item> {
-        self.suspects().filter(|it| it.wrong_checksums < DAMAGED_AFTER_READS).map(|it| it.held.item)
+        self.suspects().filter(|it| it.bad_reads < DAMAGED_AFTER_READS).map(|it| it.held.item)
     }
 
     fn suspects(&self) -> impl Iterator<Item = &Suspect> {
@@ -116,14 +114,14 @@ mod tests {
     use crate::model::view::RunId;
 
     /// Fails every read of one block. Returns when it came to count as damaged, and how often it was read.
-    fn fail_for_a_minute(error: ReadError) -> (Option<Time>, usize) {
+    fn fail_for_a_minute(error: ReadError, is_disk_sound: bool) -> (Option<Time>, usize) {
         let label = Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, Incarnation(1), b"samples");
         let (mut quarantine, mut damaged_at, mut reads) = (Quarantine::default(), None, 0);
         quarantine.insert(Held::new(Item { label, replicated: 0 }, label.len));
         for now in (0..60_000).step_by(25).map(ms) {
             for label in quarantine.due(now) {
                 reads += 1;
-                quarantine.failed(label, error);
+                quarantine.failed(label, error, is_disk_sound);
             }
             damaged_at = damaged_at.or(quarantine.damaged().next().map(|_| now));
         }
@@ -132,12 +130,13 @@ mod tests {
     }
 
     #[test]
-    fn io_errors_never_make_a_block_damaged_and_are_retried_with_backoff() {
-        assert_eq!(fail_for_a_minute(ReadError::Io), (None, 34));
+    fn io_errors_of_a_failing_disk_never_make_a_block_damaged_and_are_retried_with_backoff() {
+        assert_eq!(fail_for_a_minute(ReadError::Io, false), (None, 34));
     }
 
     #[test]
-    fn only_wrong_checksums_that_last_make_a_block_damaged() {
-        assert!(fail_for_a_minute(ReadError::Checksum).0.is_some_and(|at| at > ms(10_000)));
+    fn wrong_checksums_and_bad_sectors_that_last_make_a_block_damaged() {
+        assert!(fail_for_a_minute(ReadError::Io, true).0.is_some_and(|at| at > ms(10_000)));
+        assert!(fail_for_a_minute(ReadError::Checksum, false).0.is_some_and(|at| at > ms(10_000)));
     }
 }

@@ -32,7 +32,7 @@ impl Storage {
                 }
             }
             Err(error) => {
-                if self.block_index.read_failed(label, error) {
+                if self.block_index.read_failed(label, error, self.disk.condition() == DiskCondition::Sound) {
                     tracing::warn!(key = ?label.key, ?error, "a block is unreadable; keeping it and retrying");
                     self.disk.suspect();
                 }

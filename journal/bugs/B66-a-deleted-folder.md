@@ -1,0 +1,22 @@
+# B66: A node whose folder was deleted went on acknowledging input
+
+## Who found it
+
+An independent test of clients' records, at 213cd142.
+
+## How it showed, and its cause
+
+The folder of a running node was removed. The node went on writing to its open file, and `status` counted those copies. Its restart, beside the loss of one other disk, then lost acknowledged input.
+
+## Fix
+
+After each sync, and once a second at rest, the store checks that its file is still in its folder. If not, the disk has failed: the node acknowledges nothing and is marked down after 7 s, but can still be read.
+With fewer than two other sound nodes it stays up. `status` then names its disk, but does not count its blocks as single.
+
+## Tests
+
+[test_deleted_folder.py](../../tests/storage/test_deleted_folder.py), and [files.rs](../../crates/store/src/tests/files.rs)
+
+## Cost
+
+Two calls of `stat` for each sync. Speed was not measured.
