@@ -98,3 +98,22 @@ def test_a_standby_that_was_deaf_after_a_stop_heap_does_not_close_the_stream_lat
 
 def test_control_a_standby_that_was_deaf_takes_over_and_goes_on(bed):
     deaf_for_a_while(bed, says_stop=False)
+
+
+def test_all_slices_end_once_all_digitisers_are_silent_though_one_hears_no_stop(bed):
+    telescope = Plain().submit(bed)
+    gateways = [
+        start(bed, f"from{it[0]}", telescope, "--close", f"--slice=antenna={it}") for it in ["0..2", "2..4"]
+    ]
+    array, reader = (
+        Array(bed, telescope, lambda _, lane: [gateways[lane // 2]]),
+        Reader(bed.cluster, "samples"),
+    )
+    await_flags(bed, telescope, telescope.rate)
+    end = array.sent + telescope.rate
+    array.route = lambda position, lane: [gateways[lane // 2]] * (position < end)
+    require(eventually(lambda: array.sent >= end, 20), "the last heaps to be sent")
+    for lane in [0, 1]:
+        array.sockets[lane].sendto(heap(1 << 20, {6: 2}), gateways[0].address)
+    assert [it.process.wait(60) for it in gateways] == [0, 0]
+    assert reader.call.ends_within(30) and reader.tokens == end
