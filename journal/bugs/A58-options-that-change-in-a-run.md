@@ -15,7 +15,7 @@ The slice's record has digests of its ids and its layout, the input of its flags
 `--replace-ids` names the old digest, since a plain switch would stay in scripts and turn the check off for good.
 
 A slice's first gateway works out its own digest for each other slice's antennas, and compares them. A digest cannot tell a swap from senders that really differ, so those need `--own-senders`.
-Nothing can tell that the very first gateway lacks an option until a second one starts. Origins that were both stated, and differ, still get a warning.
+Nothing can tell that the very first gateway lacks an option until a second one starts. Origins that were both stated, and differ, still get a warning ([A81](A81-a-missing-or-wrong-origin.md)).
 
 ## Tests
 
