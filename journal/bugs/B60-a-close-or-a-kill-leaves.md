@@ -13,6 +13,7 @@ An independent test of the gateway, and one of file formats, at d8f0b98b.
 
 The slice's record names the input of its flags. A bare close completes a gateway's flags and closes them. If an interrupted file's flags are behind, it is refused, since only that file has them.
 A file is finished once its samples and its flags are acknowledged. A feed that a shorter slice cuts off still sends its flags up to the end.
+A feed that is killed and then filled still gets zeros for its last flags ([A82](A82-a-fill-after-a-killed-feed.md)).
 
 ## Tests
 
