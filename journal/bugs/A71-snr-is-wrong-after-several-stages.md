@@ -14,7 +14,7 @@ An excess counted only with the widest boxcar, so a brief one was a candidate. A
 Each stage says what it does to noise, and the trigger asks for `--noise` where one does not. The mean and rms after clipping come from the gamma distribution.
 A brief pulse in most beams is an excess, and hits of one sweep are one burst in any beams.
 
-With one or two beams, a brief excess still cannot be told from a burst. Masked channels still count as noise.
+With one or two beams, a brief excess still cannot be told from a burst ([A83](A83-a-brief-return-with-few-beams.md)). Masked channels still count as noise ([A84](A84-masked-channels-lower-snr.md)).
 
 ## Tests
 
