@@ -18,7 +18,7 @@ An independent test of file formats, one of clients' records, and one of the gua
 
 ## Fix
 
-See the table. Refusing a wrong frequency only when a labelled file is written would spare scripts that write `.npy`. But a reader may have written its header before the feed begins, so only the feed can refuse in time. A `start` that differs is still only a note, since later scans and `read --start` make that ordinary.
+See the table. Refusing a wrong frequency only when a labelled file is written would spare scripts that write `.npy`. But a reader may have written its header before the feed begins, so only the feed can refuse in time. A `start` that differs is still only a note, since later scans and `read --start` make that ordinary ([A85](A85-a-file-of-another-start.md)).
 
 ## Tests
 

@@ -17,6 +17,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A82](A82-a-fill-after-a-killed-feed.md) | A fill after a killed `feed` flags acknowledged samples as missing |  | [test_a_feed_that_is_killed_and_filled_keeps_the_flags_of_its_samples](../../checks/finds/remainders/test_remainders_flags.py) | No fix yet |
 | [A83](A83-a-brief-return-with-few-beams.md) | With one or two beams, a brief return from an outage gives a candidate |  | [test_a_brief_return_gives_no_candidate_with_few_beams](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
 | [A84](A84-masked-channels-lower-snr.md) | Masked channels lower `snr`, so bursts are missed |  | [test_a_burst_has_its_snr_with_half_of_the_channels_masked](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
+| [A85](A85-a-file-of-another-start.md) | A file whose start differs from the program's gets the program's time |  | [test_a_first_file_of_another_start_does_not_get_the_programs_time](../../checks/finds/remainders/test_remainders_feeds.py) | No fix yet |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes |  | [test_the_name_of_a_subscription_cannot_command_an_operators_terminal](../../checks/finds/guards/test_guards_text.py) | No fix yet |
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
 | [C76](C76-output-stops-if-a-source-or.md) | Output stops if a source, or all clients, lose only their way to the leader |  | [test_output_goes_on_while_the_source_is_cut_off_from_the_leader](../../checks/finds/changes/test_changes_source_without_leader.py) | No fix yet |
