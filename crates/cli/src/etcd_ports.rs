@@ -1,4 +1,5 @@
 //! The check that a member of etcd lets no stranger in. Its peer port serves the client API too, so both count.
+//! It also refuses options that would hide the member's settings or its log from us.
 
 use std::net::SocketAddr;
 
@@ -11,15 +12,30 @@ pub fn check_guarded(flags: &[String], variable: impl Fn(&str) -> Option<String>
         last_value(flags, name)
             .or_else(|| variable(&format!("ETCD_{}", name.to_uppercase().replace('-', "_"))))
     };
-    for (listen, demand) in
-        [("listen-client-urls", "client-cert-auth"), ("listen-peer-urls", "peer-client-cert-auth")]
-    {
-        let demands =
-            option(demand).is_some_and(|value| ["1", "t", "true"].contains(&&*value.to_lowercase()));
+    let is_set = |name: &str| option(name).is_some_and(|value| !value.is_empty());
+    let is_on = |name: &str| option(name).is_some_and(|it| ["1", "t", "true"].contains(&&*it.to_lowercase()));
+    ensure!(
+        !is_set("config-file"),
+        help = "give its settings as flags",
+        "with --config-file or ETCD_CONFIG_FILE, etcd ignores all flags, including those that keep it safe"
+    );
+    ensure!(
+        !is_set("wal-dir") && last_value(flags, "data-dir").is_none(),
+        help = "stop the member, and move its log to member/wal in the --data-dir that comes before `--`",
+        "with --wal-dir, ETCD_WAL_DIR or a second --data-dir, an old log could be neither found out nor replaced"
+    );
+    for (listen, port) in [("listen-client-urls", ""), ("listen-peer-urls", "peer-")] {
+        // With `auto-tls` etcd demands nothing. With no authority it trusts all those of the system.
+        let demands = is_on(&format!("{port}client-cert-auth"))
+            && is_set(&format!("{port}trusted-ca-file"))
+            && !is_on(&format!("{port}auto-tls"));
         for url in option(listen).iter().flat_map(|urls| urls.split(',')) {
             ensure!(
                 is_local(url) || demands && url.starts_with("https://"),
-                help = format!("use https:// and --{demand}, as deploy/systemd/etcd.env does"),
+                help = format!(
+                    "use https://, --{port}client-cert-auth and --{port}trusted-ca-file, but not --{port}auto-tls, \
+                     as deploy/systemd/etcd.env does"
+                ),
                 "anybody who can reach {url} could rewrite the cluster's records"
             );
         }
@@ -63,6 +79,26 @@ mod tests {
         for demand in ["--client-cert-auth", "--peer-client-cert-auth"] {
             assert!(!accepts(&shipped.replace(demand, "")));
             assert!(!accepts(&format!("{shipped} {demand}=false")));
+        }
+    }
+
+    #[test]
+    fn flags_that_undo_the_shipped_ones_are_refused() {
+        let (_, shipped) =
+            include_str!("../../../deploy/systemd/etcd.env").split_once("MEMBER_FLAGS=").unwrap();
+        for flag in [
+            "--auto-tls",
+            "--peer-auto-tls",
+            "--trusted-ca-file=",
+            "--peer-trusted-ca-file=",
+            "--config-file e.yml",
+            "--wal-dir=/log",
+            "--data-dir /other",
+        ] {
+            assert!(!accepts(&format!("{shipped} {flag}")), "{flag}");
+        }
+        for variable in ["ETCD_CONFIG_FILE", "ETCD_WAL_DIR"] {
+            assert!(check_guarded(&[], |name| (name == variable).then(|| "path".into())).is_err());
         }
     }
 

@@ -65,7 +65,7 @@ impl Log {
     }
 
     pub fn line(&self, line: &str) {
-        self.push(format!("{line}\n").as_bytes());
+        self.push((crate::text::printable_lines(line) + "\n").as_bytes());
     }
 
     fn push(&self, lines: &[u8]) {

@@ -6,7 +6,7 @@ use retune_client::status::{
 };
 
 use crate::cluster::ClusterArgs;
-use crate::text::{bytes, columns, print};
+use crate::text::{bytes, columns, print, printable};
 
 const MAX_LISTED_FILLS: usize = 8;
 /// A gateway whose last report is older than this is shown as silent.
@@ -60,7 +60,7 @@ fn describe(status: &status::Status) -> String {
     lines.extend(super::upgrade::summary(status));
     lines.extend(status.store_members.iter().filter_map(store_trouble));
     lines.extend(status.waiting_for.iter().map(|what| format!("waiting for {what}")));
-    let mut parts = vec![lines.join("\n") + "\n"];
+    let mut parts = vec![String::from_iter(lines.iter().map(|line| printable(line) + "\n"))];
     parts.extend(status.run.iter().flat_map(clients));
     parts.push(nodes(&status.nodes));
     parts.join("\n")

@@ -7,7 +7,7 @@ use retune_client::status::{ProcessRole, Status};
 
 use crate::cluster::ClusterArgs;
 use crate::log::say;
-use crate::text::{columns, print};
+use crate::text::{columns, print, printable};
 
 #[derive(clap::Args)]
 pub struct Upgrade {
@@ -43,7 +43,7 @@ impl Upgrade {
 pub(super) fn summary(status: &Status) -> Vec<String> {
     let mut releases = BTreeMap::<_, BTreeMap<ProcessRole, usize>>::new();
     for it in &status.processes {
-        *releases.entry((it.versions, &it.release)).or_default().entry(it.role).or_default() += 1;
+        *releases.entry((it.versions, printable(&it.release))).or_default().entry(it.role).or_default() += 1;
     }
     let version = status.cluster_version;
     if let [(versions, release)] = Vec::from_iter(releases.keys())[..] {
