@@ -1,9 +1,5 @@
 # C88: Members of etcd do not start beside a damaged one, or with their log on another disk
 
-## Status
-
-Open. The fixes that are suggested below are untried.
-
 ## Who found it
 
 An independent test of the guards, at d8f0b98b.
@@ -19,10 +15,6 @@ The damaged etcd exits at every start. Its guard still reports the whole log. A 
 
 Cause: `LogEnd::read` (local/src/etcd/wal.rs) does not check the records' checksums. `must_wait` (guard.rs) assumes that a member with a newer log can start.
 
-Fix: count a log that fails its checksum as lost. Have a guard report that its etcd keeps exiting.
-
-Test: `test_two_sound_members_form_a_majority_beside_a_damaged_one`.
-
 ### With `--wal-dir`, a member that restarts never comes back
 
 Other broken promise. P193. Plain use of etcd's flag for a separate log disk, given after `--`.
@@ -31,11 +23,15 @@ The guard removes the member and adds a learner. etcd finds its old log, starts 
 
 Cause: `set_aside` (controller/src/store/etcd_members.rs), `LogEnd::read` and `start_learner` assume `member/wal`. By the code, all logs then read as empty, so old disks are not found out either (P46).
 
-Fix: heed `--wal-dir` and `ETCD_WAL_DIR`, or refuse them.
+## Fix
 
-Test: `test_a_member_with_its_log_on_another_disk_votes_again_after_a_restart`.
+A log that fails its checksum counts as a lost disk, unless etcd would take the record for a torn write. `--wal-dir` and `ETCD_WAL_DIR` are refused.
+Damage to etcd's database or snapshots is not looked for.
 
 ## Tests
 
-- [test_a_member_with_its_log_on_another_disk_votes_again_after_a_restart](../../checks/finds/guards/test_guards_etcd_starts.py)
-- [test_two_sound_members_form_a_majority_beside_a_damaged_one](../../checks/finds/guards/test_guards_etcd_starts.py)
+[wal.rs](../../crates/local/src/etcd/wal.rs), [etcd_ports.rs](../../crates/cli/src/etcd_ports.rs)
+
+## Cost
+
+The log must be in the data folder. As with a lost disk, a commit is lost if its only other holder was put back from an old copy. Speed was not measured.

@@ -10,7 +10,11 @@ The shipped flags listened everywhere in plain HTTP. With client certificates de
 
 ## Fix
 
-The shipped flags demand certificates on both ports, and `retune etcd` refuses to listen beyond loopback without that. The changelog's steps for moving a running etcd to TLS have not been run.
+The shipped flags demand certificates on both ports, and `retune etcd` refuses to listen beyond loopback without that.
+
+An independent test at 213cd142 got past that check with `--config-file` and `--auto-tls`. Both are now refused, and an authority is demanded.
+It also found that the changelog's steps left a member out, and that `--etcd-tls` was ignored for `http://` addresses.
+The steps now list each member under both schemes, and only such a pair may have an `http://` address.
 
 ## Tests
 

@@ -1,9 +1,5 @@
 # D27: Names that callers choose reach an operator's terminal with their escape codes
 
-## Status
-
-Open. The fixes that are suggested below are untried.
-
 ## Who found it
 
 An independent test of the guards, at d8f0b98b.
@@ -19,11 +15,14 @@ A subscription's name may have line breaks and escape sequences, through the ord
 
 Cause: wire/bounds.rs checks only lengths, and `columns` (cli/src/text.rs) escapes nothing. A gateway's texts have the same check.
 
-Fix: escape control characters wherever such text is printed.
+## Fix
 
-Tests: `test_guards_text.py`.
+The commands spell out control characters in what they print. Cells of tables and lines of `status` spell out line breaks too.
 
 ## Tests
 
-- [test_a_watcher_cannot_command_an_operators_terminal](../../checks/finds/guards/test_guards_text.py)
-- [test_the_name_of_a_subscription_cannot_command_an_operators_terminal](../../checks/finds/guards/test_guards_text.py)
+[text.rs](../../crates/cli/src/text.rs)
+
+## Cost
+
+Speed was not measured.

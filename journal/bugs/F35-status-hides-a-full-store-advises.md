@@ -25,8 +25,8 @@ An independent test of the operator's tools, at d8f0b98b.
 
 - a node with another cluster's folder
 - `status` says that the control store has lost commits, and advises emptying it and the nodes' folders. The store is sound.
-- `dissents` does not compare `Head::cluster`. Name the node, and its folder.
-- `test_a_node_of_another_cluster_is_not_taken_for_a_loss_in_the_control_store`
+- **Fixed.** `dissents` did not compare `Head::cluster`. `status` now names the node.
+- **Test.** [test_foreign_folder.py](../../tests/operating/test_foreign_folder.py)
 
 ### P58, P193
 
@@ -38,4 +38,3 @@ An independent test of the operator's tools, at d8f0b98b.
 ## Tests
 
 - [test_status_names_a_member_of_etcd_that_ended_before_it_was_asked](../../checks/finds/operating/test_operating_status.py)
-- [test_a_node_of_another_cluster_is_not_taken_for_a_loss_in_the_control_store](../../checks/finds/operating/test_operating_status.py)

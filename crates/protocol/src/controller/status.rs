@@ -68,7 +68,11 @@ impl Controller {
             stale_nodes: nodes.iter().filter(|node| node.stale).count(),
             unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
             waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| {
-                waiting_for(self.observed(), run, it, self.callers.dissenters())
+                let mut lines = waiting_for(self.observed(), run, it, self.callers.dissenters());
+                lines.extend(self.callers.strangers().map(|name| {
+                    format!("node {name}, whose folder belongs to another cluster; check its --dir")
+                }));
+                lines
             }),
             run: figures,
             controller: self.address.clone(),

@@ -59,6 +59,8 @@ struct Caller {
     node: Option<NodeId>,
     /// A node that remembers a history which we lack.
     dissents: bool,
+    /// The name of a node whose folder belongs to another cluster.
+    stranger: Option<String>,
     /// How much of the deal log it has been sent, if it follows that.
     dealt: Option<DealCursor>,
 }
@@ -99,6 +101,15 @@ impl Callers {
     /// How many nodes stay out, because they remember commits that the control store has lost.
     pub fn dissenters(&self) -> usize {
         self.links.values().filter(|caller| caller.dissents).count()
+    }
+
+    /// The names of the nodes that stay out, because their folders belong to another cluster.
+    pub fn strangers(&self) -> impl Iterator<Item = &str> {
+        self.links.values().filter_map(|caller| caller.stranger.as_deref())
+    }
+
+    pub fn hear_stranger(&mut self, link: Link, have: Head, name: String) {
+        self.greet(link, have).stranger = Some(name);
     }
 
     /// Records a node's request to join. It `dissents` if it remembers a history which we lack.

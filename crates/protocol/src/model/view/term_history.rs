@@ -83,6 +83,11 @@ impl TermHistory {
         Head { cluster: self.cluster, term: self.terms.last().map_or(0, |&(term, _)| term), version }
     }
 
+    /// Whether `head` is from the history of another cluster.
+    pub(crate) fn is_foreign(&self, head: Head) -> bool {
+        head.version != ViewVersion(0) && head.cluster != self.cluster
+    }
+
     /// Whether this history, which has reached `version`, passed through `head`.
     pub(crate) fn extends(&self, version: ViewVersion, head: Head) -> bool {
         if head.version == ViewVersion(0) {
