@@ -18,13 +18,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A83](A83-a-brief-return-with-few-beams.md) | With one or two beams, a brief return from an outage gives a candidate |  | [test_a_brief_return_gives_no_candidate_with_few_beams](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
 | [A84](A84-masked-channels-lower-snr.md) | Masked channels lower `snr`, so bursts are missed |  | [test_a_burst_has_its_snr_with_half_of_the_channels_masked](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
 | [A85](A85-a-file-of-another-start.md) | A file whose start differs from the program's gets the program's time |  | [test_a_first_file_of_another_start_does_not_get_the_programs_time](../../checks/finds/remainders/test_remainders_feeds.py) | No fix yet |
-| [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes |  | [test_the_name_of_a_subscription_cannot_command_an_operators_terminal](../../checks/finds/guards/test_guards_text.py) | No fix yet |
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
 | [C76](C76-output-stops-if-a-source-or.md) | Output stops if a source, or all clients, lose only their way to the leader |  | [test_output_goes_on_while_the_source_is_cut_off_from_the_leader](../../checks/finds/changes/test_changes_source_without_leader.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace` and `set` are neither done nor refused |  | [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py) | No fix yet |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
-| [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside a damaged one, or with their log on another disk |  | [test_two_sound_members_form_a_majority_beside_a_damaged_one](../../checks/finds/guards/test_guards_etcd_starts.py) | No fix yet |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [E19](E19-at-70-load-a-plan-that.md) | At 70% load, a plan that the links cannot carry takes over, and stays |  | [test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links](../../checks/finds/audit/test_audit_rehearsal.py) | No fix yet |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames stalls output for 1 s. It may be that program's own gap |  | [test_a_replacement_with_slower_frames](../../checks/finds/switches/test_switches_stalls.py) | No fix yet |
@@ -62,6 +60,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside a damaged one, or with their log on another disk | with its tests | [wal.rs](../../crates/local/src/etcd/wal.rs) | The log must be in the data folder |
+| [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes | with its tests | [text.rs](../../crates/cli/src/text.rs) | Speed was not measured |
 | [B66](B66-a-deleted-folder.md) | A node whose folder was deleted went on acknowledging input | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | Two calls of `stat` for each sync |
 | [B68](B68-rot-in-the-journal.md) | Rot in a node's journal went unnoticed until a restart | with its tests | [files.rs](../../crates/store/src/tests/files.rs) | Writes wait for four reads or more each second |
 | [C77](C77-nodes-with-the-default-disk-on.md) | Nodes with the default `--disk` on one file system, and a late source, stop the stream for good | with its tests | [test_full_file_system.py](../../tests/storage/test_full_file_system.py) | That disk is taken from the start of each run |
