@@ -18,6 +18,8 @@ The slice's record has a digest of its threads. The program's rate settles which
 
 The token's shape was rejected as a way to tell a stale thread from a dead one: a file may hold the slice or the whole token, so that could again put one antenna in another's place.
 
+An independent test of this fix found that it dropped a truly timed invalid frame that was reordered at a file's end. Such a frame now stays if other threads' valid frames reach its time, or if its own thread has no gap for which it could stand.
+
 ## Tests
 
 [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py)

@@ -20,6 +20,8 @@ An independent test of file formats, one of clients' records, and one of the gua
 
 See the table. Refusing a wrong frequency only when a labelled file is written would spare scripts that write `.npy`. But a reader may have written its header before the feed begins, so only the feed can refuse in time. A `start` that differs is still only a note, since later scans and `read --start` make that ordinary ([A85](A85-a-file-of-another-start.md)).
 
+An independent test of this fix found three faults in the refusal. It refused a true `TSAMP` of six digits, so it now allows their rounding, 5 parts in a million. It skipped the frequency under any slice of channels, and now does so only if the file lacks some. And for a second input at another frequency it advised `-D frequency`, which would refuse the first. It now advises a `band`, since without one that input's dumps would have the first's frequency.
+
 ## Tests
 
 [test_true_labels.py](../../tests/formats/test_true_labels.py), [pointing.rs](../../crates/formats/src/pointing.rs), [time.rs](../../crates/formats/src/time.rs)

@@ -16,6 +16,8 @@ A brief pulse in most beams is an excess, and hits of one sweep are one burst in
 
 With one or two beams, a brief excess still cannot be told from a burst ([A83](A83-a-brief-return-with-few-beams.md)). Masked channels still count as noise ([A84](A84-masked-channels-lower-snr.md)).
 
+An independent test of this fix found that the dashboard could then not follow a search of unknown noise, and did not say why. It now says why, and takes `?noise=` from its address. A guess would bring the wrong `snr` back.
+
 ## Tests
 
 [test_trigger_snr.py](../../tests/clients/test_trigger_snr.py), [test_trigger_candidates.py](../../tests/clients/test_trigger_candidates.py)

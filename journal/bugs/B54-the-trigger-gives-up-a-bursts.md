@@ -14,6 +14,8 @@ A trigger that caught up confirmed the outputs in which a sweep began, since the
 A dump waits for the controller. One that fails is tried again, and holds its samples meanwhile. The subscription stays before every sweep that is open or yet to come.
 When full disks force it on, the likely candidates are dumped first. [The design](../candidates.md) has the reasons.
 
+An independent test of this fix found that the trigger left its last scores unconfirmed when their guest failed, which stopped the host once the disks were full. It now confirms them ([test_trigger_of_guest.py](../../tests/clients/test_trigger_of_guest.py)).
+
 ## Tests
 
 [test_trigger_dumps.py](../../tests/clients/test_trigger_dumps.py)

@@ -65,6 +65,17 @@ def test_a_thread_whose_frames_are_all_invalid_keeps_its_place(tmp_path):
     assert np.array_equal(found, values * [0, 1]) and real.tolist() == [[0, 1]] * 20
 
 
+@pytest.mark.parametrize("threads", [1, 2])
+@pytest.mark.parametrize(("lost", "neighbour"), [(0, 1), (19, 18)])
+def test_a_reordered_invalid_frame_at_an_end_keeps_its_place(tmp_path, threads, lost, neighbour):
+    values = voltages(20 * SAMPLES, threads)
+    frames = vdif_frames(values)
+    frames[lost, 0], frames[neighbour, 0] = frames[neighbour, 0], vdif_frames(values, invalid=True)[lost, 0]
+    values[lost * SAMPLES : (lost + 1) * SAMPLES, 0] = 0
+    found, real, _ = run(tmp_path, "x.vdif", frames.values(), f"i8[antenna={threads}]", threads)
+    assert np.array_equal(found, values) and np.argwhere(real == 0).tolist() == [[lost, 0]]
+
+
 def test_losing_the_last_frame_of_a_second_does_not_double_the_rate_of_edv_1(tmp_path):
     values = voltages(3000, 1)
     frames = vdif_frames(values, samples=200, extension=(1 << 24 | 2, 0xACABFEED, 0, 0))

@@ -29,6 +29,44 @@ def test_feed_refuses_files_that_would_get_wrong_labels(bed):
     assert bed.cluster.source("x").position == 64
 
 
+def test_a_tsamp_of_six_digits_is_the_programs_rate(bed):
+    shell = submitted(bed, {"x": "ci8[antenna=1]"}, "sample_rate = 856e6\nfrequency = 1284e6")
+    for tsamp, is_true in [("0.00116824", False), ("0.00116822", True)]:
+        shell.write("x.dada", dada(voltages(640, 2), TSAMP=tsamp, BW=856, FREQ=1284))
+        succeeded, said = shell.tries("feed x --from x.dada")
+        assert succeeded == is_true and ("-D sample_rate" in said) != is_true, said
+
+
+def test_a_second_input_of_another_band_is_told_to_declare_it(bed):
+    token = "ci8[antenna=1]"
+    shell = submitted(bed, {"x": token, "y": token})
+    frequencies = {"x": 1400, "y": 2140}
+    for name, frequency in frequencies.items():
+        shell.write(f"{name}.dada", dada(voltages(640, 2), FREQ=frequency))
+    succeeded, said = shell.tries("feed y --from y.dada")
+    assert not succeeded and "`band`, with middle = 2140000000" in said and "-D" not in said, said
+
+    shell.does("stop --discard-unread")
+    declared = f'{{ token = "{token}", band = {{ middle = 2140000000, width = 1e6 }} }}'
+    copying(bed.folder, {"x": token, "y": declared}, "sample_rate = 1e6\nfrequency = 1400e6")
+    shell.does("submit p.toml --keep 60")
+    for name in frequencies:
+        shell.does(f"feed {name} --from {name}.dada")
+    for name, frequency in frequencies.items():
+        shell.does(f"dump {name} --from 0 --to 64 -o dumped_{name}.dada")
+        assert read_dada(bed.folder / f"dumped_{name}.dada")[0]["FREQ"] == str(frequency)
+
+
+@pytest.mark.parametrize("channels", ["0..2", "0..4"])
+@pytest.mark.parametrize("frequency", [58e6, 1400e6])
+def test_a_file_of_all_channels_is_checked_under_a_slice(bed, channels, frequency):
+    inputs = {"x": "ci8[antenna=1, pol=2, channel=4]"}
+    shell = submitted(bed, inputs, f"sample_rate = 1e6\nfrequency = {frequency}")
+    shell.write("x.raw", [guppi_block(voltages(64, 1, 2, 4, 2), block * 64) for block in range(5)])
+    succeeded, said = shell.tries(f"feed x --from x.raw --slice channel={channels}")
+    assert succeeded == (frequency == 1400e6) and ("-D frequency=1400000000" in said) != succeeded, said
+
+
 def is_read(folder, name, content, token, band, rate):
     copying(folder, {"x": f'{{ token = "{token}", band = {{ {band} }} }}'}, f"sample_rate = {rate}")
     (folder / name).write_bytes(content)

@@ -8,6 +8,7 @@ import socket
 import subprocess
 
 import pytest
+from cleaned_search import write_cleaned_search
 from deployment import DEFINES, PATIENCE, ROOT, wait_for
 from edge_tools import heap
 from playwright.sync_api import expect, sync_playwright
@@ -128,6 +129,15 @@ def test_privileged_it_lists_the_candidates_of_a_burst_search(site, visit):
     expect(page.locator("#candidates tbody td:nth-child(2)")).to_have_text("5")
     expect(page.locator("#candidates tbody td:nth-child(3)")).to_have_text("1.0")
     page.screenshot(path=site.folder / "candidates.png", full_page=True)
+
+
+def test_privileged_it_asks_for_the_noise_of_a_search_with_a_written_stage(site, visit):
+    site.up_with_credentials("--nodes", 2)
+    site.run("submit", write_cleaned_search(site.folder))
+    page = visit("watch")
+    expect(page.locator("#candidates small")).to_contain_text("?noise=RMS")
+    page.goto(f"{site.urls[0]}?noise=12")
+    expect(page.locator("#candidates small")).to_contain_text("in scores")
 
 
 def test_privileged_an_antenna_whose_samples_do_not_arrive_is_named(site, visit):

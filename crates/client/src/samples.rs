@@ -90,6 +90,12 @@ impl Samples {
         reader.contents()
     }
 
+    /// Whether the files have all of the input's channels, however few the slice takes.
+    pub fn has_all_channels(&self) -> bool {
+        matches!(self.origin, Origin::File { holds_more: true, .. })
+            || self.whole.axis(CHANNEL).is_none_or(|it| self.region.0[it].len() == self.whole.axes[it].len)
+    }
+
     /// What the files' headers have that contradicts the band of the whole input.
     pub fn contradiction(&self, band: &DeclaredBand) -> Option<String> {
         let holds_more = matches!(self.origin, Origin::File { holds_more: true, .. });

@@ -9,6 +9,9 @@ use crate::{Source, parse_time};
 /// The value of `start` in a program that does not know it.
 const UNKNOWN: &str = "unknown";
 
+/// The most that a number changes, as a fraction of itself, if a recorder writes it with the six digits of `%g`.
+const HEADER_ROUNDING: f64 = 5e-6;
+
 /// Unless an input declares its band, that is an upper sideband,
 /// as wide as the sample rate if they are complex, and half that if real.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -151,7 +154,8 @@ impl Stated {
     /// The `-D` settings that the program lacks to agree with files whose observation begins at `position`.
     pub fn corrections(&self, files: Stated, position: i128) -> Vec<String> {
         let number = |name, stated: Option<f64>, found: Option<f64>| {
-            differs(stated?, found?).then_some(format!("{name}={}", found?))
+            let (stated, found) = stated.zip(found)?;
+            ((stated - found).abs() > HEADER_ROUNDING * stated.abs()).then(|| format!("{name}={found}"))
         };
         let start = || {
             let sample_rate = files.sample_rate.unwrap_or(self.sample_rate?);

@@ -5,7 +5,8 @@ import { $, address, html } from "./common.js";
 const MAX_ROWS = 100;
 
 const rows = $("#candidates tbody");
-let watched, events;
+const noise = new URLSearchParams(location.search).get("noise");
+let watched, events, refusal;
 
 function addRow({ utc, sample, beam, dm, trial, width, snr }) {
   const key = `${sample}-${beam}`;
@@ -17,6 +18,13 @@ function addRow({ utc, sample, beam, dm, trial, width, snr }) {
   rows.children[MAX_ROWS]?.remove();
 }
 
+// An EventSource does not say why it was refused.
+async function explainRefusal(url) {
+  const response = await fetch(url);
+  if (response.ok) return response.body.cancel();
+  refusal = `: ${(await response.json()).error.replace("--noise", "?noise=RMS after this page's address")}`;
+}
+
 export function showCandidates(program, { run, state }) {
   const output = program?.outputs.find(it => it.has_candidates);
   const wanted = output && `${run.id} ${output.name}`;
@@ -24,14 +32,20 @@ export function showCandidates(program, { run, state }) {
   if (wanted !== watched) {
     events?.close();
     rows.replaceChildren();
-    [watched, events] = [wanted, undefined];
+    [watched, events, refusal] = [wanted, undefined, ""];
   }
   if (!output) return;
   const isFollowing = events?.readyState === EventSource.OPEN;
-  $("#candidates small").textContent = isFollowing ? `in ${output.name}, since this page was opened` : `not following ${output.name} now`;
+  $("#candidates small").textContent = isFollowing ? `in ${output.name}, since this page was opened` : `not following ${output.name} now${refusal}`;
   if (state !== "ended" && (!events || events.readyState === EventSource.CLOSED)) {
-    events = new EventSource(address(`outputs/${encodeURIComponent(output.name)}/candidates`));
+    const url = address(`outputs/${encodeURIComponent(output.name)}/candidates`);
+    if (noise) url.searchParams.set("noise", noise);
+    events = new EventSource(url);
+    events.onopen = () => (refusal = "");
     events.onmessage = event => addRow(JSON.parse(event.data));
-    events.onerror = event => event.target.close();
+    events.onerror = ({ target }) => {
+      if (target.readyState === EventSource.CLOSED) explainRefusal(url).catch(() => (refusal = ""));
+      target.close();
+    };
   }
 }

@@ -7,7 +7,7 @@ use retune_client::{
     Client, Error, Failure, Feed as Feeding, FeedPosition, Flags, Samples, SourceOptions, Statements,
 };
 use retune_formats::Stated;
-use retune_graph::{CHANNEL, Graph, Position, Slice, Stream};
+use retune_graph::{Graph, Position, Slice};
 
 use crate::cluster::ClusterArgs;
 use crate::files::{FLAGS, flag_grid, refuse_damage, refuse_other_band};
@@ -41,21 +41,28 @@ fn out_of_place_help(at: i128, end: u64) -> String {
 }
 
 /// Refuses files whose rate or frequency is not that with which the program labels its outputs.
-fn refuse_other_labels(samples: &Samples, stated: Stated, stream: &Stream, slice: &Slice) -> Result<()> {
+fn refuse_other_labels(samples: &Samples, stated: Stated, graph: &Graph, input: usize) -> Result<()> {
     let Some(contents) = samples.contents() else { return Ok(()) };
+    let stream = &graph[graph.inputs[input].stream];
     let found = Stated {
         sample_rate: contents
             .stated
             .sample_rate
             .map(|it| it * stream.rate.per as f64 / stream.rate.count as f64),
         // With no declared band, the frequencies of only some channels are unknown.
-        frequency: contents.stated.frequency.filter(|_| !slice.0.contains_key(CHANNEL)),
+        frequency: contents.stated.frequency.filter(|_| samples.has_all_channels()),
         start: None,
     };
     let corrections = stated.corrections(found, 0).join(" -D ");
     if !corrections.is_empty() {
+        // `frequency` is the first input's, so another input needs a band of its own.
+        let is_elsewhere = !stated.corrections(Stated { sample_rate: None, ..found }, 0).is_empty();
+        let remedy = match found.frequency.filter(|_| input > 0 && is_elsewhere) {
+            Some(middle) => format!("declare this input's `band`, with middle = {middle}"),
+            None => format!("submit with -D {corrections}"),
+        };
         bail!(
-            help = format!("submit with -D {corrections}, or add --relabel to keep the program's labels"),
+            help = format!("{remedy}, or add --relabel to keep the program's labels"),
             "the headers of these files contradict the program, so its outputs would get wrong labels"
         );
     }
@@ -205,7 +212,7 @@ impl Feed {
                 );
             }
             if has_labels && !self.relabel {
-                refuse_other_labels(&samples, stated, &graph[graph.inputs[input].stream], &slice)?;
+                refuse_other_labels(&samples, stated, &graph, input)?;
             }
             let position = match self.at {
                 Some(at) if self.skip_released => FeedPosition::AtSkippingReleased(at),

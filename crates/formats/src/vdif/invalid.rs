@@ -37,15 +37,33 @@ fn for_each_thread(threads: &mut BTreeMap<u16, Thread>, keep: impl Fn(&mut Vec<R
 }
 
 /// Drops those that are earlier than all valid frames but lie after one in their file, and likewise at the end.
-pub(super) fn drop_out_of_order(threads: &mut BTreeMap<u16, Thread>) {
-    for_each_thread(threads, |runs, reach| {
-        runs.retain(|run| {
-            reach.offsets.get(&run.file).is_none_or(|&(first, last)| {
-                ((run.second, run.frames.start) >= reach.first || run.offset < first)
-                    && ((run.second, run.frames.end - 1) <= reach.last || run.last_offset() > last)
+/// Frames may have been reordered, though, so they stay if other frames bear their time out.
+///
+/// `numbers` is how many frames a second is known to have.
+pub(super) fn drop_out_of_order(threads: &mut BTreeMap<u16, Thread>, numbers: u64) {
+    let Some(all) = Reach::of(threads.values().flat_map(|it| &it.valid)) else { return };
+    for thread in threads.values_mut() {
+        let own = Reach::of(thread.valid.iter());
+        // A stale header takes the place of a true one, which leaves a gap unless it is at the file's end.
+        let is_whole = own.is_some() && has_no_gap(thread, numbers);
+        thread.invalid.retain(|run| {
+            own.as_ref().unwrap_or(&all).offsets.get(&run.file).is_none_or(|&(first, last)| {
+                let is_early = (run.second, run.frames.start) < all.first && run.offset >= first;
+                let is_late = (run.second, run.frames.end - 1) > all.last && run.last_offset() <= last;
+                !(is_early || is_late) || (is_whole && first < run.last_offset() && run.offset < last)
             })
         });
-    });
+    }
+}
+
+fn has_no_gap(thread: &Thread, numbers: u64) -> bool {
+    let mut runs = Vec::from_iter(thread.valid.iter().chain(&thread.invalid));
+    runs.sort_by_key(|it| (it.second, it.frames.start));
+    runs.is_sorted_by(|one, next| match next.second - one.second {
+        0 => next.frames.start <= one.frames.end,
+        1 => next.frames.start == 0 && one.frames.end >= numbers,
+        _ => false,
+    })
 }
 
 /// Of placed runs, drops those that would lengthen the stream by more frames than the files have for that.

@@ -60,7 +60,7 @@ impl Reader {
             thread.invalid.retain(|it| near.contains(&it.second) && it.frames.end <= highest + count);
             !(thread.valid.is_empty() && thread.invalid.is_empty())
         });
-        invalid::drop_out_of_order(&mut threads);
+        invalid::drop_out_of_order(&mut threads, highest);
         let runs = || threads.values().flat_map(|it| it.valid.iter().chain(&it.invalid));
         let first_second = runs().map(|it| it.second).min().unwrap_or(0);
         let is_one_second = runs().all(|it| it.second == first_second);

@@ -107,9 +107,13 @@ async fn search(
     for candidate in finder.pending() {
         reporter.report(candidate).await?;
     }
-    end.into_diagnostic()?;
+    // The run outlasts a guest, so scores left unconfirmed would hold its input until the disks are full.
+    if !matches!(end, Ok(()) | Err(Error::Failed(Failure::GuestEnded(_)))) {
+        return end.into_diagnostic();
+    }
     consumer.confirm(hold.outputs_before(reporter.first_needed(), consumer.position()));
-    consumer.commit().await.into_diagnostic()?;
+    let committed = consumer.commit().await;
+    end.and(committed).into_diagnostic()?;
     reporter.expect_all_saved()
 }
 
