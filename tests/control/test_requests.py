@@ -151,7 +151,11 @@ def test_stop_refuses_to_discard_unread_output_or_to_end_another_run(cluster):
         cluster.stop(discard_unread=True, run=first)
     assert command("--discard-unread", "--run", first).returncode != 0
     cluster.unsubscribe("default")
-    with pytest.raises(retune.ClusterError, match="any subscription"):
+    cluster.stop()
+
+    cluster.submit(copying(), subscriptions=[])
+    cluster.feed("x", SAMPLES)
+    with pytest.raises(retune.ClusterError, match="2048 tokens of `y` have not been read by subscription `first-reader`"):
         cluster.stop()
     assert command("--discard-unread").returncode == 0
     assert cluster.status()["state"] == "idle"
