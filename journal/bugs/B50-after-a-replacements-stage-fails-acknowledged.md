@@ -11,6 +11,7 @@ The floor waited only while every output of the run had ended. A queued replacem
 ## Fix
 
 `KeptInput` derives, for each failed output and each of its inputs, the position from which its program would have been the oldest there. The floor, `stop`, `replace` and `status` all ask it. A guest that starts there, or `remove --discard-unread`, ends the wait. Nothing new is stored.
+An independent test of the fix found two gaps, both closed: two failed mends counted as each other's heirs, and input that the old program had only peeked at counted as used.
 
 ## Tests
 

@@ -10,7 +10,7 @@ Output was held while the whole run had no subscription. That could not tell a r
 
 ## Fix
 
-A program that is submitted, or replaces another, with no subscription gets one called `first-reader` for each output. The first real subscription to that output takes its place. A stored run gets them when its cluster moves to version 30.
+A program or guest that has no subscription, and is not best-effort, gets one called `first-reader` for each output. The first real subscription to that output takes its place. A stored run gets them when its cluster moves to version 30.
 
 ## Tests
 

@@ -53,3 +53,18 @@ def test_a_batch_that_comes_while_an_output_is_ended_is_not_read_beyond_the_end(
     assert reader.tokens == end
     if verb == "replace":
         assert np.array_equal(cluster.read("scan2.out").all(), data[end:])
+
+
+def test_a_removal_that_another_overtakes_names_the_true_end(bed):
+    proxy, spawn = Proxy(bed, bed.port), bed.spawn
+    detour = ["--controller", f"127.0.0.1:{proxy.port}"]
+    bed.spawn = lambda name, command, shim=None: spawn(name, command + detour * ("node" in command), shim)
+    (bed.folder / "copies.toml").write_text(COPIES)
+    cluster = bed.start(3)
+    cluster.submit(retune.Program.load(bed.folder / "copies.toml"))
+    proxy.delay = 0.15
+    later = Call(retune.Cluster(bed.file).remove, "out", at=4096)
+    has_ended = later.ends_within(0.5)
+    assert cluster.remove("out", at=1024, discard_unread=True) == 1024
+    was_first = has_ended or "`out` at position 4096" in str(cluster.why()).split("`out` at position 1024")[0]
+    assert later.ends_within(30) and later.result() == (4096 if was_first else 1024)

@@ -123,3 +123,40 @@ def test_ending_the_only_subscription_lets_the_stream_go_on(bed):
     )
     assert bed.run("unsubscribe", "default").returncode == 0
     assert feed.ends_within(60) and not feed.error
+
+
+def test_mends_that_fail_too_free_nothing(bed):
+    cluster = fail_a_replacement(bed, is_queued=True)
+    for name in "try1", "try2":
+        cluster.add(program(bed, "fragile.py:fragile"), name, at=FAILS_AT)
+        with pytest.raises(retune.StageFault):
+            cluster.read(f"{name}.out").all()
+    time.sleep(2)
+    assert floor(bed) <= FAILS_AT
+
+
+def test_input_that_the_last_scan_only_peeked_at_is_kept(bed):
+    cluster, path = bed.start(3), bed.folder / "peeking.toml"
+    stage = 'from = "x"\nkind = "scramble"\npop = [1]\npeek = [1024]\npush = [1]\nwrites = ["u8"]'
+    path.write_text(
+        f'frame = {FRAME}\n[inputs]\nx = "i32[lane=4]"\n[stages.y]\n{stage}\n[outputs]\nout = "y"\n'
+    )
+    cluster.submit(retune.Program.load(path))
+    cluster.replace(program(bed, "fragile.py:fragile"), "scan2", at=10 * FRAME)
+    cluster.add(program(bed), "look", at=10 * FRAME, best_effort=True)
+    cluster.feed("x", DATA)
+    assert len(cluster.read("out").all()) == 10 * FRAME
+    with pytest.raises(retune.StageFault):
+        cluster.read("scan2.out").all()
+    time.sleep(2)
+    assert floor(bed) <= FAILS_AT
+
+
+def test_a_guest_with_no_subscription_is_held_for_its_first_reader(bed):
+    cluster = bed.start(3)
+    cluster.submit(program(bed), subscriptions=[])
+    cluster.add(program(bed), "heir", at=0, subscriptions=[])
+    cluster.remove("out", at=0)
+    cluster.feed("x", DATA, close=True)
+    time.sleep(2)
+    assert np.array_equal(cluster.read("heir.out").all(), DATA)

@@ -74,6 +74,15 @@ fn first_orphaned(
         view.amendments.log().iter().find(is_its).map(|entry| entry.version)
     };
     let end = |output: &Endpoint| output.life.removal.map_or(Position(u64::MAX), |it| it.whole_until);
+    // An output that peeks has read input for which it has no token.
+    let next_turn = |output: &Endpoint| {
+        let turn =
+            output.life.removal.map(|it| output.life.origin.after(it.count, graph[output.stream].rate));
+        turn.map_or(end(output), |turn| turn.floor().min(end(output)))
+    };
+    let is_held = |output: &Endpoint| {
+        view.holding_subscriptions().any(|it| graph.outputs[it.output].stream == output.stream)
+    };
     let inputs = |output: &Endpoint| BTreeSet::from_iter(graph.inputs_behind(output.stream));
     let ours = &graph.outputs[output];
     let orphaned = inputs(ours).into_iter().filter_map(|input| {
@@ -81,10 +90,12 @@ fn first_orphaned(
             graph.outputs.iter().filter(|it| it.life.guest != ours.life.guest && inputs(it).contains(&input));
         let others = Vec::from_iter(others);
         let older = others.iter().copied().filter(|it| joined(it) < joined(ours) && it.life.from <= at);
-        let from = older.map(end).fold(at, Position::max);
+        let (from, read_until) =
+            (older.clone().map(next_turn).fold(at, Position::max), older.map(end).fold(at, Position::max));
         let is_heir = |it: &Endpoint| {
-            (it.life.from..=end(it)).contains(&from)
-                && (it.life.from == from || (from < end(it) && (at < from || joined(it) > Some(failed))))
+            it.life.from <= read_until
+                && from.max(it.life.from) < end(it)
+                && (it.life.from >= at || joined(it) > Some(failed) || (at < from && is_held(it)))
         };
         (from < Position(u64::MAX) && !others.into_iter().any(is_heir)).then_some(from)
     });

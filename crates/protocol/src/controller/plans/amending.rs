@@ -57,6 +57,7 @@ pub struct Baggage {
     pub subscriptions: Vec<Subscription>,
     /// Whether the removals of all older outputs come with it.
     pub replaces: bool,
+    pub is_best_effort: bool,
 }
 
 /// Where outputs end that an operator wants removed.
@@ -257,7 +258,12 @@ fn checked_baggage(
             return Err(kept.describe(old).into());
         }
     }
-    Ok(Baggage { tables: addition.tables.clone(), subscriptions, replaces: addition.replaces })
+    Ok(Baggage {
+        tables: addition.tables.clone(),
+        subscriptions,
+        replaces: addition.replaces,
+        is_best_effort: addition.is_best_effort,
+    })
 }
 
 fn staged_table(seen: Observed<'_>, update: u64) -> Result<&TableEntry, RequestError> {

@@ -129,7 +129,7 @@ impl Controller {
                 let baggage = self.switcher.take_baggage();
                 let replacement = baggage.replaces.then(|| guest.clone());
                 unclaimed =
-                    (baggage.replaces && baggage.subscriptions.is_empty()).then(|| guest.name.clone());
+                    (!baggage.is_best_effort && baggage.subscriptions.is_empty()).then(|| guest.name.clone());
                 self.admit(guest, baggage).map(|()| (guest.from, replacement))?
             }
             _ => (Position(u64::MAX), None),
@@ -149,7 +149,7 @@ impl Controller {
     }
 
     fn admit(&mut self, guest: &GuestEntry, baggage: Baggage) -> Result<(), RequestError> {
-        let Baggage { tables, subscriptions, replaces } = baggage;
+        let Baggage { tables, subscriptions, replaces, .. } = baggage;
         if !can_start_at(self.observed(), guest.from, replaces) {
             return Err(format!(
                 "the stream reached the start of `{}` before the nodes were ready",
@@ -196,7 +196,9 @@ impl Controller {
             self.poll_finished(&outputs, pending)?
         };
         let Some(finished) = finished else { return Ok(None) };
-        let end = match pending.fenced.take() {
+        let has_ended_by =
+            |at| outputs.iter().all(|&it| graph.outputs[it].life.removal.is_some_and(|it| it.at <= at));
+        let end = match pending.fenced.take().filter(|&at| !has_ended_by(at)) {
             Some(at) => End::New(at),
             None => find_end(self.observed(), &outputs, finished, at, discard_unread, pending.attempts)?,
         };
