@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use retune_compiler::{NodeId, bytes_text};
 
-use super::ingest::disks::are_disks_filled;
+use super::ingest::disks::{are_disks_filled, hosts_too_small};
 use super::membership::doubts::last_holders;
 use super::observed::Observed;
 use super::progress::eviction::late_state;
@@ -65,6 +65,9 @@ pub(super) fn waiting_for(
     let lull = seen.flow().arrivals.lull(seen.now);
     if lines.is_empty() && !run.has_ended() && lull > LATE {
         lines.push(format!("input: the sources have had nothing acknowledged for {} s", lull.as_secs()));
+    }
+    if !run.has_ended() && lull > LATE {
+        lines.extend(waiting_for_hosts(seen));
     }
     if let names = seen.names(last_holders(seen))
         && !names.is_empty()
@@ -181,6 +184,16 @@ fn waiting_for_sources(seen: Observed, run: &ResolvedRun, status: &RunStatus, in
             _ => return None,
         };
         Some(format!("the source of `{name}` {start}..{end}{}, which {trouble}", source.other_axes))
+    });
+    lines.take(MAX_MENTIONED).collect()
+}
+
+fn waiting_for_hosts(seen: Observed) -> Vec<String> {
+    let lines = hosts_too_small(seen).into_iter().map(|host| {
+        format!(
+            "room on host `{host}`, which is too small for its copy of the input; \
+             add nodes there, or `retune drain --host {host}`"
+        )
     });
     lines.take(MAX_MENTIONED).collect()
 }

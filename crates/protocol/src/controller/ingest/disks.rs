@@ -91,6 +91,23 @@ pub fn check_room_without(seen: Observed, leaving: &BTreeSet<NodeId>) -> Result<
     Ok(())
 }
 
+/// The hosts beside the largest, if they lack room for their copy of the backlog or of what the program needs at once,
+/// while the largest could do without them. A node that joins is not checked as a drain is.
+pub fn hosts_too_small(seen: Observed<'_>) -> BTreeSet<&str> {
+    let roster = &seen.view().roster;
+    let host = |node: NodeId| roster[node].profile.host.as_str();
+    let disk_of = |name: &&str| -> u128 {
+        let nodes = roster.serving().filter(|&node| host(node) == *name);
+        nodes.map(|node| u128::from(roster[node].profile.disk_bytes)).sum()
+    };
+    let largest = roster.serving().map(host).max_by_key(disk_of);
+    let others = BTreeSet::from_iter(roster.serving().filter(|&node| Some(host(node)) != largest));
+    let are_in_the_way = roster.serving().count() >= others.len() + 2
+        && check_room_without(seen, &BTreeSet::new()).is_err()
+        && check_room_without(seen, &others).is_ok();
+    others.into_iter().filter(|_| are_in_the_way).map(host).collect()
+}
+
 /// Whether too few of the serving nodes have room left for a block to be stored safely.
 pub fn are_disks_filled(seen: Observed, run: &ResolvedRun) -> bool {
     let (view, roster) = (seen.view(), &seen.view().roster);

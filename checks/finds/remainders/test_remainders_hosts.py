@@ -1,0 +1,20 @@
+"""A node that joins can stop the stream, if it is the only one of a second host."""
+
+import pytest
+from small_host_kit import join_halfway
+from testbed import eventually
+
+
+def join_and_finish(bed, host):
+    reader, length = join_halfway(bed, host)
+    assert eventually(lambda: reader.tokens >= length, 30), f"stuck at {reader.tokens}: {bed.waiting_for()}"
+    assert reader.is_exact
+
+
+@pytest.mark.open_bug("C93")
+def test_a_small_node_of_a_second_host_does_not_stop_the_stream(bed):
+    join_and_finish(bed, "b")
+
+
+def test_control_with_the_node_on_the_same_host(bed):
+    join_and_finish(bed, "a")
