@@ -1,8 +1,4 @@
-# F41: A best-effort reader misses output too soon. A host on small disks waits for a best-effort guest
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# F41: A best-effort reader missed output too soon, and a host on small disks waited for a best-effort guest
 
 ## Who found it
 
@@ -10,23 +6,18 @@ An independent test of clients' records, and one of earlier leads, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### A best-effort reader that trails by 4.4 s misses output, on nearly empty disks
+A reader that trailed by 4.4 s missed output on nearly empty disks. It was lent two windows, and a window is cut to fit the nodes' memory.
 
-- **Kind:** other broken promise. **Breaks:** P74. **Takes:** plain use, at 33 MB/s on two nodes of 96 MiB.
-- **What happens.** The reader stays connected, and the disks have room for over a minute more. It misses about three seconds of output, and is told so.
-- **Repeats:** 3 of 3.
-- **Cause.** `highest_floor` in `controller/progress/watermarks.rs` lends two windows. `next_window` caps a window by a sixth of the nodes' memory.
-- **Fix.** Work the loan out from the rate, and not from the window.
-- **Test:** `test_record_best_effort.py::test_a_best_effort_reader_may_trail_by_under_five_seconds`.
+With disks for a second of input, the host's output stopped for 1.1 s, since no guest was evicted before a snapshot had waited a second for it.
 
-### A host on small disks waits for a best-effort guest (U49)
+## Fix
 
-- **Breaks** P126, mildly. With disks for about a second of input, the host's output stops for 1.1 s. 2 of 2.
-- **Cause, by reading:** `MIN_WAIT` in controller/progress/eviction.rs holds even when ingress is blocked.
-- **Fix:** evict at once if the disks are full.
-- **Test:** `test_audit_guest.py`.
+The loan is worked out from the input's rate. Once the disks are full, a snapshot waits only 250 ms. It must wait a little, or every guest beside a slow reader would be evicted.
 
 ## Tests
 
-- [test_a_host_on_small_disks_does_not_wait_for_a_best_effort_guest](../../checks/finds/audit/test_audit_guest.py)
-- [test_a_best_effort_reader_may_trail_by_under_five_seconds](../../checks/finds/record/test_record_best_effort.py)
+[test_best_effort_slack.py](../../tests/guests/test_best_effort_slack.py)
+
+## Cost
+
+On full disks, a best-effort guest with state is evicted sooner.

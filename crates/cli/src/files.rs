@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_formats::history::Folder;
 use retune_formats::npy::Writer;
 use retune_formats::overwrite::{Lock, remove_provenance};
 use retune_formats::{Contents, Error, FlagGrid, Reader, Stated};
@@ -15,6 +14,7 @@ use retune_stages::{Loaded, expected_of};
 use crate::log::note;
 use crate::overwrite::{claim, expect_extension, is_recomputable, is_same_file, mark_recomputable};
 use crate::program::assignment;
+use crate::replay::Replay;
 
 /// The usual name of the input that says which samples are real.
 pub const FLAGS: &str = "arrived";
@@ -36,6 +36,9 @@ pub struct FileArgs {
     /// Change the tables just as a run on a cluster did; `retune tables --save` makes this folder
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
+    /// Replay this replacement or guest of the history; the input files begin where it did
+    #[arg(long, value_name = "NAME", requires = "history")]
+    guest: Option<String>,
     /// Overwrite an output's file even if it is not what `run` or `reference` left there
     // Saves removing a file by hand; nothing was timed. Off because the file may be a cluster's output, which
     // cannot be made again. Turn it on when the old file is not wanted, or its hidden record was lost. See
@@ -52,8 +55,10 @@ pub struct Files {
 }
 
 impl FileArgs {
-    /// Creates no output until every input has been found good.
-    pub fn open(&self, loaded: &Loaded) -> Result<Files> {
+    /// Creates no output until every input has been found good. A guest that is replayed is given its run's clock.
+    pub fn open(&self, loaded: &mut Loaded) -> Result<Files> {
+        let replay = self.history.clone().map(|folder| Replay::open(folder, self.guest.as_deref(), loaded));
+        let replay = replay.transpose()?;
         let graph = &loaded.graph;
         let mut files = Files { inputs: vec![], outputs: vec![], tables: vec![] };
         let (inputs, outputs) = (
@@ -64,8 +69,8 @@ impl FileArgs {
         if self.count.is_some() && !files.inputs.iter().any(|input| matches!(input, Reader::Count(_))) {
             bail!(help = "leave out --count", "the program runs for as long as its input files last");
         }
-        files.tables = match &self.history {
-            Some(folder) => replay(&Folder(folder.clone()), loaded, &files.inputs)?,
+        files.tables = match replay {
+            Some(replay) => replay.versions(loaded, &files.inputs)?,
             None => loaded.table_versions()?,
         };
         if self.outputs.is_empty() {
@@ -185,61 +190,6 @@ impl Output {
     pub fn finish(self) -> Result<(), Error> {
         self.writer.finish().map(|()| mark_recomputable(self.lock.path()))
     }
-}
-
-/// The versions of each table that a history has for these inputs.
-fn replay(folder: &Folder, loaded: &Loaded, inputs: &[Reader]) -> Result<Vec<Vec<TableVersion>>> {
-    let (graph, history) = (&loaded.graph, folder.history().into_diagnostic()?);
-    let ends: Vec<u64> = inputs.iter().map(Reader::tokens).collect();
-    let mut front = graph.front(Position(1 << 56), &ends);
-    let needed = graph.tables_needed(&front);
-    // The horizon does not go on for a stage that was removed, although the replay does.
-    for (stage, firings) in graph.stages.iter().zip(front.firings.iter_mut()) {
-        if stage.tables.iter().all(|&table| history.removed.contains(&graph[table].name)) {
-            *firings = 0;
-        }
-    }
-    if let Some(Position(horizon)) = history.horizon.filter(|&it| it < graph.tables_needed(&front)) {
-        bail!(
-            help = "save it again",
-            "the history is complete only up to position {horizon}, and the input is longer"
-        );
-    }
-    // A guest's tables are called `guest.theirs`, and no bit of the host depends on them.
-    let is_a_guests = |table: &str| table.split_once('.').is_some_and(|(scope, _)| !graph.has_name(scope));
-    let is_foreign = |table: &str| graph.table(table).is_none() && !is_a_guests(table);
-    if let Some(other) = history.versions.iter().find(|version| is_foreign(&version.table)) {
-        bail!(
-            "the history is of {}, with a table `{}` that this program lacks",
-            history.program,
-            other.table
-        );
-    }
-    let versions = |(index, table): (usize, &retune_graph::Table)| {
-        let mut versions = vec![];
-        for version in history.of(&table.name).filter(|version| version.from < needed.max(Position(1))) {
-            let own = || loaded.table(TableId(index)).ok().filter(|bytes| version.is(bytes));
-            let Some(bytes) = folder.contents(version, &table.shape).or_else(own) else {
-                bail!(
-                    help = format!(
-                        "give the run's -D settings, or put it at {}",
-                        folder.path(version).display()
-                    ),
-                    "the history has no {} for `{}` from position {}, which came from {}",
-                    table.shape,
-                    table.name,
-                    version.from.0,
-                    version.origin
-                );
-            };
-            versions.push(TableVersion::new(version.from, bytes));
-        }
-        if versions.first().is_none_or(|first| first.from > Position(0)) {
-            bail!("the history of `{}` does not go back to position 0", table.name);
-        }
-        Ok(versions)
-    };
-    graph.tables.iter().enumerate().map(versions).collect()
 }
 
 /// The path given for each endpoint.

@@ -15,6 +15,7 @@ mod observation;
 mod overwrite;
 mod program;
 mod progress;
+mod replay;
 mod slice;
 mod text;
 mod units;

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_formats::history::{Folder, History, Version};
-use retune_graph::{Graph, Position, Stage, StageId, TableId};
+use retune_formats::history::{Folder, GuestRecord, History, Version};
+use retune_graph::{Graph, Position, Rate, Stage, StageId, TableId};
 use retune_protocol::Failure;
 use retune_protocol::request::Request;
 use retune_protocol::view::{TableEntry, View};
@@ -152,8 +152,28 @@ fn history(graph: &Graph, view: &View) -> History {
         defines: run.program.defines.clone(),
         horizon: run.lead.map(|_| view.marks.horizon),
         removed: removed_tables(graph, view.marks.horizon),
+        guests: guests(graph, view),
         versions: versions(graph, view).into_iter().map(|(_, version)| version).collect(),
     }
+}
+
+fn guests(graph: &Graph, view: &View) -> Vec<GuestRecord> {
+    let guests = view.amendments.guests().filter_map(|entry| {
+        let joined = graph.guests.iter().find(|it| it.id == entry.id && it.first.table < it.end.table)?;
+        let mut origins = (joined.first.stage..joined.end.stage).map(|stage| graph.stages[stage].life.origin);
+        let first_rate = graph.tapped(entry.taps.first()?).map(|stream| graph[stream].rate);
+        Some(GuestRecord {
+            id: format!("{:016x}", entry.id),
+            name: entry.name.clone(),
+            alias: None,
+            program: entry.program.file.clone(),
+            defines: entry.program.defines.clone(),
+            from: entry.from,
+            is_aligned: first_rate == Some(Rate { count: 1, per: 1 })
+                && origins.all(|it| it == entry.from.into()),
+        })
+    });
+    guests.collect()
 }
 
 /// The tables that no firing from `horizon` on will use, however long the input is.
@@ -173,7 +193,7 @@ fn versions<'a>(graph: &Graph, view: &'a View) -> Vec<(&'a TableEntry, Version)>
     let versions = view.tables.iter().filter_map(|entry| {
         let (table, blake3) =
             (graph.tables.get(entry.table)?.name.clone(), blake3::Hash::from(entry.hash).to_string());
-        Some((entry, Version { table, from: entry.from?, blake3, origin: entry.origin.clone() }))
+        Some((entry, Version { table, from: entry.from?, blake3, origin: entry.origin.clone(), alias: None }))
     });
     let mut versions: Vec<_> = versions.collect();
     versions.sort_by_key(|(_, version)| version.from);

@@ -28,6 +28,9 @@ pub struct History {
     /// The tables of stages that were removed before the horizon. No update can bear on the run's output any more.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<String>,
+    /// The guests that have tables, in the order in which they joined.
+    #[serde(rename = "guest", default, skip_serializing_if = "Vec::is_empty")]
+    pub guests: Vec<GuestRecord>,
     /// By rising position.
     #[serde(rename = "version", default)]
     pub versions: Vec<Version>,
@@ -41,6 +44,37 @@ pub struct Version {
     /// Of the bare contents, in hexadecimal.
     pub blake3: String,
     pub origin: String,
+    /// That of its guest, if an earlier one in the history had the same name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alias: Option<String>,
+}
+
+/// A guest or a replacement, whose tables are called `name.theirs`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GuestRecord {
+    pub id: String,
+    pub name: String,
+    /// `name#2` and so on, if an earlier guest had the same name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alias: Option<String>,
+    pub program: String,
+    pub defines: BTreeMap<String, String>,
+    pub from: Position,
+    /// Whether its own positions are the run's less `from`, as a replay of it alone needs.
+    pub is_aligned: bool,
+}
+
+impl GuestRecord {
+    /// No other guest of the history has it.
+    pub fn unique_name(&self) -> &str {
+        self.alias.as_ref().unwrap_or(&self.name)
+    }
+
+    pub fn owns(&self, version: &Version) -> bool {
+        version.table.split_once('.').is_some_and(|(scope, _)| scope == self.name)
+            && version.alias == self.alias
+    }
 }
 
 pub struct Folder(pub PathBuf);
@@ -108,16 +142,31 @@ impl History {
     /// Returns false, and adds nothing, if some may have been forgotten before that one knew of them.
     /// `last_forgotten` is the latest position of any that the controller has forgotten.
     pub fn extend_back(&mut self, earlier: &History, last_forgotten: Option<Position>) -> bool {
-        let begins = |old: &Version| self.of(&old.table).next().map(|first| first.from);
         if earlier.horizon.is_some() && last_forgotten >= earlier.horizon {
             return false;
         }
+        self.merge_guests(&earlier.guests);
+        let begins =
+            |old: &Version| self.of(&old.table).find(|it| it.alias == old.alias).map(|first| first.from);
         // Of a table whose stage has been retired, every version may be forgotten.
         let is_forgotten = |old: &&Version| begins(old).is_none_or(|first| old.from < first);
         let forgotten: Vec<_> = earlier.versions.iter().filter(is_forgotten).cloned().collect();
         self.versions.extend(forgotten);
         self.versions.sort_by_key(|version| version.from);
         true
+    }
+
+    /// Puts the earlier guests first, and gives an alias to each of ours that has the name of another.
+    fn merge_guests(&mut self, earlier: &[GuestRecord]) {
+        for guest in std::mem::replace(&mut self.guests, earlier.to_vec()) {
+            let namesakes =
+                earlier.iter().take_while(|it| it.id != guest.id).filter(|it| it.name == guest.name).count();
+            let alias = (namesakes > 0).then(|| format!("{}#{}", guest.name, namesakes + 1));
+            self.versions.iter_mut().filter(|it| guest.owns(it)).for_each(|it| it.alias.clone_from(&alias));
+            if earlier.iter().all(|it| it.id != guest.id) {
+                self.guests.push(GuestRecord { alias, ..guest });
+            }
+        }
     }
 }
 

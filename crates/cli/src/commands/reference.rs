@@ -17,9 +17,9 @@ pub struct Reference {
 
 impl Reference {
     pub fn run(self) -> Result<()> {
-        let loaded = self.program.load()?;
-        let (graph, Files { inputs, mut outputs, tables }) =
-            (loaded.graph.as_written(), self.files.open(&loaded)?);
+        let mut loaded = self.program.load()?;
+        let Files { inputs, mut outputs, tables } = self.files.open(&mut loaded)?;
+        let graph = loaded.graph.as_written();
         let mut interpreter = Interpreter::new(graph, &tables);
         // A frame at a time, so that files of any length fit in memory.
         for frames in 1.. {

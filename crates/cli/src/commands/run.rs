@@ -26,8 +26,8 @@ pub struct Run {
 
 impl Run {
     pub fn run(self) -> Result<()> {
-        let loaded = self.program.load()?;
-        let Files { inputs, mut outputs, tables } = self.files.open(&loaded)?;
+        let mut loaded = self.program.load()?;
+        let Files { inputs, mut outputs, tables } = self.files.open(&mut loaded)?;
         let graph = Arc::new(loaded.graph);
         let threads =
             self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);

@@ -36,6 +36,8 @@ impl Program {
     /// A setting that replaces the default frame. No parameter can have this name. Loading a program may add it, so a
     /// release can choose better frames for new runs while stored runs keep theirs.
     pub const DEFAULT_FRAME: &str = "@frame";
+    /// The controller marks a guest with this setting if it is [on the run's clock](Graph::on_run_clock).
+    pub const RUN_CLOCK: &str = "@clock";
 
     pub fn check(&self, library: &Library) -> Result<Checked, Diagnostic> {
         check(self, library).map_err(|error| self.locate(error))

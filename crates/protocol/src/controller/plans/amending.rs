@@ -48,6 +48,8 @@ const CHECK_TIMEOUT: Duration = ms(20_000);
 pub struct Amending {
     pub amendment: Amendment,
     pub approved: Approved,
+    /// What the operator is taken to have asked for from then on.
+    pub target: Target,
 }
 
 /// What enters the view with the guest that is proposed.
@@ -86,12 +88,20 @@ impl Amending {
             planner.view.cluster_version.check_clock(&graph, guest.id)?;
             check_disks(&planner.view, &graph, planner.run.longest_span())?;
         }
-        planner.run.graph = graph;
+        let before = std::mem::replace(&mut planner.run.graph, graph);
+        if let Amendment::Retire { .. } = amendment
+            && let Some((approved, target)) = planner.kept_plan(&before, &reason)?
+        {
+            return Ok(Amending { approved, amendment, target });
+        }
         let approved = match &amendment {
             Amendment::Add(guest) if replaces => plan_replacement(&planner, guest, force)?,
             _ => planner.amended_plan(force, reason)?,
         };
-        Ok(Amending { approved, amendment })
+        // A plan that the operator wrote out does not have the same stages.
+        let asked = &planner.view.plans.target;
+        let target = if let Target::Plan(_) = asked { Target::Best } else { asked.clone() };
+        Ok(Amending { approved, amendment, target })
     }
 }
 
@@ -185,10 +195,8 @@ impl Switcher {
     }
 
     /// Records what is to enter the view with the amendment that is being proposed.
-    pub fn order_amendment(&mut self, seen: Observed, baggage: Option<Baggage>) {
+    pub fn order_amendment(&mut self, seen: Observed, target: Target, baggage: Option<Baggage>) {
         let plans = &seen.view().plans;
-        // A plan that the operator wrote out does not have the same stages.
-        let target = if let Target::Plan(_) = plans.target { Target::Best } else { plans.target.clone() };
         self.order = Some(SwitchRequest { baggage, ..SwitchRequest::new(plans.without.clone(), target) });
     }
 

@@ -10,7 +10,7 @@ use retune_compiler::{
     Bounds, Choices, Compiled, Crew, Layout, Machines, NodeId, Piece, Plan, PlanError, Proposal, Search,
     TaskId, best_where, budget, bytes_text,
 };
-use retune_graph::Position;
+use retune_graph::{Graph, Position};
 
 use super::refusals::{MIN_SHARE_OF_PRESENT, Traffic};
 use super::switch::Overlap;
@@ -208,6 +208,32 @@ impl Planner {
             return Err(why.into());
         }
         self.approve_or_refuse(proposal, Overlap::Required, reason)
+    }
+
+    /// A paused or pinned plan without the stages that have retired since `before`, and what is then left of the pin.
+    /// `None` if a new plan is to be sought, as it is for one that has given way to the guest that now leaves.
+    pub fn kept_plan(&self, before: &Graph, reason: &str) -> Result<Option<(Approved, Target)>, Refusal> {
+        let (plans, graph) = (&self.view.plans, &self.run.graph);
+        let pruned = |plan: &Plan| {
+            let mut plan = plan.clone();
+            plan.pieces.iter_mut().for_each(|piece| piece.stages.retain(|&it| !graph[it].life.is_retired()));
+            plan.pieces.retain(|piece| !piece.stages.is_empty());
+            Compiled::new(graph.clone(), plan).ok()
+        };
+        let mut leaving = before.planned_stages().map(|it| graph[it].life).filter(|life| life.is_retired());
+        let target = match &plans.target {
+            _ if plans.tune => None,
+            Target::Plan(pinned) => pruned(pinned).map(|it| Target::Plan((*it.plan).clone())),
+            other => leaving.all(|life| life.guest.is_none()).then(|| other.clone()),
+        };
+        let Some(target) = target else { return Ok(None) };
+        let present =
+            plans.log.last().and_then(|entry| Proposal::of(pruned(&entry.plan)?, &self.machines).ok());
+        let Some(present) = present.filter(|it| it.runs_on(&self.machines)) else { return Ok(None) };
+        match self.approve_or_refuse(present, Overlap::Required, reason.into()) {
+            Err(Refusal { is_temporary: false, .. }) => Ok(None),
+            approved => Ok(Some((approved?, target))),
+        }
     }
 
     /// In place of the present plan, which no node can build: the one that ran before it, or else any other.

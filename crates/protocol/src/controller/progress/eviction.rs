@@ -17,6 +17,8 @@ use crate::model::view::{Amendment, View};
 
 /// A guest is behind once a snapshot has waited this long for its state alone.
 const MIN_WAIT: Duration = ms(1000);
+/// The same once the disks are full, so that the host is standing still. It is half of the gap that a switch may make.
+const MIN_WAIT_WHEN_FULL: Duration = ms(250);
 /// However large the disks, a snapshot waits no longer. After a failure, the host's state is replayed from the last one.
 const MAX_WAIT: Duration = ms(60_000);
 
@@ -47,7 +49,11 @@ pub fn late_state(seen: Observed) -> Option<LateState> {
 
 /// The eviction that is due, if any. `needs_room` says that the host cannot go on until the floor has risen.
 pub fn due_eviction(seen: Observed, needs_room: bool) -> Option<Amendment> {
-    let late = late_state(seen).filter(|late| late.waited >= MIN_WAIT)?;
+    let (late, marks) = (late_state(seen)?, &seen.view().marks);
+    let is_full = marks.ingested.0.saturating_add(seen.running().graph.frame) > marks.limit.0;
+    if late.waited < if is_full { MIN_WAIT_WHEN_FULL } else { MIN_WAIT } {
+        return None;
+    }
     let run = Some(seen.running()).filter(|run| !run.has_ended() && seen.view().marks.fault.is_none())?;
     let is_overdue = late.waited >= MAX_WAIT && seen.flow().ingress.rate() > 0.0;
     if !(needs_room || is_overdue || is_half_full(seen, run))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use retune_graph::{Position, TableId};
+use retune_graph::{Position, StageId, TableId};
 
 use super::StreamProgress;
 use super::watermarks::oldest_table_use;
@@ -72,10 +72,19 @@ pub fn tables_with(
     Ok((view.tables.to_vec(), forgotten))
 }
 
-pub fn check_is_live(seen: Observed, table: usize) -> Result<(), RequestError> {
-    let mut stages = seen.current(None)?.graph.stages.iter();
-    if !stages.any(|stage| stage.tables.contains(&TableId(table))) {
-        return Err("no stage of the running program uses that table".into());
+/// Refuses a version of a table that would act on no firing from this position on.
+pub fn check_is_live(seen: Observed, table: usize, from: Position) -> Result<(), RequestError> {
+    let graph = &seen.current(None)?.graph;
+    let fires = |stage: &StageId| {
+        graph[*stage].life.removal.is_none_or(|it| graph.first_firing_from(*stage, from) < it.count)
+    };
+    let used = || graph.planned_stages().filter(fires).flat_map(|stage| &graph[stage].tables);
+    if !used().any(|&it| it == TableId(table)) {
+        let name = &graph.tables[table].name;
+        let mut others = used().map(|&it| &graph[it].name);
+        let heir = others.find(|other| other.rsplit('.').next() == name.rsplit('.').next());
+        let advice = heir.map(|heir| format!("; did you mean `{heir}`?")).unwrap_or_default();
+        return Err(format!("no stage of the running program uses `{name}` by then{advice}").into());
     }
     let fixed = "this run's tables are fixed; submit it without --fixed-tables to update them";
     earliest_update(seen).map(drop).ok_or(fixed.into())

@@ -110,7 +110,8 @@ fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Posit
     // A best-effort consumer that is a moment behind the others should miss nothing, and a shadow needs its input
     // too. They are lent only room that the run can spare, so they can never keep the floor from rising.
     let spare = marks.limit.0.saturating_sub(run.least_limit(marks.floor));
-    let grace = (BEST_EFFORT_WINDOWS * marks.window).min(spare / 4);
+    // The window may have been cut to fit in memory, but what is lent lies on the disks.
+    let grace = (BEST_EFFORT_WINDOWS * marks.window.max(seen.flow().ingress.over(WINDOW))).min(spare / 4);
     let connected =
         view.subscriptions.iter().filter(|it| it.is_best_effort && seen.consumer_of(it).is_some());
     let shadow = view.plans.rehearsed().map(|entry| entry.cut);

@@ -111,8 +111,12 @@ impl Controller {
         }
     }
 
-    fn propose_amendment(&mut self, Amending { amendment, approved }: Amending, baggage: Option<Baggage>) {
-        self.switcher.order_amendment(observed!(self), baggage);
+    fn propose_amendment(
+        &mut self,
+        Amending { amendment, approved, target }: Amending,
+        baggage: Option<Baggage>,
+    ) {
+        self.switcher.order_amendment(observed!(self), target, baggage);
         if let (Amendment::Add(guest), Some(run)) = (&amendment, &mut self.log.draft.run) {
             run.propose_guest(guest, approved.plan.graph.clone());
         }

@@ -155,7 +155,9 @@ impl Controller {
                     return Ok(None);
                 }
             }
-            Some(table) if table.shape.bytes() == entry.bytes => check_is_live(self.observed(), entry.table)?,
+            Some(table) if table.shape.bytes() == entry.bytes => {
+                check_is_live(self.observed(), entry.table, Position(0))?
+            }
             _ => return Err("that is not the size of any such table".into()),
         }
         let staged = tables_with(self.observed(), &entry);
@@ -215,7 +217,8 @@ impl Controller {
         if let Some(from) = settled {
             return Ok(Some(Reply::TableSet { from }));
         }
-        check_is_live(self.observed(), table)?;
+        check_is_live(self.observed(), table, from).inspect_err(|_| self.unstage(&[update]))?;
+        let view = self.view();
         if from < horizon {
             // Whoever never heard the outcome of an update can simply ask for it again.
             let is_there = view.tables.iter().any(|old| (old.table, old.hash, old.from) == (table, hash, at));

@@ -9,9 +9,6 @@ use super::ClusterVersion;
 use super::deflated::{deflate, inflate};
 use crate::limits::MAX_PROGRAM_BYTES;
 
-/// Among the `defines`, it marks a guest that has the run's clock. No parameter can have this name.
-const RUN_CLOCK: &str = "@clock";
-
 /// Only a controller makes one, so no caller can send a small stream that unpacks to a large one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PackedProgram {
@@ -24,7 +21,7 @@ pub struct PackedProgram {
 impl PackedProgram {
     pub(crate) fn new(program: Program) -> PackedProgram {
         let Program { file, text, mut defines, includes } = program;
-        defines.remove(RUN_CLOCK);
+        defines.remove(Program::RUN_CLOCK);
         PackedProgram { file, defines, deflated: deflate(&(text, includes)) }
     }
 
@@ -32,21 +29,21 @@ impl PackedProgram {
     pub(crate) fn of_guest(program: Program, version: ClusterVersion) -> PackedProgram {
         let mut packed = PackedProgram::new(program);
         if version >= ClusterVersion::V30 {
-            packed.defines.insert(RUN_CLOCK.into(), String::new());
+            packed.defines.insert(Program::RUN_CLOCK.into(), String::new());
         }
         packed
     }
 
     /// See [`retune_graph::Graph::on_run_clock`].
     pub fn has_run_clock(&self) -> bool {
-        self.defines.contains_key(RUN_CLOCK)
+        self.defines.contains_key(Program::RUN_CLOCK)
     }
 
     /// `None` if the control store has damaged it.
     pub fn unpack(&self) -> Option<Program> {
         let (text, includes) = inflate(&self.deflated, MAX_PROGRAM_BYTES)?;
         let mut defines = self.defines.clone();
-        defines.remove(RUN_CLOCK);
+        defines.remove(Program::RUN_CLOCK);
         Some(Program { file: self.file.clone(), text, defines, includes })
     }
 }

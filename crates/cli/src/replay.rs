@@ -1,0 +1,140 @@
+//! Gives `run` and `reference` the tables that one program of a run had, from a saved history.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use miette::{IntoDiagnostic, Result, bail, ensure};
+use retune_formats::Reader;
+use retune_formats::history::{Folder, GuestRecord, History, Version};
+use retune_graph::{Position, Program, TableId, TableVersion, suggest};
+use retune_stages::Loaded;
+
+use crate::log::note;
+
+pub struct Replay {
+    folder: Folder,
+    history: History,
+    /// `None` for the submitted program.
+    guest: Option<GuestRecord>,
+}
+
+impl Replay {
+    pub fn open(folder: PathBuf, guest: Option<&str>, loaded: &mut Loaded) -> Result<Replay> {
+        let folder = Folder(folder);
+        let history = folder.history().into_diagnostic()?;
+        let Some(name) = guest else {
+            expect_submitted(&history, &loaded.program)?;
+            return Ok(Replay { folder, history, guest: None });
+        };
+        let Some(guest) = history.guests.iter().find(|it| it.unique_name() == name).cloned() else {
+            let help = suggest(name, history.guests.iter().map(GuestRecord::unique_name));
+            bail!(help = help, "the history lists no guest `{name}` with tables");
+        };
+        ensure!(
+            guest.is_aligned,
+            help =
+                "its first input must have the rate of the run's, and it must start at a token of each input",
+            "`{name}` cannot be replayed, since its positions are not those of the run"
+        );
+        if guest.defines.contains_key(Program::RUN_CLOCK) {
+            loaded.graph = loaded.graph.clone().starting_at(guest.from);
+        }
+        Ok(Replay { folder, history, guest: Some(guest) })
+    }
+
+    /// The run's name for one of the program's tables.
+    fn in_run(&self, table: &str) -> String {
+        self.guest.as_ref().map_or_else(|| table.into(), |guest| format!("{}.{table}", guest.name))
+    }
+
+    /// The program's own count for a position of the run.
+    fn own(&self, position: Position) -> Position {
+        Position(position.0.saturating_sub(self.guest.as_ref().map_or(0, |guest| guest.from.0)))
+    }
+
+    /// The versions of each table that a history has for these inputs.
+    pub fn versions(&self, loaded: &Loaded, inputs: &[Reader]) -> Result<Vec<Vec<TableVersion>>> {
+        let (graph, Replay { folder, history, guest }) = (&loaded.graph, self);
+        let ends: Vec<u64> = inputs.iter().map(Reader::tokens).collect();
+        let mut front = graph.front(Position(1 << 56), &ends);
+        let needed = graph.tables_needed(&front);
+        // The horizon does not go on for a stage that was removed, although the replay does.
+        for (stage, firings) in graph.stages.iter().zip(front.firings.iter_mut()) {
+            if stage.tables.iter().all(|&table| history.removed.contains(&self.in_run(&graph[table].name))) {
+                *firings = 0;
+            }
+        }
+        if let Some(Position(horizon)) =
+            history.horizon.filter(|&it| self.own(it) < graph.tables_needed(&front))
+        {
+            bail!(
+                help = "save it again",
+                "the history is complete only up to position {horizon}, and the input is longer"
+            );
+        }
+        // A guest's tables are called `guest.theirs`, and no bit of the host depends on them.
+        let is_a_guests =
+            |table: &str| table.split_once('.').is_some_and(|(scope, _)| !graph.has_name(scope));
+        let is_foreign = |it: &&Version| match guest {
+            Some(guest) => guest.owns(it) && graph.table(&it.table[guest.name.len() + 1..]).is_none(),
+            None => graph.table(&it.table).is_none() && !is_a_guests(&it.table),
+        };
+        if let Some(other) = history.versions.iter().find(is_foreign) {
+            bail!(
+                "the history is of {}, with a table `{}` that this program lacks",
+                history.program,
+                other.table
+            );
+        }
+        let versions = |(index, table): (usize, &retune_graph::Table)| {
+            let (mut versions, name) = (vec![], self.in_run(&table.name));
+            let listed = history.of(&name).filter(|it| guest.as_ref().is_none_or(|guest| guest.owns(it)));
+            let listed = Vec::from_iter(listed.filter(|it| self.own(it.from) < needed.max(Position(1))));
+            // Of the versions up to a guest's start, only the last is used.
+            for version in
+                listed.chunk_by(|a, b| self.own(a.from) == self.own(b.from)).filter_map(<[_]>::last)
+            {
+                let own = || loaded.table(TableId(index)).ok().filter(|bytes| version.is(bytes));
+                let Some(bytes) = folder.contents(version, &table.shape).or_else(own) else {
+                    bail!(
+                        help = format!(
+                            "give the run's -D settings, or put it at {}",
+                            folder.path(version).display()
+                        ),
+                        "the history has no {} for `{}` from position {}, which came from {}",
+                        table.shape,
+                        table.name,
+                        version.from.0,
+                        version.origin
+                    );
+                };
+                versions.push(TableVersion::new(self.own(version.from), bytes));
+            }
+            if versions.first().is_none_or(|first| first.from > Position(0)) {
+                bail!("the history of `{}` does not go back to position 0", table.name);
+            }
+            Ok(versions)
+        };
+        graph.tables.iter().enumerate().map(versions).collect()
+    }
+}
+
+/// Refuses a program that is one of the run's guests and not its first, whose tables it would silently be given.
+fn expect_submitted(history: &History, program: &Program) -> Result<()> {
+    let is = |file: &str, defines: &BTreeMap<String, String>| {
+        let mut settings = program.defines.iter().filter(|(name, _)| *name != Program::DEFAULT_FRAME);
+        Path::new(file).file_name() == Path::new(&program.file).file_name()
+            && settings.all(|(name, value)| defines.get(name) == Some(value))
+    };
+    if let Some(name) =
+        history.guests.iter().find(|it| is(&it.program, &it.defines)).map(|it| it.unique_name())
+    {
+        ensure!(
+            is(&history.program, &history.defines),
+            help = format!("add --guest {name}, and give it the input from where that began"),
+            "this is the program of `{name}`, and not the one that the run was submitted with"
+        );
+        note!("note: this replays the program that was submitted; for `{name}`, add --guest {name}");
+    }
+    Ok(())
+}
