@@ -122,7 +122,7 @@ impl Replay {
 /// Refuses a program that is one of the run's guests and not its first, whose tables it would silently be given.
 fn expect_submitted(history: &History, program: &Program) -> Result<()> {
     let is = |file: &str, defines: &BTreeMap<String, String>| {
-        let mut settings = program.defines.iter().filter(|(name, _)| *name != Program::DEFAULT_FRAME);
+        let mut settings = program.defines.iter().filter(|(name, _)| !name.starts_with('@'));
         Path::new(file).file_name() == Path::new(&program.file).file_name()
             && settings.all(|(name, value)| defines.get(name) == Some(value))
     };

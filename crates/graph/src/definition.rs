@@ -30,6 +30,9 @@ pub struct Definition {
     pub fold: Option<Arc<dyn Fold>>,
     /// See [`crate::Stage::is_held`].
     pub is_held: bool,
+    /// In a program file, each read gets this many more initial tokens before its own. The op must ignore them.
+    /// This is how a window that is shorter than its step comes to lie at the end of the step.
+    pub padding: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +103,7 @@ impl Definition {
             independent: vec![],
             fold: None,
             is_held: false,
+            padding: 0,
         }
     }
 

@@ -19,6 +19,8 @@ pub struct Site<'a> {
     pub(crate) parameters: &'a Parameters,
     /// That of the program's first input, if it declares one.
     pub band: Option<crate::DeclaredBand>,
+    /// Whether the stage may have [padding](crate::Definition::padding).
+    pub may_pad: bool,
     pub(crate) includes: &'a BTreeMap<String, String>,
     /// The arguments that the kind has asked for. Any other is a slip.
     pub(crate) asked: RefCell<BTreeSet<String>>,

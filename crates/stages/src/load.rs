@@ -51,12 +51,28 @@ pub fn load_program(mut program: Program) -> Result<Loaded, Diagnostic> {
 }
 
 /// Checks a program that must include all its stages. It opens no file, so the program may be a stranger's.
-pub fn load_complete(program: Program) -> Result<Loaded, Diagnostic> {
-    let Checked { graph, contents } = program.check(&define)?;
+pub fn load_complete(mut program: Program) -> Result<Loaded, Diagnostic> {
+    let mut checked = program.check(&define)?;
+    if let Some(padded) = with_short_windows(&program, &checked.graph) {
+        (program, checked) = padded;
+    }
+    let Checked { graph, contents } = checked;
     Stated::check(&program)?;
     crate::check_bands(&graph, &Stated::of(&program)?, None)?;
     let loaded = Loaded { program, graph, contents, replaced: BTreeSet::new() };
     Ok(loaded.with_longer_frame().unwrap_or(loaded))
+}
+
+/// The program with [`Program::SHORT_WINDOWS`], if that changes its graph.
+fn with_short_windows(program: &Program, graph: &Graph) -> Option<(Program, Checked)> {
+    let mut writes = graph.as_written().stages.iter().flat_map(|stage| &stage.writes);
+    writes.find(|write| write.lineage.made_from.is_some_and(|(_, end)| end < 1.0))?;
+    let mut program = program.clone();
+    program.defines.insert(Program::SHORT_WINDOWS.into(), String::new());
+    let delays =
+        |graph: &Graph| Vec::from_iter(graph.stages.iter().flat_map(|it| &it.reads).map(|it| it.delay));
+    let checked = program.check(&define).ok().filter(|it| delays(&it.graph) != delays(graph))?;
+    Some((program, checked))
 }
 
 impl Loaded {

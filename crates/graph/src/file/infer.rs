@@ -229,11 +229,19 @@ impl<'a> Inference<'a> {
             parameters: &self.outline.parameters,
             includes: &self.program.includes,
             band: self.outline.inputs[0].band,
+            may_pad: self.program.defines.contains_key(Program::SHORT_WINDOWS),
             asked: Default::default(),
         };
         let mut definition = (self.library)(&site)?;
         if definition.reads.len() != reads.len() {
             return Err(site.wrong_read_count(definition.reads.len()));
+        }
+        for (edge, read) in edges.iter_mut().zip(reads).filter(|_| definition.padding > 0) {
+            let bytes = read.shape.elem.bytes();
+            // A list of initial elements is repeated as far as it is needed, so turning it keeps each in its place.
+            let turn = (definition.padding as usize * bytes).checked_rem(edge.initial.len());
+            edge.initial.rotate_right(turn.unwrap_or(0));
+            edge.delay += definition.padding;
         }
         let mut ports = definition.reads.iter();
         edges.retain(|_| ports.next().is_some_and(|port| port.pop > 0));

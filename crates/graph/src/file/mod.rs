@@ -38,6 +38,9 @@ impl Program {
     pub const DEFAULT_FRAME: &str = "@frame";
     /// The controller marks a guest with this setting if it is [on the run's clock](Graph::on_run_clock).
     pub const RUN_CLOCK: &str = "@clock";
+    /// A setting by which a stage that needs only the start of what it pops fires as soon as that has come. Loading a
+    /// program adds it where it matters, so a run that d8f0b98b stored keeps its graph.
+    pub const SHORT_WINDOWS: &str = "@short_windows";
 
     pub fn check(&self, library: &Library) -> Result<Checked, Diagnostic> {
         check(self, library).map_err(|error| self.locate(error))

@@ -107,7 +107,10 @@ impl Outline {
         tables: impl Iterator<Item = &'a str>,
     ) -> Result<(), Diagnostic> {
         let known: Vec<&str> = self.parameter_names.keys().chain(tables).collect();
-        let mut names = program.defines.keys().filter(|name| *name != Program::DEFAULT_FRAME);
+        let mut names = program
+            .defines
+            .keys()
+            .filter(|name| ![Program::DEFAULT_FRAME, Program::SHORT_WINDOWS].contains(&name.as_str()));
         let Some(name) = names.find(|name| !known.contains(&name.as_str())) else {
             return Ok(());
         };

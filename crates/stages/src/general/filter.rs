@@ -15,12 +15,14 @@ struct Filter {
     up: usize,
     down: usize,
     taps: usize,
+    /// See [`Definition::padding`].
+    padding: usize,
 }
 
 pub(crate) fn fir(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let down = site.optional("decimate")?.unwrap_or(1);
     let taps = site.optional("taps")?.or(site.listed_len("coefficients"));
-    Filter { up: 1, down, taps: taps.map_or_else(|| site.get("taps"), Ok)? }.define(site)
+    Filter { up: 1, down, taps: taps.map_or_else(|| site.get("taps"), Ok)?, padding: 0 }.define(site)
 }
 
 pub(crate) fn resample(site: &Site<'_>) -> Result<Definition, Diagnostic> {
@@ -28,7 +30,7 @@ pub(crate) fn resample(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let (up, down) = (up / up.gcd(&down), down / up.gcd(&down));
     let taps = site.optional("taps")?.or(site.listed_len("coefficients"));
     let usual_taps = 16 * up.max(down) + 1;
-    let definition = Filter { up, down, taps: taps.unwrap_or(usual_taps) }.define(site)?;
+    let definition = Filter { up, down, taps: taps.unwrap_or(usual_taps), padding: 0 }.define(site)?;
     // Only the usual low-pass is known to remove the images of the band that the zeros make.
     let is_usual = !site.has("coefficients")
         && site.listed_len("coefficients").is_none()
@@ -39,7 +41,12 @@ pub(crate) fn resample(site: &Site<'_>) -> Result<Definition, Diagnostic> {
 impl Filter {
     /// The latest start that needs no token before the first.
     fn lead(&self) -> usize {
-        (self.taps - 1) / self.up * self.up
+        ((self.taps - 1) / self.up + self.padding) * self.up
+    }
+
+    /// The tokens that a firing sees, up to the last that it needs.
+    fn reach(&self) -> usize {
+        ((self.up - 1) * self.down + self.lead()) / self.up + 1
     }
 
     /// The tokens under the taps, from a firing's first result to its last. They may lie between whole tokens.
@@ -49,7 +56,10 @@ impl Filter {
         first / self.up as f64..last / self.up as f64 + 1.0
     }
 
-    fn define(self, site: &Site<'_>) -> Result<Definition, Diagnostic> {
+    fn define(mut self, site: &Site<'_>) -> Result<Definition, Diagnostic> {
+        if site.may_pad {
+            self.padding = self.down.saturating_sub(self.reach());
+        }
         let [read] = site.expect_reads()?;
         let typing = Typing::new(site, read.shape.elem)?;
         // `complex` lets a filter treat positive and negative frequencies differently. Its cost was not
@@ -70,13 +80,13 @@ impl Filter {
             read.bounds * Interval::of(elem)
         };
         let terms = self.taps.div_ceil(self.up);
-        let peek = self.down.max(((self.up - 1) * self.down + self.lead()) / self.up + 1);
+        let peek = self.down.max(self.reach());
         let steps = (terms * parts(elem)) as f64;
         let definition = typing.define(self, (self.up, &read.shape.axes), term.times(terms), steps)?;
         // Slicing a table goes by name, so its axis must be called as none of the stream's is.
         let mut names = (0..).map(|repeat| format!("tap{}", "_".repeat(repeat)));
         let tap = names.find(|name| read.shape.axis(name).is_none()).expect("the axes are few");
-        let definition = definition
+        let definition = Definition { padding: self.padding as u64, ..definition }
             .read(self.down as u64, peek as u64)
             .made_from(self.under_taps(), self.down)
             .table("coefficients", Shape::new(elem, &[(&tap, self.taps)]));

@@ -128,6 +128,7 @@ impl Switcher {
                 format!("the name `{}` has been used in this run; choose another", addition.name).into()
             );
         }
+        seen.view().cluster_version.check_program(&addition.program)?;
         if addition.replaces && addition.is_best_effort {
             return Err("a replacement cannot be best-effort, since no other output would be left".into());
         }

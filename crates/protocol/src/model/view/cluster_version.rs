@@ -6,7 +6,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use retune_graph::Graph;
+use retune_graph::{Graph, Program};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::request::RequestError;
@@ -20,6 +20,14 @@ impl ClusterVersion {
     pub const UNSET: ClusterVersion = ClusterVersion(0);
     /// The first after release d8f0b98b. Forms and meanings that it lacks are used only from this version on.
     pub const V30: ClusterVersion = ClusterVersion(30);
+
+    /// Refuses a program whose graph some release of this version could not build.
+    pub(crate) fn check_program(self, program: &Program) -> Result<(), RequestError> {
+        if self < ClusterVersion::V30 && program.defines.contains_key(Program::SHORT_WINDOWS) {
+            return Err("a filter with fewer taps than its step needs `retune upgrade --finish` first".into());
+        }
+        Ok(())
+    }
 
     /// Refuses a guest of this graph that needs the run's clock, while the cluster cannot give it that.
     pub fn check_clock(self, graph: &Graph, guest: u64) -> Result<(), RequestError> {
