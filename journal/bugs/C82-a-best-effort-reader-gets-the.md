@@ -13,6 +13,8 @@ A replacement with state had only a best-effort reader, and was evicted under a 
 
 [The main program](../main-program.md) is never best-effort. So it has its share of the processors and is never evicted, even while another guest lives or is queued.
 
+An independent test of this fix found a regression. If the old program ended exactly where its heir began, an older best-effort guest became the main program, and stopped the array. The heir now wins that tie.
+
 ## Tests
 
 [test_last_program.py](../../tests/guests/test_last_program.py)

@@ -81,13 +81,15 @@ impl Graph {
         while let Some(&MainProgram { from: since, end: Some(end), .. }) = mains.last() {
             // An heir takes over at its own start, although the old outputs need later input for their last tokens.
             let takeover = |next: Outputs| {
-                let is_heir = (since..end).contains(&next.from())
+                let is_heir = (since..=end).contains(&next.from())
                     && present.is_some_and(|old| self.ends_for(old, next));
-                if is_heir { Some(next.from()) } else { next.outlast(end).then(|| next.from().max(end)) }
+                let from = if is_heir { next.from() } else { next.from().max(end) };
+                // It also comes before an older guest that is merely left at that position.
+                (is_heir || next.outlast(end)).then_some((from, !is_heir))
             };
             let next =
                 waiting.iter().enumerate().filter_map(|(place, &it)| Some((takeover(it)?, place))).min();
-            let Some((from, place)) = next else { break };
+            let Some(((from, _), place)) = next else { break };
             let next = *present.insert(waiting.remove(place));
             mains.push(MainProgram { guest: next.0[0].life.guest, from, end: next.end() });
         }

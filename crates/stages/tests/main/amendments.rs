@@ -199,3 +199,13 @@ fn a_program_that_replaces_itself_expects_the_same_samples() {
     assert!(expected(&program).contains("channels: Some(1)"));
     assert_eq!(expected(&replaced), expected(&program));
 }
+
+#[test]
+fn an_heir_that_starts_just_where_the_old_program_ends_comes_before_an_older_guest() {
+    let program = resampling(1, 1, 1);
+    let beside = join(&program, 1, &resampling(1, 500, 1), "x", 100);
+    let by_hand = join(&beside, 2, &program, "x", 3000).with_removal(&[0], Position(3000));
+    for graph in [replace(&beside, 2, &program, 3000), by_hand] {
+        assert_eq!(mains(&graph), [(None, 0), (Some(2), 3000)]);
+    }
+}
