@@ -17,7 +17,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A90](A90-a-packet-with-the-same-ends.md) | A wrongly stamped packet with the same ends passes for a copy |  | [test_a_wrong_clock_is_doubted_although_its_packets_have_equal_ends](../../checks/finds/remainders/test_remainders_copies.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
-| [A76](A76-a-fir-with-fewer-taps-than.md) | A `fir` with fewer taps than its step lacks the last token that the manual defines |  | [test_a_fir_with_fewer_taps_than_its_step_has_its_last_token](../../checks/finds/record/test_record_requests.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_its_origin_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
 | [A82](A82-a-fill-after-a-killed-feed.md) | A fill after a killed `feed` flags acknowledged samples as missing |  | [test_a_feed_that_is_killed_and_filled_keeps_the_flags_of_its_samples](../../checks/finds/remainders/test_remainders_flags.py) | No fix yet |
 | [A83](A83-a-brief-return-with-few-beams.md) | With one or two beams, a brief return from an outage gives a candidate |  | [test_a_brief_return_gives_no_candidate_with_few_beams](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
@@ -36,8 +35,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks cross it up to twice, so a source falls behind. Third copies stay while a source is away |  | [test_third_copies_are_freed_while_a_source_is_away](../../checks/finds/storage/test_storage_third_copies_beside_a_late_source.py) | No fix yet |
 | [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks cannot be continued. A node that is refused says nothing, and spoils its folder |  | [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [F39](F39-up-on-a-copy-of-a.md) | `up` on a copy of a folder harms the running cluster. An empty name keeps nodes out. A node stays unused. `[true]` discards output |  | [test_a_node_that_was_taken_out_with_a_stall_is_in_service_once_it_is_started](../../checks/finds/operating/test_operating_nodes.py) | No fix yet |
-| [F40](F40-removing-an-output-drops-a-pinned.md) | Removing an output drops a pinned plan. A history drops a guest whose name comes again |  | [test_a_pinned_plan_outlasts_the_removal_of_another_output](../../checks/finds/changes/test_changes_pinned_plan.py) | No fix yet |
-| [F41](F41-a-best-effort-reader-misses-output.md) | A best-effort reader misses output too soon. A host on small disks waits for a best-effort guest |  | [test_a_best_effort_reader_may_trail_by_under_five_seconds](../../checks/finds/record/test_record_best_effort.py) | No fix yet |
 | [F42](F42-a-firing-within-its-budget-is.md) | A firing within its budget is stopped |  | [test_a_firing_within_its_budget_is_not_stopped](../../checks/finds/audit/test_audit_budget.py) | No fix yet |
 | [F45](F45-a-machine-whose-clock-was-reset.md) | A machine whose clock was reset cannot use its credentials |  | [test_a_machine_whose_clock_was_reset_can_use_its_credentials](../../checks/finds/guards/test_guards_clocks.py) | No fix yet |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
@@ -66,6 +63,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A76](A76-a-fir-with-fewer-taps-than.md) | A `fir` with fewer taps than its step lacked the last token that the manual defines | with its tests | [test_short_filters.py](../../tests/programs/test_short_filters.py) | Such a program is refused until the cluster is at version 30 |
+| [A79](A79-replay-of-a-replacement.md) | A history replayed a replacement with the first program's tables | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | Release d8f0b98b cannot read a new history that lists guests |
+| [A80](A80-update-of-a-replaced-table.md) | `set` on a replaced program's table succeeded and did nothing | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | None is known |
+| [F40](F40-removing-an-output-drops-a-pinned.md) | Removing an output dropped a pinned plan, and a history dropped a guest whose name came again | with its tests | [test_pinned_plan.py](../../tests/guests/test_pinned_plan.py) | What is left of such a plan is not fused anew |
+| [F41](F41-a-best-effort-reader-misses-output.md) | A best-effort reader missed output too soon, and a host on small disks waited for a best-effort guest | with its tests | [test_best_effort_slack.py](../../tests/guests/test_best_effort_slack.py) | On full disks, a best-effort guest with state is evicted sooner |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside a damaged one, or with their log on another disk | with its tests | [wal.rs](../../crates/local/src/etcd/wal.rs) | The log must be in the data folder |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes | with its tests | [text.rs](../../crates/cli/src/text.rs) | Speed was not measured |
 | [B66](B66-a-deleted-folder.md) | A node whose folder was deleted went on acknowledging input | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | Two calls of `stat` for each sync |
