@@ -1,13 +1,28 @@
 //! Ends a slice's stream where it is, together with its flags.
 
 use retune_formats::FlagGrid;
+use retune_protocol::Failure;
 
 use super::survey::Survey;
 use crate::gateway::flag_stored_samples;
 use crate::{Client, Error, Result, SourceOptions};
 
+/// A live gateway may take its slice back before the end is committed.
+const MAX_RETRIES: usize = 4;
+
 /// If this is interrupted, it can be run again.
 pub async fn close_input(client: &Client, input: &str, options: SourceOptions) -> Result<()> {
+    let client = client.for_run(client.run().await?.0);
+    for _ in 0..MAX_RETRIES {
+        match try_to_close(&client, input, options.clone()).await {
+            Err(Error::Failed(Failure::Fenced)) => {}
+            outcome => return outcome,
+        }
+    }
+    try_to_close(&client, input, options).await
+}
+
+async fn try_to_close(client: &Client, input: &str, options: SourceOptions) -> Result<()> {
     let (run, graph) = client.run().await?;
     let (client, slice) = (client.for_run(run), options.slice_id(&graph, input)?);
     let record = slice.record(&client.view());

@@ -4,13 +4,14 @@
 //! the others. A copy that is old, damaged or deleted is written anew. The store fails when it has no copy left.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use retune_protocol::status::{StoreMember, StoreMemberState};
 use retune_protocol::view::{View, check_format};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::embedded_file::{FILE_NAME, StoreFile};
 use super::{Backend, Ousted, Records, StoreError};
@@ -55,6 +56,11 @@ impl Replica {
         matches!(self.failure, Some(redb::Error::DatabaseAlreadyOpen))
     }
 
+    fn lacks_room(&self) -> bool {
+        let kinds = [ErrorKind::StorageFull, ErrorKind::QuotaExceeded];
+        matches!(&self.failure, Some(redb::Error::Io(error)) if kinds.contains(&error.kind()))
+    }
+
     fn take_error(&mut self) -> Option<StoreError> {
         let path = self.dir.join(FILE_NAME);
         self.failure.take().map(|reason| match reason {
@@ -77,6 +83,26 @@ impl Embedded {
 
     fn has_a_copy(&self) -> bool {
         self.replicas.iter().any(|replica| replica.file.is_some())
+    }
+
+    /// Holds a commit for as long as a full disk keeps it from every copy.
+    async fn wait_for_room(&mut self) {
+        while !self.has_a_copy() && self.replicas.iter().any(Replica::lacks_room) {
+            sleep(CHECK_EVERY).await;
+            for replica in self.replicas.iter_mut().filter(|it| it.lacks_room()) {
+                let opened = StoreFile::open(&replica.dir);
+                // The file was not locked meanwhile, so another controller may have committed to it.
+                let ours = Records::from_iter(self.records.clone());
+                let written = opened.and_then(|(file, found)| match continues(&ours, &found) {
+                    true => file.write(&self.records, true).map(|()| file),
+                    false => Err(redb::Error::DatabaseAlreadyOpen),
+                });
+                match written {
+                    Ok(file) => (replica.file, replica.failure) = (Some(file), None),
+                    Err(reason) => replica.fail(reason),
+                }
+            }
+        }
     }
 
     fn repair(&mut self) -> Result<(), StoreError> {
@@ -167,6 +193,7 @@ impl Backend for Embedded {
             replica.attempt(|file| file.write(changes.iter().map(|(key, value)| (key, value)), is_alone));
         }
         self.records.extend(changes);
+        self.wait_for_room().await;
         if self.has_a_copy() { Ok(()) } else { self.repair().map_err(Ousted::Failed) }
     }
 
