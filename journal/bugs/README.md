@@ -63,6 +63,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C94](C94-full-control-store.md) | A full disk ended a controller with the embedded store | with its tests | [test_full_store.py](../../tests/control/test_full_store.py) | Requests wait while the disk is full |
 | [A76](A76-a-fir-with-fewer-taps-than.md) | A `fir` with fewer taps than its step lacked the last token that the manual defines | with its tests | [test_short_filters.py](../../tests/programs/test_short_filters.py) | Such a program is refused until the cluster is at version 30 |
 | [A79](A79-replay-of-a-replacement.md) | A history replayed a replacement with the first program's tables | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | Release d8f0b98b cannot read a new history that lists guests |
 | [A80](A80-update-of-a-replaced-table.md) | `set` on a replaced program's table succeeded and did nothing | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | None is known |
