@@ -1,9 +1,5 @@
 # A86: With `--close`, a silence ends the stream before a closed slice's end
 
-## Status
-
-Open. The fix that is suggested below is untried.
-
 ## Who found it
 
 An independent test of the fix of [B53](B53-with-close-one-digitisers-stop-or.md), which caused it. The tests pass at d8f0b98b.
@@ -20,8 +16,12 @@ The rest of the file was acknowledged but is never computed, and nobody hears th
 
 ## Fix
 
-Let another slice's end count as a stop only once this slice has reached it. A slice that falls silent just short of it, with no stop heap, then needs another rule or a person to close it.
+Another slice's end counts as a stop only once this slice has reached it, with samples or with zeros.
 
 ## Tests
 
-- [test_a_silence_does_not_end_a_stream_before_the_end_of_a_closed_slice](../../checks/finds/remainders/test_remainders_ends.py)
+[test_beside_a_closed_slice.py](../../tests/gateway/test_beside_a_closed_slice.py), [test_ends_of_slices.py](../../tests/gateway/test_ends_of_slices.py), [stops.rs](../../crates/gateway/tests/main/stops.rs)
+
+## Cost
+
+A slice whose digitisers fall silent short of a fed slice's end, with no stop heap, stays open until a person closes it.

@@ -23,6 +23,9 @@ While the array clock is unset, the noted time or `start` chooses the wrap, even
 Where the time of day and the stream's position choose different wraps, the packets alone cannot tell which is right. Salvage them and say so, or let an option state that the senders do not follow the time of day.
 Ignore a `start` that lies over `--longest-gap` ahead.
 
+Neither is safe as a default. To salvage whenever the two differ would refuse live digitisers after a long outage, whose samples A64's tests require to be stored.
+To ignore a distant `start` would misplace the samples of digitisers that run before their origin. That leaves the option.
+
 ## Tests
 
 - [test_a_recent_recording_is_played_into_its_place](../../checks/finds/remainders/test_remainders_wraps.py)

@@ -1,9 +1,5 @@
 # A90: A wrongly stamped packet with the same ends passes for a copy
 
-## Status
-
-Open. The fix that is suggested below is untried.
-
 ## Who found it
 
 An independent test of the fix of [B63](B63-one-repeated-or-lost-packet-keeps.md), which caused it. The test passes at d8f0b98b.
@@ -17,8 +13,12 @@ A place that is stamped twice with other bytes is the sign of a wrong clock. A p
 
 ## Fix
 
-Take the fingerprint of all of a packet's bytes, which costs another pass over them.
+The fingerprint has a CRC-64 of all of a packet's samples.
 
 ## Tests
 
-- [test_a_wrong_clock_is_doubted_although_its_packets_have_equal_ends](../../checks/finds/remainders/test_remainders_copies.py)
+[test_false_copies.py](../../tests/gateway/test_false_copies.py)
+
+## Cost
+
+Another pass over each packet. Speed was not measured.

@@ -25,4 +25,4 @@ A wrong sample in a dump is worse than one that stays in the salvage file, so bo
 
 ## Cost
 
-A hash of 64 bytes of each packet, and a few MiB. Speed was not measured.
+A hash of each packet (all of it since [A90](A90-a-packet-with-the-same-ends.md)), and a few MiB. Speed was not measured.

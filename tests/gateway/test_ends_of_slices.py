@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from edge_tools import heap, mark
 from gateway_kit import Array, Plain, await_flags, start, stop, to
 from salvage import Salvage, Sent
@@ -100,7 +101,8 @@ def test_control_a_standby_that_was_deaf_takes_over_and_goes_on(bed):
     deaf_for_a_while(bed, says_stop=False)
 
 
-def test_all_slices_end_once_all_digitisers_are_silent_though_one_hears_no_stop(bed):
+@pytest.mark.parametrize("lost_heaps", [0, 10])
+def test_all_slices_end_once_all_digitisers_are_silent_though_one_hears_no_stop(bed, lost_heaps):
     telescope = Plain().submit(bed)
     gateways = [
         start(bed, f"from{it[0]}", telescope, "--close", f"--slice=antenna={it}") for it in ["0..2", "2..4"]
@@ -111,7 +113,8 @@ def test_all_slices_end_once_all_digitisers_are_silent_though_one_hears_no_stop(
     )
     await_flags(bed, telescope, telescope.rate)
     end = array.sent + telescope.rate
-    array.route = lambda position, lane: [gateways[lane // 2]] * (position < end)
+    ends = [end, end - lost_heaps * telescope.heap]
+    array.route = lambda position, lane: [gateways[lane // 2]] * (position < ends[lane // 2])
     require(eventually(lambda: array.sent >= end, 20), "the last heaps to be sent")
     for lane in [0, 1]:
         array.sockets[lane].sendto(heap(1 << 20, {6: 2}), gateways[0].address)

@@ -8,6 +8,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::time::Duration;
 
+use crc_fast::CrcAlgorithm;
+
 use crate::clock::Verdict;
 use crate::early::{EarlyQueue, QueuedPacket, Stamp};
 use crate::piece::Span;
@@ -105,11 +107,10 @@ impl Lane {
     }
 }
 
-/// A digest of a span's place and of the bytes at its ends. Other samples would differ there, and to read all the
-/// bytes of every packet again would slow the gateway.
+/// A digest of a span's place and of all its bytes. Those go through a CRC, which is quicker than the hasher.
 fn fingerprint(span: Span) -> u64 {
-    let (mut hasher, count) = (DefaultHasher::new(), span.bytes.len().min(32));
-    (span.range(), &span.bytes[..count], &span.bytes[span.bytes.len() - count..]).hash(&mut hasher);
+    let mut hasher = DefaultHasher::new();
+    (span.range(), crc_fast::checksum(CrcAlgorithm::Crc64Nvme, span.bytes)).hash(&mut hasher);
     hasher.finish()
 }
 

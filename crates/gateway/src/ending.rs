@@ -18,7 +18,7 @@ pub(crate) struct Ending {
     stops: Option<Stops>,
     heard_at: Duration,
     front: Option<Front>,
-    /// Whether the input has other slices, and none of them has ended.
+    /// Whether the input has other slices, and this one has reached the end of none of them.
     has_open_neighbours: bool,
     has_input_ended: bool,
     signalled_at: Option<Duration>,

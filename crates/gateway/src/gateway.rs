@@ -165,9 +165,13 @@ impl Gateway {
         self.ending.hear_stop(arrival, sender);
     }
 
-    /// Notes that some slice of the input has been closed. That counts as a stop from all this gateway's senders.
-    pub fn handle_input_end(&mut self) {
-        self.ending.hear_input_end();
+    /// Notes that some slice of the input has been closed at `end`. Once this slice has got there, that counts as a
+    /// stop from all its senders. So call it again from time to time.
+    pub fn handle_input_end(&mut self, end: u64) {
+        let reached = self.mark.position().max(self.window.floor());
+        if reached.next_multiple_of(self.settings.stretch) >= end {
+            self.ending.hear_input_end();
+        }
     }
 
     /// Lets time pass. Every packet that arrived before `now` must have been handled, or zeros could take its place.

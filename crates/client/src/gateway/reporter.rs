@@ -86,8 +86,8 @@ impl Reporter {
             (now, GatewayReport { holds_samples, is_active, clock, health, ..self.template.clone() })
         });
         let reply = self.exchange(report).await?;
-        if has_health && self.has_input_ended() {
-            shared.change(|machine, _| machine.handle_input_end());
+        if has_health && let Some(end) = self.input_end() {
+            shared.change(|machine, _| machine.handle_input_end(end));
         }
         if let Some(clock) = reply.clock {
             shared.change(|machine, now| machine.handle_reply(asked_at, now, clock, self.progress(&reply)));
@@ -95,9 +95,11 @@ impl Reporter {
         Ok(self.progress(&reply))
     }
 
-    fn has_input_ended(&self) -> bool {
+    /// The first position at which the samples or the flags of any slice have been closed.
+    fn input_end(&self) -> Option<u64> {
         let view = self.client.view();
-        self.template.inputs.iter().any(|&input| view.input_end(input) < u64::MAX)
+        let [samples, flags] = self.template.inputs.map(|input| view.input_end(input));
+        Some(samples.min(flags.saturating_mul(self.stretch))).filter(|&end| end < u64::MAX)
     }
 
     fn recent_shares(&self, shared: &Shared) -> Vec<f32> {

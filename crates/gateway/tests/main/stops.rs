@@ -174,7 +174,10 @@ fn a_slices_stop_ends_the_stream_only_if_the_other_slices_fall_silent_with_it() 
         array.run_deaf(SOON, do_others_go_on);
         array.run_deaf(LONG, false);
         assert_eq!(array.gateway.is_listening(), do_others_go_on);
-        array.gateway.handle_input_end();
+        array.gateway.handle_input_end(1 << 40);
+        array.run_deaf(SOON, false);
+        assert_eq!(array.gateway.is_listening(), do_others_go_on, "an end that lies ahead is no stop");
+        array.gateway.handle_input_end(array.gateway.floor());
         array.run_deaf(SOON, false);
         assert!(!array.gateway.is_listening());
     }

@@ -27,7 +27,6 @@ def beside_a_file(bed, closes, has_break):
     )
 
 
-@pytest.mark.open_bug("A86")
 @pytest.mark.parametrize("has_break", [False, True])
 def test_a_silence_does_not_end_a_stream_before_the_end_of_a_closed_slice(bed, has_break):
     beside_a_file(bed, True, has_break)

@@ -1,6 +1,5 @@
 """Wrongly stamped packets that a gateway takes for copies, so that a dump has their neighbours' wrong samples."""
 
-import pytest
 from edge_tools import stored
 from gateway_kit import Array, Plain, await_flags, spead, start, stop, to
 
@@ -31,7 +30,6 @@ def clock_steps_back(bed, blanked):
     assert not wrong, f"the dump has {wrong} samples of another time"
 
 
-@pytest.mark.open_bug("A90")
 def test_a_wrong_clock_is_doubted_although_its_packets_have_equal_ends(bed):
     clock_steps_back(bed, 16)
 
