@@ -10,11 +10,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A86](A86-a-silence-beside-a-closed-slice.md) | With `--close`, a silence ends the stream before a closed slice's end |  | [test_a_silence_does_not_end_a_stream_before_the_end_of_a_closed_slice](../../checks/finds/remainders/test_remainders_ends.py) | No fix yet |
 | [A87](A87-the-time-of-day-misplaces-a-playback.md) | The time of day puts a playback a wrap from its place |  | [test_a_recent_recording_is_played_into_its_place](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A88](A88-a-wrap-is-guessed-without-a-start.md) | With no noted time and no usable `start`, a timestamp's wrap is guessed |  | [test_an_origin_that_lies_ahead_is_not_taken_for_a_past_one_without_a_start](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
-| [A90](A90-a-packet-with-the-same-ends.md) | A wrongly stamped packet with the same ends passes for a copy |  | [test_a_wrong_clock_is_doubted_although_its_packets_have_equal_ends](../../checks/finds/remainders/test_remainders_copies.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_its_origin_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
@@ -63,6 +61,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A86](A86-a-silence-beside-a-closed-slice.md) | With `--close`, a silence ends the stream before a closed slice's end | with its tests | [test_beside_a_closed_slice.py](../../tests/gateway/test_beside_a_closed_slice.py) | A slice whose digitisers fall silent short of a fed slice's end, with no stop heap, stays open until a person closes it |
+| [A90](A90-a-packet-with-the-same-ends.md) | A wrongly stamped packet with the same ends passes for a copy | with its tests | [test_false_copies.py](../../tests/gateway/test_false_copies.py) | Another pass over each packet |
 | [C94](C94-full-control-store.md) | A full disk ended a controller with the embedded store | with its tests | [test_full_store.py](../../tests/control/test_full_store.py) | Requests wait while the disk is full |
 | [A76](A76-a-fir-with-fewer-taps-than.md) | A `fir` with fewer taps than its step lacked the last token that the manual defines | with its tests | [test_short_filters.py](../../tests/programs/test_short_filters.py) | Such a program is refused until the cluster is at version 30 |
 | [A79](A79-replay-of-a-replacement.md) | A history replayed a replacement with the first program's tables | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | Release d8f0b98b cannot read a new history that lists guests |
