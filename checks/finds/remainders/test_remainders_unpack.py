@@ -1,0 +1,71 @@
+"""A replacement that unpacks VDIF against the headers of a source that is already running."""
+
+import socket
+import time
+
+import numpy as np
+import pytest
+from edge_tools import mark
+from files_kit import RATE, SAMPLES, Shell, flags, vdif_frames, voltages
+from testbed import Reader, eventually, free_port, require
+
+CHANGE, END = 30, 60
+PROGRAM = f"""frame = {SAMPLES}
+parameters.sample_rate = {RATE}
+parameters.start = "2020-01-01T00:16:40Z"
+inputs.x = "u8[antenna=1]"
+inputs.arrived = {flags(1)}
+stages.unpack = {{ from = "x", bits = 2, bit_order = "little", coding = "%s" }}
+stages.copy.from = "arrived"
+outputs = {{ y = "unpack", flags = "copy" }}
+"""
+
+
+def two_bit_frames(values):
+    """Byte 15 of a header holds the number of bits, less one."""
+    return [frame[:15] + bytes([1 << 2]) + frame[16:] for frame in vdif_frames(values).values()]
+
+
+def unpacked(values):
+    codes = (values.view(np.uint8) ^ 0x80) >> np.arange(0, 8, 2) & 3
+    return 2 * codes.reshape(-1, 1) - 3
+
+
+def replace_behind(bed, source, coding):
+    """Whether the replacement's first samples were flagged as real. They must then be right."""
+    shell, port, values = Shell.of_cluster(bed), free_port(), voltages(END * SAMPLES, 1)
+    (bed.folder / "first.toml").write_text(PROGRAM % "odd")
+    (bed.folder / "next.toml").write_text(PROGRAM % coding)
+    shell.does("submit first.toml")
+    if source == "feed":
+        shell.write("x.vdif", two_bit_frames(values))
+        bed.processes[source] = shell.start(f"feed x --from x.vdif --rate {RATE // 2}B/s")
+        require(eventually(lambda: mark(bed, "ingested") > 0, 20), "a running feed")
+    else:
+        bed.processes[source] = shell.start(f"gateway x --listen 127.0.0.1:{port} --layout vdif --stations 0")
+        require("listening" in (said := bed.processes[source].stdout.readline()), f"a gateway, not {said}")
+    replaced, said = shell.tries(f"replace next.toml --at {CHANGE * SAMPLES}")
+    if not replaced:
+        require("`unpack`" in said, f"a refusal for the headers, not {said}")
+        return False
+    samples = Reader(bed.cluster, "next.y", unpacked(values[CHANGE * SAMPLES :]))
+    real = Reader(bed.cluster, "next.flags", np.ones((END, 1)))
+    if source == "gateway":
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            for frame in two_bit_frames(values):
+                sender.sendto(frame, ("127.0.0.1", port))
+                time.sleep(SAMPLES / RATE)
+    is_real = eventually(lambda: samples.tokens and real.tokens, 20) and real.is_exact
+    assert samples.is_exact or not is_real, f"{samples.tokens} samples are misread, and flagged as real"
+    return is_real
+
+
+@pytest.mark.open_bug("A91")
+@pytest.mark.parametrize("source", ["gateway", "feed"])
+def test_a_replacement_does_not_misread_a_running_source(bed, source):
+    replace_behind(bed, source, "signed")
+
+
+@pytest.mark.parametrize("source", ["gateway", "feed"])
+def test_control_with_the_coding_of_the_headers(bed, source):
+    assert replace_behind(bed, source, "odd")
