@@ -15,7 +15,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
 | [A91](A91-a-replacement-misreads-a-running-source.md) | A replacement can misread the VDIF of a running gateway or feed |  | [test_a_replacement_does_not_misread_a_running_source](../../checks/finds/remainders/test_remainders_unpack.py) | No fix yet |
 | [A92](A92-sound-gains-of-three-antennas-are-zeroed.md) | Without `integrate`, `solve_gains` zeroes sound gains of three antennas |  | [test_a_weaker_source_leaves_three_antennas_their_gains](../../checks/finds/remainders/test_remainders_gains.py) | No fix yet |
-| [A93](A93-flags-do-not-end-after-padding.md) | A close succeeds, but the flags of a slice that was padded from `.npy` never end |  | [test_the_flags_end_when_a_padded_slice_is_closed](../../checks/finds/remainders/test_remainders_padding.py) | No fix yet |
+| [C95](C95-flags-do-not-end-after-padding.md) | A close succeeds, but the flags of a slice that was padded from `.npy` never end |  | [test_the_flags_end_when_a_padded_slice_is_closed](../../checks/finds/remainders/test_remainders_padding.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_its_origin_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |

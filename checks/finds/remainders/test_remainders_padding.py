@@ -27,7 +27,7 @@ def pad_and_close(bed, rows):
     return True
 
 
-@pytest.mark.open_bug("A93")
+@pytest.mark.open_bug("C95")
 def test_the_flags_end_when_a_padded_slice_is_closed(bed):
     pad_and_close(bed, 10)
 

@@ -1,4 +1,4 @@
-# A93: A close succeeds, but the flags of a slice that was padded from `.npy` never end
+# C95: A close succeeds, but the flags of a slice that was padded from `.npy` never end
 
 ## Status
 
