@@ -13,6 +13,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A87](A87-the-time-of-day-misplaces-a-playback.md) | The time of day puts a playback a wrap from its place |  | [test_a_recent_recording_is_played_into_its_place](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A88](A88-a-wrap-is-guessed-without-a-start.md) | With no noted time and no usable `start`, a timestamp's wrap is guessed |  | [test_an_origin_that_lies_ahead_is_not_taken_for_a_past_one_without_a_start](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
+| [A93](A93-an-heir-gets-the-first-frequency.md) | A guest that takes over at its own start gets the first program's frequency |  | [test_a_guest_that_takes_over_at_its_start_keeps_its_frequency](../../checks/finds/remainders/test_remainders_heirs_label.py) | No fix yet |
 | [A91](A91-a-replacement-misreads-a-running-source.md) | A replacement can misread the VDIF of a running gateway or feed |  | [test_a_replacement_does_not_misread_a_running_source](../../checks/finds/remainders/test_remainders_unpack.py) | No fix yet |
 | [A92](A92-sound-gains-of-three-antennas-are-zeroed.md) | Without `integrate`, `solve_gains` zeroes sound gains of three antennas |  | [test_a_weaker_source_leaves_three_antennas_their_gains](../../checks/finds/remainders/test_remainders_gains.py) | No fix yet |
 | [C95](C95-flags-do-not-end-after-padding.md) | A close succeeds, but the flags of a slice that was padded from `.npy` never end |  | [test_the_flags_end_when_a_padded_slice_is_closed](../../checks/finds/remainders/test_remainders_padding.py) | No fix yet |
