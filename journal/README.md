@@ -83,6 +83,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The next observation](replacing-and-forgetting.md): replacing a program in one commit, and forgetting guests without using a number twice.
 - [The main program](main-program.md): which program labels and checks the samples at a position.
 - [One clock](one-clock.md): how a guest that tracks the sky learns the time of the run.
+- [Deadlines of requests](deadlines.md): why no request waits for ever.
 - [Fenced ends](fenced-ends.md): how an output ends without a reader passing its end.
 - [Best-effort subscriptions](best-effort.md): the floor waits for a guest only within room that the run can spare.
 - [Slow best-effort guests](slow-guests.md): they get only idle cores, and are evicted if a snapshot waits for their state.

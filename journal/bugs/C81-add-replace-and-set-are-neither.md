@@ -1,8 +1,4 @@
-# C81: `add`, `replace` and `set` are neither done nor refused
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# C81: `add`, `replace`, `set`, `switch`, `drain` and `submit` were neither done nor refused
 
 ## Who found it
 
@@ -10,30 +6,20 @@ An independent test of live changes, and one of the operator's tools, at d8f0b98
 
 ## How it showed, and its cause
 
-### The third `add` or `replace` hangs beside a slow reader
+The third `add` or `replace` hung beside a slow reader of a program with state, as no old plan could leave. `set` hung with one node of two dead.
+`drain` and `switch` hung with all nodes dead, and a switch hung while most nodes did not prepare for it. A handler could say "not yet" with no reason, and each had to remember a timer of its own.
+`submit` had the same fault in the client, which waited for the first plan for ever.
 
-- **Kind:** hang. **Breaks:** P57, P169. **Takes:** plain use.
-- **What happens.** A program with state has a punctual reader and a slow one. Two replacements are queued at once. The third is neither carried out nor refused in 40 s. The same goes for `add`.
-  The manual promises a refusal with the reason after 15 s. `status` does not mention the request among what it waits for.
-- **Repeats:** 7 of 7 for `add`, and 5 of 7 for `replace`. The test now makes up to six changes, and has failed 3 of 3 since.
-- **Cause.** The oldest plan stays while the slow reader advances, and the middle one stays because it has a new guest (`Retirement::next`).
-  `can_amend` in `controller/plans/amending.rs` is then false while the stream moves. `prepare_guest` returns "not yet" with no deadline, so the refusal of `too_many_plans` is never reached.
-- **Elsewhere,** from the code: the waits for `has_lost_none` and `are_stored` in the same line have no deadline either.
-- **Fix.** Refuse after `STALL_TIMEOUT`. Better, let a middle plan go if no reader needs it.
-- **Test:** `test_changes_third_change_hangs.py::test_a_third_change_returns_beside_a_slow_reader`.
+`replace` also hung if the nodes took over 250 ms to answer the leader. Its loop of polls went with [the fence](../fenced-ends.md).
 
-### `replace` hung if the nodes took over 250 ms to answer the leader
+## Fix
 
-This part is fixed. The loop of polls went with [the fence](../fenced-ends.md), whose test uses such a link.
-
-### P57
-
-- one dead node of two
-- `set` is neither done nor refused after 100 s. With all nodes dead, nor were `drain` and `switch` after 75 s, in one run.
-- They wait for nodes with no limit. Refuse as the inventory poll does.
-- `test_set_is_answered_when_one_of_two_nodes_is_dead`
+Every wait names a cause, every cause has [a deadline](../deadlines.md), and one place undoes and refuses. `status` names the cause. `submit` withdraws a run that does not start.
 
 ## Tests
 
-- [test_a_third_change_returns_beside_a_slow_reader](../../checks/finds/changes/test_changes_third_change_hangs.py)
-- [test_set_is_answered_when_one_of_two_nodes_is_dead](../../checks/finds/operating/test_operating_commands.py)
+[test_deadlines.py](../../tests/control/test_deadlines.py), and [the simulator's](../../crates/sim/tests/main/deadlines.rs), which makes each kind of request under faults that outlast the deadline.
+
+## Cost
+
+A request that would have succeeded late must be repeated.

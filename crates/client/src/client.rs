@@ -220,7 +220,11 @@ impl Client {
     }
 
     pub(crate) async fn request(&self, request: Request) -> Result<Reply> {
-        let id = self.operator.act(|operator| operator.request_for(self.run, request));
+        self.request_for(self.run, request).await
+    }
+
+    pub(crate) async fn request_for(&self, run: Option<RunId>, request: Request) -> Result<Reply> {
+        let id = self.operator.act(|operator| operator.request_for(run, request));
         let in_flight = InFlight { operator: &self.operator, id };
         let answer = self.until(|operator| match (operator.reply(id), operator.refusal()) {
             (None, Some(why)) => Err(Error::Rejected(why.to_string())),

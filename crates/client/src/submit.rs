@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_graph::{Graph, Position, TableId};
 use retune_protocol::Failure;
+use retune_protocol::controller::start_timeout;
 use retune_protocol::limits::MAX_PROGRAM_BYTES;
 use retune_protocol::request::{Reply, Request, Submission, Switch};
 use retune_protocol::view::{Dealing, Run, RunId, TableEntry};
@@ -116,11 +117,26 @@ impl Client {
                 None => Ok((!view.plans.log.is_empty()).then_some(())),
             },
         });
+        let limit = start_timeout(tables.iter().map(|entry| entry.bytes).sum());
+        let Ok(outcome) = tokio::time::timeout(limit, running).await else {
+            return Err(self.withdraw_run(id, limit).await);
+        };
         // The run has been accepted, and may start whether or not we hear of it.
-        running.await.map_err(|error| {
+        outcome.map_err(|error| {
             let may_start = matches!(error, Error::Unreachable { .. });
             error.giving_up(may_start)
         })
+    }
+
+    /// Stops a run that has not started in time, and returns what to tell its submitter. A plain stop loses nothing
+    /// if the run has started after all.
+    async fn withdraw_run(&self, id: RunId, waited: Duration) -> Error {
+        let causes = self.status().await.map(|status| status.waiting_for.join("; ")).unwrap_or_default();
+        let why = format!("the run did not start in {} s, as it waited for {causes}", waited.as_secs());
+        match self.request_for(Some(id), Request::Stop { discard_unread: false }).await {
+            Ok(_) => Error::Rejected(format!("{why}; it has been withdrawn")),
+            Err(_) => Error::Rejected(why).giving_up(true),
+        }
     }
 
     /// Gives a table new contents from position `at`, or from the earliest possible, which it returns.

@@ -86,7 +86,7 @@ impl Check {
             self.known_since.get_or_insert(seen.now);
         }
         let Some(stored) = self.known_since.and_then(|since| ingest.stored_since(seen, since)) else {
-            return ingest.await_inventory_poll(seen, self.began).and(Ok(Verdict::Undecided));
+            return ingest.check_poll_is_timely(seen, self.began).and(Ok(Verdict::Undecided));
         };
         let is_clear = ends.iter().all(|(&at, outputs)| end_of_finished(seen, outputs, &stored) <= at);
         Ok(if is_clear { Verdict::Clear } else { Verdict::Overtaken })

@@ -8,7 +8,7 @@ use super::membership::doubts::{is_all_input_freed, last_holders};
 use super::membership::hosts::unverified_nodes;
 use super::membership::leaving::scarce;
 use super::progress::tables::earliest_update;
-use super::waiting::{delay_of, waiting_for};
+use super::waiting::{MAX_MENTIONED, delay_of, waiting_for};
 use crate::Epoch;
 use crate::model::frames::position_bytes;
 use crate::model::resolved_view::ResolvedRun;
@@ -72,6 +72,13 @@ impl Controller {
                 lines.extend(self.callers.strangers().map(|name| {
                     format!("node {name}, whose folder belongs to another cluster; check its --dir")
                 }));
+                lines.extend(
+                    self.callers
+                        .pending()
+                        .iter()
+                        .filter_map(|it| it.status_line(self.now))
+                        .take(MAX_MENTIONED),
+                );
                 lines
             }),
             run: figures,

@@ -21,7 +21,7 @@ use crate::wire::status::RunStatus;
 const LATE: Duration = ms(1500);
 /// A task is named once it has run for this long.
 const LONG_TASK: Duration = ms(3000);
-const MAX_MENTIONED: usize = 4;
+pub(super) const MAX_MENTIONED: usize = 4;
 
 pub(super) fn delay_of(seen: Observed, run: &ResolvedRun, subscription: &Subscription) -> Duration {
     let stream = run.graph.outputs[subscription.output].stream;

@@ -7,7 +7,9 @@ use retune_graph::{Fault, Position};
 use super::Ingest;
 use crate::Time;
 use crate::controller::Pending;
+use crate::controller::deadlines::Cause;
 use crate::controller::observed::Observed;
+use crate::controller::requests::{Outcome, wait_for};
 use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::frames::input_position;
@@ -36,33 +38,29 @@ impl Ingest {
             .or_else(|| first_within(self.stored_since(seen, seen.now.saturating_sub(FAULT_POLL_INTERVAL))?))
     }
 
-    /// Whether a plain `stop` may act now. It is refused if it would discard finished output which nobody has confirmed,
+    /// Succeeds once a plain `stop` may act. It is refused if it would discard finished output which nobody has confirmed,
     /// or input that is kept for a guest.
-    pub fn may_stop(&mut self, seen: Observed, pending: &mut Pending) -> Result<bool, RequestError> {
-        let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return Ok(true) };
+    pub fn check_stop(&mut self, seen: Observed, pending: &mut Pending) -> Outcome<()> {
+        let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return Ok(()) };
         let holds_no_output =
             !run.awaits_any_subscriber(view) && view.holding_subscriptions().next().is_none();
         if holds_no_output && run.graph.last_removal().is_none() && KeptInput::of(view, &run.graph).is_none()
         {
-            return Ok(true);
+            return Ok(());
         }
         // A consumer may have confirmed more since its last report.
         let since = *pending.since.get_or_insert(seen.now);
         if !seen.clients_have_reported_since(since) {
-            return Ok(false);
+            return wait_for(Cause::Clients);
         }
         check_all_is_read(seen, &seen.acknowledged_inputs(run))?;
         let Some(stored) = self.stored_since(seen, since) else {
-            return self.await_inventory_poll(seen, since).and(Ok(false));
+            return self.await_inventory_poll(seen, since);
         };
         check_all_is_read(seen, &stored)?;
         // Or a source could be acknowledged between the nodes' answers and their news of the stop.
         pending.holds_input = true;
-        if self.is_input_final(seen, since) {
-            Ok(true)
-        } else {
-            self.await_inventory_poll(seen, since).and(Ok(false))
-        }
+        if self.is_input_final(seen, since) { Ok(()) } else { self.await_inventory_poll(seen, since) }
     }
 
     /// Whether a source that asked at `since` may end its stream after `end` tokens. False if it is too early to tell.

@@ -13,8 +13,9 @@ use retune_graph::Rectangle;
 
 use super::Ingest;
 use crate::controller::Pending;
+use crate::controller::deadlines::Cause;
 use crate::controller::observed::Observed;
-use crate::controller::requests::Outcome;
+use crate::controller::requests::{Outcome, wait_for};
 use crate::machine::ms;
 use crate::model::block::SourceId;
 use crate::model::coverage::Coverage;
@@ -23,7 +24,7 @@ use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{Adopted, ClusterVersion, View};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::inventory_poll::{Answer, Question};
-use crate::wire::request::Reply;
+use crate::wire::request::{Reply, RequestError};
 use crate::{Link, Time, ViewVersion};
 
 /// An operator's request waits this long for the nodes, which outlasts a change of leader, and is then refused.
@@ -227,7 +228,7 @@ impl Ingest {
             inventory_poll.map_or(known, |inventory_poll| inventory_poll.extent(source, known)).min(end)
         });
         let tokens = extents.min().filter(|_| is_covered).unwrap_or(0);
-        Ok(Some(Reply::Stored { tokens }))
+        Ok(Reply::Stored { tokens })
     }
 
     /// Whether [`Self::stored_since`] will stay true, because the nodes have answered under a view that says that the
@@ -244,9 +245,15 @@ impl Ingest {
     }
 
     /// What becomes of an operator's request that has waited for an inventory poll from `since` until now.
-    pub fn await_inventory_poll(&self, seen: Observed, since: Time) -> Outcome {
+    pub fn await_inventory_poll<T>(&self, seen: Observed, since: Time) -> Outcome<T> {
+        self.check_poll_is_timely(seen, since)?;
+        wait_for(Cause::Nodes)
+    }
+
+    /// Fails if a poll that was wanted at `since` has had its time.
+    pub fn check_poll_is_timely(&self, seen: Observed, since: Time) -> Result<(), RequestError> {
         if seen.now < since + INVENTORY_POLL_TIMEOUT {
-            return Ok(None);
+            return Ok(());
         }
         let missing = self.inventory_polls.newest.iter().flat_map(|it| it.coverage.missing());
         let silent = Some(seen.names(missing)).filter(|names| !names.is_empty());

@@ -80,6 +80,7 @@ mod tests {
     use super::*;
     use crate::controller::log::edit;
     use crate::controller::observed::Scene;
+    use crate::controller::requests::NotDone;
     use crate::controller::requests::Pending;
     use crate::fixture;
     use crate::machine::ms;
@@ -111,7 +112,11 @@ mod tests {
         }
 
         fn may_act(&mut self) -> Result<bool, RequestError> {
-            self.ingest.may_stop(self.scene.seen(), &mut self.pending)
+            match self.ingest.check_stop(self.scene.seen(), &mut self.pending) {
+                Ok(()) => Ok(true),
+                Err(NotDone::Waiting(_)) => Ok(false),
+                Err(NotDone::Refused(why)) => Err(why),
+            }
         }
 
         fn commit_is_stopping(&mut self, is_stopping: bool) {

@@ -7,6 +7,7 @@ use retune_compiler::NodeId;
 
 use super::Membership;
 use super::doubts::{is_all_input_freed, is_repaired};
+use crate::controller::deadlines::{Cause, Wait};
 use crate::controller::ingest::disks::{are_disks_filled, check_room_without};
 use crate::controller::observed::Observed;
 use crate::model::view::{PlanEntry, Standing, State};
@@ -133,6 +134,22 @@ pub fn next_drain_step(seen: Observed, nodes: &BTreeSet<NodeId>) -> Result<Drain
         || view.roster.0.iter().any(|member| member.changed == view.roster.changed);
     let is_confirmed = seen.membership.handed_over == view.roster.changed && !has_news;
     Ok(if is_confirmed { DrainStep::Finish } else { DrainStep::AskAgain })
+}
+
+/// What the drain of these nodes waits for. It may take as long as readers leave the old plans, or blocks come and go:
+/// the blocks are then copied or freed in the end, or else the disks fill and the drain is undone.
+pub fn wait_of_drain(seen: Observed, nodes: &BTreeSet<NodeId>) -> Wait {
+    let view = seen.view();
+    if nodes.iter().any(|&node| has_work(seen, node)) {
+        let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0);
+        let readers = seen.consumers().map(|(reader, stream)| {
+            cut.saturating_sub(seen.running().graph.position_of(stream, reader.delivered).0)
+        });
+        return Cause::Handover.with_progress(readers.fold(0, u64::wrapping_add));
+    }
+    let blocks = view.roster.alive().filter_map(|node| Some(seen.report(node)?.blocks));
+    let has_blocks_to_copy = !is_repaired(seen, view.roster.changed);
+    Cause::Copies.with_progress(blocks.filter(|_| has_blocks_to_copy).fold(0, u64::wrapping_add))
 }
 
 fn has_work(seen: Observed, node: NodeId) -> bool {

@@ -10,16 +10,17 @@ use retune_graph::{Endpoint, Fault, Graph, Position, Slice};
 
 use super::Switcher;
 use super::cut::{earliest_cut, earliest_live_cut, has_lost_none};
-use super::orders::{REPLAN_INTERVAL, STALL_TIMEOUT};
+use super::orders::{REPLAN_INTERVAL, STALL_TIMEOUT, wait_of_planning};
 use super::planner::{Approved, Planner, Refusal};
 use super::replacing::plan_replacement;
 use super::switch::{MAX_PLANS, SwitchRequest};
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Prepared, Purpose};
 use crate::controller::callers::admission::check_room_to_subscribe;
+use crate::controller::deadlines::Cause;
 use crate::controller::ingest::disks::{check_backlog, check_disks};
 use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Client;
-use crate::controller::requests::Pending;
+use crate::controller::requests::{Outcome, Pending, wait_for};
 use crate::machine::ms;
 use crate::model::kept_input::KeptInput;
 use crate::model::resolved_view::Build;
@@ -106,7 +107,7 @@ impl Amending {
 }
 
 impl Switcher {
-    /// Has a guest checked and planned for, and returns what is to be proposed. `None` means not yet.
+    /// Has a guest checked and planned for, and returns what is to be proposed.
     /// A replacement must keep the output that lies before `finished`.
     pub fn prepare_guest(
         &self,
@@ -115,10 +116,10 @@ impl Switcher {
         finished: Position,
         pending: &mut Pending,
         jobs: &mut BackgroundJobs,
-    ) -> Result<Option<(Amending, Baggage)>, RequestError> {
+    ) -> Outcome<(Amending, Baggage)> {
         // Once it is proposed it may yet be committed, so nothing may be refused until it has been dropped.
         if self.switching.is_some() {
-            return Ok(None);
+            return wait_for(Cause::AnotherChange.in_queue(seen));
         }
         if seen.view().marks.fault.is_some() {
             return Err("the program has halted".into());
@@ -144,25 +145,30 @@ impl Switcher {
         }
         let since = *pending.since.get_or_insert(seen.now);
         self.check_attempts(pending.last_attempt, since)?;
+        self.await_turn_to_amend(seen)?;
+        if !are_stored(seen, &addition.tables)? {
+            let tables = addition.tables.iter().flat_map(|&update| staged_table(seen, update));
+            return wait_for(Cause::Tables { bytes: tables.map(|entry| entry.bytes).sum() });
+        }
         // Input that is just short of a replacement's start will soon either pass it or be seen to rest.
-        let is_clear = addition.at.is_none_or(|at| can_start_at(seen, at, addition.replaces));
-        let is_timely = self.can_amend(seen) && are_stored(seen, &addition.tables)? && is_clear;
+        if addition.at.is_some_and(|at| !can_start_at(seen, at, addition.replaces)) {
+            return wait_for(Cause::BetterMoment.in_queue(seen));
+        }
         match pending.prepared.take() {
-            _ if !is_timely => {}
             Some(Prepared::Addition(Ok(amending))) => {
                 let baggage = checked_baggage(seen, &addition, &amending)?;
-                return Ok(Some((*amending, baggage)));
+                return Ok((*amending, baggage));
             }
             Some(Prepared::Addition(Err(Refusal { is_temporary: true, .. })))
                 if seen.now < since + STALL_TIMEOUT =>
             {
                 pending.next_job = seen.now + REPLAN_INTERVAL;
             }
-            Some(Prepared::Addition(Err(Refusal { why, .. }))) => return Err(why),
+            Some(Prepared::Addition(Err(Refusal { why, .. }))) => return Err(why.into()),
             _ if seen.now < pending.next_job || jobs.is_running(Purpose::Request) => {}
             _ => self.plan_addition(seen, addition, reached, pending, jobs),
         }
-        Ok(None)
+        wait_for(wait_of_planning(seen, pending))
     }
 
     fn plan_addition(
@@ -188,11 +194,17 @@ impl Switcher {
 
     /// Whether a switch can begin now, and has no lost node to deal with first.
     pub fn can_amend(&self, seen: Observed) -> bool {
+        self.await_turn_to_amend(seen).is_ok()
+    }
+
+    fn await_turn_to_amend(&self, seen: Observed) -> Outcome<()> {
+        if !has_lost_none(seen) {
+            return wait_for(Cause::LostNodes);
+        }
         let plans = seen.view().plans.log.len();
         // On a stream at rest no reader passes a cut, so no plan retires. The oldest must then be pushed out.
         let is_at_rest = !seen.flow().is_moving() && seen.now > self.switched + REST_TIMEOUT;
-        let has_room = plans > 0 && (plans < MAX_PLANS || is_at_rest);
-        self.switching.is_none() && has_lost_none(seen) && has_room
+        self.await_turn(seen, plans < MAX_PLANS || is_at_rest)
     }
 
     /// Records what is to enter the view with the amendment that is being proposed.

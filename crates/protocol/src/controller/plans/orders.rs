@@ -10,9 +10,11 @@ use super::old_plans::is_served_by;
 use super::planner::{Approved, Refusal};
 use super::switch::{MAX_PLANS, SwitchRequest};
 use crate::controller::background_jobs::{BackgroundJobs, Prepared, Purpose};
+use crate::controller::deadlines::{Cause, Wait};
 use crate::controller::observed::Observed;
-use crate::controller::requests::{Outcome, Pending};
+use crate::controller::requests::{Outcome, Pending, wait_for};
 use crate::machine::ms;
+use crate::model::view::PlanEntry;
 use crate::wire::request::{Reply, RequestError, Switch, Target};
 use crate::{Epoch, Time};
 
@@ -27,16 +29,29 @@ pub const REPLAN_INTERVAL: Duration = ms(200);
 const FIRST_INPUT_TIMEOUT: Duration = ms(2500);
 
 impl Switcher {
-    /// Whether an operator's switch can begin now.
-    pub fn can_switch(&self, seen: Observed) -> bool {
+    /// Succeeds once an operator's switch can begin.
+    pub fn await_turn_to_switch(&self, seen: Observed) -> Outcome<()> {
         // One plan too many would push out the oldest before its work is done.
         let plans = seen.view().plans.log.len();
         let has_room = plans < MAX_PLANS || seen.now > self.switched + FLOWING_TAKEOVER_TIMEOUT;
-        self.switching.is_none() && plans > 0 && has_room
+        self.await_turn(seen, has_room)
     }
 
-    /// Has the plan made that a request has asked for from `since` on, and returns it to be proposed. `None` until its
-    /// background job is done, or while it waits for a moment at which it would not stall output.
+    /// Succeeds once a plan may be proposed, given whether the view has room for one more.
+    pub(super) fn await_turn(&self, seen: Observed, has_room: bool) -> Outcome<()> {
+        if seen.view().plans.log.is_empty() {
+            wait_for(Cause::FirstPlan)
+        } else if self.switching.is_some() {
+            wait_for(Cause::AnotherChange.in_queue(seen))
+        } else if !has_room {
+            wait_for(Cause::OldPlans.in_queue(seen))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Has the plan made that a request has asked for from `since` on, and returns it to be proposed. It waits for its
+    /// background job, and for a moment at which it would not stall output.
     pub fn plan_switch(
         &mut self,
         seen: Observed,
@@ -44,18 +59,18 @@ impl Switcher {
         pending: &mut Pending,
         since: Time,
         jobs: &mut BackgroundJobs,
-    ) -> Result<Option<Approved>, RequestError> {
+    ) -> Outcome<Approved> {
         let can_wait = seen.now < since + STALL_TIMEOUT;
         let (without, nodes) = nodes_for(seen, &switch)?;
         match pending.prepared.take() {
             Some(Prepared::Switch(Ok(approved))) => {
                 self.order = Some(SwitchRequest::new(without, switch.to));
-                return Ok(Some(approved));
+                return Ok(approved);
             }
             Some(Prepared::Switch(Err(Refusal { is_temporary: true, .. }))) if can_wait => {
                 pending.next_job = seen.now + REPLAN_INTERVAL;
             }
-            Some(Prepared::Switch(Err(Refusal { why, .. }))) => return Err(why),
+            Some(Prepared::Switch(Err(Refusal { why, .. }))) => return Err(why.into()),
             _ if seen.now < pending.next_job || jobs.is_running(Purpose::Request) => {}
             _ => {
                 let (request, planner) = ((pending.link, pending.id), self.planner(seen, nodes));
@@ -64,17 +79,20 @@ impl Switcher {
                 });
             }
         }
-        Ok(None)
+        wait_for(wait_of_planning(seen, pending))
     }
 
     /// The reply to a request whose plan was proposed with `epoch`, once that has taken over.
     pub fn await_takeover(&self, seen: Observed, epoch: Epoch, pending: &mut Pending) -> Outcome {
-        let plans = &seen.view().plans;
-        let Some(entry) = plans.log.iter().find(|entry| entry.epoch >= epoch && plans.last_ordered >= epoch)
-        else {
+        let Some(entry) = committed_switch(seen, epoch) else {
             // If it was dropped, it is begun again, even if the controller has made a switch of its own since.
             pending.epoch.take_if(|_| self.switching.is_none());
-            return Ok(None);
+            let is_ours = self.is_ordered_by(pending);
+            return wait_for(if is_ours {
+                wait_of_proposal(seen)
+            } else {
+                Cause::AnotherChange.in_queue(seen)
+            });
         };
         // A reader that keeps up has had all that there is for most of the time, so the input tells more.
         let is_due =
@@ -84,8 +102,27 @@ impl Switcher {
         let has_taken_over = seen.consumers().next().is_none()
             || seen.consumers().any(|reader| is_served_by(seen, entry, reader))
             || seen.now > self.switched + patience;
-        Ok(has_taken_over.then_some(Reply::Switched { epoch: entry.epoch, cut: entry.cut }))
+        if !has_taken_over {
+            return wait_for(Cause::Takeover);
+        }
+        Ok(Reply::Switched { epoch: entry.epoch, cut: entry.cut })
     }
+}
+
+/// The plan in force that came of the switch that was proposed with `epoch`.
+pub fn committed_switch(seen: Observed<'_>, epoch: Epoch) -> Option<&PlanEntry> {
+    let plans = &seen.view().plans;
+    plans.log.iter().find(|entry| entry.epoch >= epoch && plans.last_ordered >= epoch)
+}
+
+/// What a request waits for whose plan is the proposed one.
+pub fn wait_of_proposal(seen: Observed) -> Wait {
+    if seen.view().plans.rehearsed().is_some() { Cause::Rehearsal.into() } else { Cause::Preparation.into() }
+}
+
+/// The same for one that has no plan yet. Its next job is put off only if a plan was made, and came at a bad moment.
+pub(super) fn wait_of_planning(seen: Observed, pending: &Pending) -> Wait {
+    if pending.next_job > pending.arrived { Cause::BetterMoment } else { Cause::Planning }.in_queue(seen)
 }
 
 /// Whether `target` has units of more than a frame, while no input has shown yet how long those take to fill.

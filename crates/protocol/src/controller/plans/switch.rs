@@ -48,7 +48,7 @@ pub struct SwitchRequest {
 pub struct Asker {
     /// The client, and the request's number.
     request: (u64, u64),
-    lease_end: Time,
+    lease_end: Option<Time>,
 }
 
 impl SwitchRequest {
@@ -271,16 +271,22 @@ impl Switcher {
 
     /// Whether the lease of the request for the switch under way has ended.
     pub fn has_asker_gone(&self, seen: Observed) -> bool {
-        self.order.as_ref().and_then(|order| order.asker).is_some_and(|asker| seen.now >= asker.lease_end)
+        self.order.as_ref().and_then(|order| order.asker?.lease_end).is_some_and(|end| seen.now >= end)
+    }
+
+    /// Whether the switch under way is the one that `pending` has asked for.
+    pub fn is_ordered_by(&self, pending: &Pending) -> bool {
+        let asker = self.order.as_ref().and_then(|order| order.asker);
+        asker.is_some_and(|asker| asker.request == (pending.origin.client, pending.id))
     }
 
     /// Makes the switch under way last as long as the lease of `pending`, if that has asked for it.
     pub fn renew_order(&mut self, pending: &Pending, lease_end: Option<Time>, is_its_own: bool) {
         let request = (pending.origin.client, pending.id);
-        if let Some(order) = &mut self.order
-            && (is_its_own || order.asker.is_some_and(|asker| asker.request == request))
+        if (is_its_own || self.is_ordered_by(pending))
+            && let Some(order) = &mut self.order
         {
-            order.asker = lease_end.map(|lease_end| Asker { request, lease_end });
+            order.asker = Some(Asker { request, lease_end });
         }
     }
 

@@ -7,6 +7,7 @@ use retune_graph::{Life, Position, StageId};
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_to_subscribe;
 use crate::controller::compaction::{Compaction, due_compaction};
+use crate::controller::deadlines::Cause;
 use crate::controller::end_checks::{Ends, Verdict};
 use crate::controller::ingest::endings::end_of_finished;
 use crate::controller::log::edit;
@@ -14,10 +15,11 @@ use crate::controller::observed::observed;
 use crate::controller::plans::amending::{
     Amending, Baggage, End, are_stored, can_start_at, check_inputs_stay_read, find_end, shortened,
 };
+use crate::controller::plans::orders::wait_of_proposal;
 use crate::controller::plans::planner::Refusal;
 use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
-use crate::controller::requests::{Outcome, Pending};
+use crate::controller::requests::{NotDone, Outcome, Pending, wait_for};
 use crate::model::kept_input::KeptInput;
 use crate::model::view::{Amendment, GuestEntry};
 use crate::wire::bounds::check_amendments;
@@ -27,51 +29,48 @@ impl Controller {
     pub(super) fn add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
         self.observed().current(pending.origin.run)?;
         let tables = addition.tables.clone();
-        self.try_to_add(addition, pending).inspect_err(|_| self.unstage(&tables))
+        let outcome = self.try_to_add(addition, pending);
+        if let Err(NotDone::Refused(_)) = outcome {
+            self.unstage(&tables);
+        }
+        outcome
     }
 
     fn try_to_add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
         if let Some(guest) = self.view().amendments.guests().find(|guest| guest.id == addition.id) {
-            return Ok(Some(Reply::Amended { at: guest.from }));
+            return Ok(Reply::Amended { at: guest.from });
         }
-        // What is proposed may yet be committed, so it must not be refused.
+        // What is proposed may yet be committed, so it must be withdrawn before any refusal.
         if matches!(&self.view().amendments.proposed, Some(Amendment::Add(guest)) if guest.id == addition.id)
         {
-            return Ok(None);
+            return wait_for(wait_of_proposal(self.observed()));
         }
         let finished = if addition.replaces {
             let outputs = Vec::from_iter(self.observed().running().graph.outputs.numbers());
             self.poll_finished(&outputs, pending)?
         } else {
-            Some(Position(0))
+            Position(0)
         };
-        let Some(finished) = finished else { return Ok(None) };
-        if let Some((amending, baggage)) =
-            self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?
-        {
-            pending.attempts += 1;
-            (pending.polled, pending.finished) = (None, None);
-            self.propose_amendment(amending, Some(baggage));
-            pending.last_attempt = Some(self.view().plans.last_epoch);
-        }
-        Ok(None)
+        let (amending, baggage) =
+            self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?;
+        pending.attempts += 1;
+        (pending.polled, pending.finished) = (None, None);
+        self.propose_amendment(amending, Some(baggage));
+        pending.last_attempt = Some(self.view().plans.last_epoch);
+        wait_for(Cause::Preparation)
     }
 
-    /// How far the nodes' input has finished these outputs, or `None` until they have said. The marks may be far behind
+    /// How far the nodes' input has finished these outputs. The marks may be far behind
     /// that, as when the sources cannot reach the leader. It is only a hint for choosing an end.
-    fn poll_finished(
-        &mut self,
-        outputs: &[usize],
-        pending: &mut Pending,
-    ) -> Result<Option<Position>, RequestError> {
-        if pending.finished.is_none() {
-            let since = *pending.polled.get_or_insert(self.now);
-            match self.ingest.stored_since(observed!(self), since) {
-                Some(stored) => pending.finished = Some(end_of_finished(self.observed(), outputs, &stored)),
-                None => _ = self.ingest.await_inventory_poll(self.observed(), since)?,
-            }
+    fn poll_finished(&mut self, outputs: &[usize], pending: &mut Pending) -> Outcome<Position> {
+        if let Some(finished) = pending.finished {
+            return Ok(finished);
         }
-        Ok(pending.finished)
+        let since = *pending.polled.get_or_insert(self.now);
+        let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
+            return self.ingest.await_inventory_poll(self.observed(), since);
+        };
+        Ok(*pending.finished.insert(end_of_finished(self.observed(), outputs, &stored)))
     }
 
     /// Whether the proposed plan may be committed now, as far as the outputs go that it ends. Fails if it never may.
@@ -194,12 +193,8 @@ impl Controller {
                 format!("the program has no output or guest `{name}`; `retune status` lists them").into()
             );
         }
-        let finished = if discard_unread {
-            Some(self.view().marks.floor)
-        } else {
-            self.poll_finished(&outputs, pending)?
-        };
-        let Some(finished) = finished else { return Ok(None) };
+        let finished =
+            if discard_unread { self.view().marks.floor } else { self.poll_finished(&outputs, pending)? };
         let has_ended_by =
             |at| outputs.iter().all(|&it| graph.outputs[it].life.removal.is_some_and(|it| it.at <= at));
         let end = match pending.fenced.take().filter(|&at| !has_ended_by(at)) {
@@ -211,7 +206,7 @@ impl Controller {
                 if discard_unread {
                     self.discard_kept_input(&outputs, at)?;
                 }
-                return Ok(Some(Reply::Amended { at: end }));
+                return Ok(Reply::Amended { at: end });
             }
             End::New(at) => at,
         };
@@ -221,18 +216,18 @@ impl Controller {
                 Verdict::Clear => {}
                 Verdict::Undecided => {
                     pending.fenced = Some(wanted);
-                    return Ok(None);
+                    return wait_for(Cause::Nodes);
                 }
                 Verdict::Overtaken => {
                     pending.attempts += 1;
                     (pending.polled, pending.finished) = (None, None);
-                    return Ok(None);
+                    return wait_for(Cause::Nodes);
                 }
             }
         }
         self.remove_outputs(Amendment::Remove { outputs, at: wanted, fault: None })?;
         self.decide(None, format!("the operator removed `{name}` at position {}", wanted.0));
-        Ok(Some(Reply::Amended { at: wanted }))
+        Ok(Reply::Amended { at: wanted })
     }
 
     /// Lets the floor pass the input that is kept because these outputs have failed, unless they are to end `at` a later position.

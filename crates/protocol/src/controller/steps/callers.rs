@@ -3,15 +3,15 @@
 use crate::controller::Controller;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
-use crate::controller::requests::{Outcome, Pending};
+use crate::controller::requests::Pending;
 use crate::model::view::{ClusterVersion, OtherVersion, Progress};
-use crate::wire::request::{Reply, Request};
+use crate::wire::request::{Reply, Request, RequestError};
 use crate::{Identity, Link, Message, Right, StateMachine, Time, ViewVersion};
 
 impl Controller {
     pub(in crate::controller) fn attempt(&mut self, mut pending: Pending) {
         let had_order = self.switcher.is_ordered();
-        let Some(reply) = self.carry_out_once(&mut pending).transpose() else {
+        let Some(reply) = self.carry_out_once(&mut pending) else {
             self.switcher.renew_order(&pending, self.callers.lease_end(pending.link), !had_order);
             return self.callers.keep_waiting(Pending { prepared: None, ..pending });
         };
@@ -21,21 +21,21 @@ impl Controller {
     }
 
     /// Carries a request on from where the request log says that it has got to, and records how far it gets.
-    fn carry_out_once(&mut self, pending: &mut Pending) -> Outcome {
+    fn carry_out_once(&mut self, pending: &mut Pending) -> Option<Result<Reply, RequestError>> {
         if pending.request.is_idempotent() {
             return self.carry_out(pending);
         }
         let right = pending.request.right();
         match self.log.request_log(right).progress(&pending.origin, pending.id) {
-            Some(Progress::Answered(reply)) => return Ok(Some(reply?)),
-            Some(Progress::Refused(error)) => return Err(error),
+            Some(Progress::Answered(reply)) => return Some(reply.map_err(RequestError::from)),
+            Some(Progress::Refused(error)) => return Some(Err(error)),
             Some(Progress::Begun { epoch }) => (pending.has_begun, pending.epoch) = (true, epoch),
             None => {}
         }
         let epoch = pending.epoch;
         let outcome = self.carry_out(pending);
         // A refusal is recorded too, or a late copy might act after its caller had been told that it failed.
-        let progress = match outcome.clone().transpose() {
+        let progress = match outcome.clone() {
             Some(reply) => Progress::answered(reply),
             None if pending.has_begun && pending.epoch == epoch => return outcome,
             None => Progress::Begun { epoch: pending.epoch },
@@ -88,7 +88,7 @@ impl Controller {
 
     /// An answer is made only now, so that it shows every request that had acted on the draft when it was asked for.
     fn answer(&mut self, right: Right, version: ViewVersion, mut query: Pending) {
-        let Some(mut reply) = self.carry_out(&mut query).transpose() else {
+        let Some(mut reply) = self.carry_out(&mut query) else {
             return self.callers.queue_query(right, version, query, false);
         };
         if let Ok(Reply::Status(status)) = &mut reply {

@@ -8,11 +8,12 @@ use retune_graph::Rectangle;
 use super::requests::DONE;
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_sources;
+use crate::controller::deadlines::Cause;
 use crate::controller::ingest::disks::check_new_source;
 use crate::controller::ingest::sources::{check_gaps, check_part, credible, find_source, vouched};
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
-use crate::controller::requests::{Outcome, Pending};
+use crate::controller::requests::{Outcome, Pending, wait_for};
 use crate::limits::MAX_FILLS;
 use crate::model::block::SourceId;
 use crate::model::deals::DealCursor;
@@ -36,11 +37,11 @@ impl Controller {
         self.observed().current(Some(run))?;
         let old = find_source(self.observed(), input, &range)?;
         if is_filler && !old.is_some_and(|old| self.view().sources[old].is_absent) {
-            return Err(RequestError::NotAbsent);
+            return Err(RequestError::NotAbsent.into());
         }
         // A first incarnation scans nobody. Only a node's joining shows that our store has not forgotten others.
         if self.membership.reports().is_empty() {
-            return Ok(None);
+            return wait_for(Cause::Nodes);
         }
         let source = old.map_or_else(|| self.add_source(input, range), Ok)?;
         let entry = &mut edit!(self, sources)[source];
@@ -53,7 +54,7 @@ impl Controller {
         for entry in edit!(self, sources) {
             entry.adoptions.forget_before(frame_tokens(&graph, entry.input, first_frame).start);
         }
-        Ok(Some(Reply::Opened { source, incarnation: self.view().sources[source].incarnation }))
+        Ok(Reply::Opened { source, incarnation: self.view().sources[source].incarnation })
     }
 
     fn add_source(&mut self, input: usize, range: Rectangle) -> Result<SourceId, RequestError> {
@@ -94,8 +95,8 @@ impl Controller {
             return DONE;
         }
         match self.ingest.judge_scan(observed!(self), run, source, &adoption, since)? {
-            None => return Ok(None),
-            Some(false) => return Ok(Some(Reply::ScanAgain)),
+            None => return wait_for(Cause::Nodes),
+            Some(false) => return Ok(Reply::ScanAgain),
             Some(true) => {}
         }
         let Adoption { found, write_offs, needs_jury, host, .. } = adoption;
@@ -133,7 +134,7 @@ impl Controller {
         if acknowledged > credible(self.observed(), source)
             || (end && !self.ingest.may_end_stream(observed!(self), source, acknowledged, since)?)
         {
-            return Ok(None);
+            return wait_for(Cause::Nodes);
         }
         let added = note.len().saturating_sub(self.view().sources[source].note.len());
         check_sources(self.view(), added)?;

@@ -242,7 +242,7 @@ impl Controller {
     }
 
     /// A request is refused as a whole, so its other nodes stay in service too.
-    fn undo_drains(&mut self, refused: &BTreeSet<NodeId>, refusal: &RequestError) {
+    pub(super) fn undo_drains(&mut self, refused: &BTreeSet<NodeId>, refusal: &RequestError) {
         let is_draining = |node: &NodeId| self.view().roster[*node].state == State::Draining;
         let seen = observed!(self);
         let nodes_if_refused = |pending: &Pending| match &pending.request {

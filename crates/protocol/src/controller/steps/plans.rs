@@ -8,6 +8,7 @@ use retune_tuner::Tuner;
 
 use crate::controller::Controller;
 use crate::controller::background_jobs::Purpose;
+use crate::controller::deadlines::Cause;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
 use crate::controller::plans::cut::{cut_grid, placements_for, rehearsal_cut, usual_cut};
@@ -17,7 +18,7 @@ use crate::controller::plans::planner::{Approved, Refusal, Replan, Replanned};
 use crate::controller::plans::rehearsal::Flaw;
 use crate::controller::plans::switch::{Advance, Committed, FailedAttempt, Overlap, Placed, needed_overlap};
 use crate::controller::plans::tuning::Verdict;
-use crate::controller::requests::{Outcome, Pending};
+use crate::controller::requests::{NotDone, Outcome, Pending, wait_for};
 use crate::model::view::{Amendment, PlanEntry};
 use crate::wire::request::{Request, RequestError, Switch, Target};
 use crate::wire::status::DecisionKind;
@@ -29,23 +30,24 @@ impl Controller {
         if let Some(epoch) = pending.epoch {
             return self.switcher.await_takeover(self.observed(), epoch, pending);
         }
-        if !self.switcher.can_switch(self.observed()) {
-            return Ok(None);
-        }
+        self.switcher.await_turn_to_switch(self.observed())?;
         let since = *pending.since.get_or_insert(self.now);
         self.switcher.check_attempts(pending.last_attempt, since)?;
-        if !is_too_early_to_judge(self.observed(), &switch.to, since) {
-            let is_forced = switch.force;
-            let approved =
-                self.switcher.plan_switch(observed!(self), switch, pending, since, &mut self.jobs)?;
-            pending.epoch = approved.map(|approved| self.propose(approved));
-            if pending.epoch.is_some() {
-                pending.last_attempt = pending.epoch;
-                self.switcher.require_rehearsal(is_forced);
-            }
+        if is_too_early_to_judge(self.observed(), &switch.to, since) {
+            return wait_for(Cause::BetterMoment.in_queue(self.observed()));
+        }
+        let is_forced = switch.force;
+        let approved = self.switcher.plan_switch(observed!(self), switch, pending, since, &mut self.jobs);
+        let outcome = approved.and_then(|approved| {
+            pending.epoch = Some(self.propose(approved));
+            pending.last_attempt = pending.epoch;
+            self.switcher.require_rehearsal(is_forced);
+            wait_for(Cause::Preparation)
+        });
+        if let Err(NotDone::Waiting(_)) = outcome {
             self.switcher.hold_tuner(observed!(self));
         }
-        Ok(None)
+        outcome
     }
 
     /// Returns the plan's epoch.

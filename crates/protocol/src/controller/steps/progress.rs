@@ -4,6 +4,7 @@ use retune_graph::{Position, Slice};
 
 use super::requests::DONE;
 use crate::controller::Controller;
+use crate::controller::deadlines::Cause;
 use crate::controller::ingest::sources::{credible, vouched};
 use crate::controller::log::edit;
 use crate::controller::progress::eviction::is_evicting;
@@ -15,7 +16,7 @@ use crate::controller::progress::tables::{
 use crate::controller::progress::watermarks::{
     finished_savers, furthest_delivered, furthest_state, move_bounds, move_live,
 };
-use crate::controller::requests::Outcome;
+use crate::controller::requests::{Outcome, wait_for};
 use crate::limits::MAX_GUEST_TABLES;
 use crate::model::view::{
     ClusterVersion, FIRST_READER, HistorySubscriptions, RunId, Subscription, TableEntry,
@@ -101,7 +102,7 @@ impl Controller {
                 subscriptions.push(subscription)
             }
         }
-        Ok(Some(Reply::Subscribed { from }))
+        Ok(Reply::Subscribed { from })
     }
 
     /// Holds each of these outputs for its first subscription.
@@ -152,7 +153,7 @@ impl Controller {
             // It is for a guest that is yet to join, and must not displace the table of one that is about to.
             None if (graph.tables.len()..graph.tables.len() + MAX_GUEST_TABLES).contains(&entry.table) => {
                 if self.view().amendments.proposed.is_some() {
-                    return Ok(None);
+                    return wait_for(Cause::AnotherChange.in_queue(self.observed()));
                 }
             }
             Some(table) if table.shape.bytes() == entry.bytes => {
@@ -165,7 +166,7 @@ impl Controller {
             // Older versions expire as the floor rises.
             self.evict_slow_guests(true);
             if is_evicting(self.view()) {
-                return Ok(None);
+                return wait_for(Cause::Eviction.with_progress(self.view().marks.floor.0));
             }
         }
         let (tables, forgotten) = staged.map_err(|why| explain_lack_of_room(self.observed(), why))?;
@@ -211,11 +212,11 @@ impl Controller {
         let from = at.unwrap_or(horizon);
         let Some(index) = view.tables.iter().position(|entry| entry.update == update) else {
             let displaced = || "another update of that table came in between; try again".into();
-            return Err(if from < horizon { too_late(self.observed()) } else { displaced() });
+            return Err(if from < horizon { too_late(self.observed()).into() } else { displaced() });
         };
-        let TableEntry { table, hash, from: settled, .. } = view.tables[index];
+        let TableEntry { table, hash, bytes, from: settled, .. } = view.tables[index];
         if let Some(from) = settled {
-            return Ok(Some(Reply::TableSet { from }));
+            return Ok(Reply::TableSet { from });
         }
         check_is_live(self.observed(), table, from).inspect_err(|_| self.unstage(&[update]))?;
         let view = self.view();
@@ -223,12 +224,12 @@ impl Controller {
             // Whoever never heard the outcome of an update can simply ask for it again.
             let is_there = view.tables.iter().any(|old| (old.table, old.hash, old.from) == (table, hash, at));
             let outcome =
-                if is_there { Ok(Some(Reply::TableSet { from })) } else { Err(too_late(self.observed())) };
+                if is_there { Ok(Reply::TableSet { from }) } else { Err(too_late(self.observed()).into()) };
             edit!(self, tables).remove(index);
             return outcome;
         }
         if !is_ready_to_set(self.observed(), hash, at, safe_since) {
-            return Ok(None);
+            return wait_for(Cause::Tables { bytes });
         }
         let tables = edit!(self, tables);
         let entry = TableEntry { from: Some(from), ..tables.remove(index) };
@@ -236,7 +237,7 @@ impl Controller {
         tables.retain(|old| old.table != table || old.from != Some(from));
         tables.push(entry);
         self.prune_history();
-        Ok(Some(Reply::TableSet { from }))
+        Ok(Reply::TableSet { from })
     }
 
     fn expire_tables(&mut self, floor: Position) {

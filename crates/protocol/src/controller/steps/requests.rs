@@ -2,30 +2,69 @@
 
 use std::time::Duration;
 
-use crate::ViewVersion;
 use crate::controller::Controller;
 use crate::controller::background_jobs::{Prepared, Purpose};
 use crate::controller::callers::admission::check_room;
+use crate::controller::deadlines::Cause;
 use crate::controller::decisions::Decisions;
 use crate::controller::ingest::sources::check_opener;
 use crate::controller::log::edit;
-use crate::controller::membership::leaving::{may_wait_for_repair, nodes_to_drain, selected_nodes};
+use crate::controller::membership::leaving::{
+    may_wait_for_repair, nodes_to_drain, selected_nodes, wait_of_drain,
+};
 use crate::controller::observed::observed;
-use crate::controller::plans::orders::nodes_for;
+use crate::controller::plans::orders::{committed_switch, nodes_for};
 use crate::controller::progress::history::is_history_saved;
-use crate::controller::requests::{Outcome, Pending, check_run};
+use crate::controller::requests::{NotDone, Outcome, Pending, check_run, wait_for};
 use crate::controller::submission::Accepted;
 use crate::model::view::{ClusterVersion, State};
-use crate::wire::request::{Reply, Request, Submission};
+use crate::wire::request::{Reply, Request, RequestError, Submission};
+use crate::{Right, ViewVersion};
 
-pub const DONE: Outcome = Ok(Some(Reply::Done));
+pub const DONE: Outcome = Ok(Reply::Done);
 
 impl Controller {
-    pub(super) fn carry_out(&mut self, pending: &mut Pending) -> Outcome {
+    /// Returns the answer, or `None` if the request must be tried again. This is the only place where one comes to wait.
+    pub(super) fn carry_out(&mut self, pending: &mut Pending) -> Option<Result<Reply, RequestError>> {
+        let wait = match self.dispatch(pending) {
+            Ok(reply) => return Some(Ok(reply)),
+            Err(NotDone::Refused(why)) => return Some(Err(why)),
+            Err(NotDone::Waiting(wait)) => wait,
+        };
+        // Sources and readers wait out any outage.
+        if matches!(pending.request.right(), Right::Feed | Right::Read) {
+            return None;
+        }
+        let why = pending.waited.add(self.observed(), wait).err()?;
+        Some(self.give_up(pending, why))
+    }
+
+    /// Undoes what a request has begun, so that it never acts after its refusal.
+    fn give_up(&mut self, pending: &Pending, why: RequestError) -> Result<Reply, RequestError> {
+        if let Some(entry) = pending.epoch.and_then(|epoch| committed_switch(self.observed(), epoch)) {
+            return Ok(Reply::Switched { epoch: entry.epoch, cut: entry.cut });
+        }
+        if self.switcher.is_ordered_by(pending) {
+            self.drop_switch(&why);
+        }
+        match &pending.request {
+            Request::Add(addition) => self.unstage(&addition.tables),
+            Request::SetTable { update, .. } => self.unstage(&[*update]),
+            Request::Drain { selection, .. } => {
+                let mut nodes = selected_nodes(self.observed(), selection)?;
+                nodes.retain(|&node| self.view().roster[node].state == State::Draining);
+                self.undo_drains(&nodes, &why);
+            }
+            _ => {}
+        }
+        Err(why)
+    }
+
+    fn dispatch(&mut self, pending: &mut Pending) -> Outcome {
         check_run(self.observed(), pending)?;
         check_opener(self.observed(), &pending.request)?;
         if let Some(Prepared::Refused(why)) = &pending.prepared {
-            return Err(why.clone());
+            return Err(why.clone().into());
         }
         check_room(self.view(), &pending.request)?;
         let outcome = match pending.request.clone() {
@@ -38,14 +77,11 @@ impl Controller {
             Request::Stop { discard_unread: false }
                 if !is_history_saved(self.observed(), pending.arrived)? =>
             {
-                Ok(None)
+                wait_for(Cause::Clients)
             }
             Request::Stop { discard_unread: false } => {
-                if self.ingest.may_stop(observed!(self), pending)? {
-                    self.stop()
-                } else {
-                    Ok(None)
-                }
+                self.ingest.check_stop(observed!(self), pending)?;
+                self.stop()
             }
             Request::Switch(switch) => self.switch(switch, pending),
             Request::Add(addition) => self.add(addition, pending),
@@ -72,7 +108,7 @@ impl Controller {
                     )
                     .into());
                 }
-                Ok(self.drain(&nodes)?.then_some(Reply::Done))
+                if self.drain(&nodes)? { DONE } else { wait_for(wait_of_drain(self.observed(), &nodes)) }
             }
             Request::Drain { selection, undo: true } => {
                 selected_nodes(self.observed(), &selection)?
@@ -83,18 +119,20 @@ impl Controller {
             Request::Forget { node, accept_loss } => {
                 let node = self.observed().node_named(&node)?;
                 match self.forget(node, accept_loss) {
-                    Err(_) if may_wait_for_repair(self.observed(), node, pending.arrived) => return Ok(None),
-                    outcome => outcome.and(DONE),
+                    Err(_) if may_wait_for_repair(self.observed(), node, pending.arrived) => {
+                        wait_for(Cause::Copies)
+                    }
+                    outcome => Ok(outcome.map(|()| Reply::Done)?),
                 }
             }
             Request::FinishUpgrade { to, force } => self.finish_upgrade(to, force),
             Request::Status | Request::LatestStatus => {
-                return Ok(Some(Reply::Status(Box::new(self.status()))));
+                return Ok(Reply::Status(Box::new(self.status())));
             }
-            Request::Why => return Ok(Some(Reply::Why(self.why()))),
+            Request::Why => return Ok(Reply::Why(self.why())),
             Request::Gateway(report) => {
                 let reply = self.ingest.hear_gateway(observed!(self), pending.link, *report)?;
-                return Ok(Some(Reply::Gateway(reply)));
+                return Ok(Reply::Gateway(reply));
             }
             Request::Stored { input, range } => {
                 return self.ingest.stored(observed!(self), input, &range, pending);
@@ -126,7 +164,7 @@ impl Controller {
                     .clients()
                     .get(&pending.link)
                     .map_or(ViewVersion(0), |client| client.version);
-                Ok(self.confirm(&name, output, confirmed, version).then_some(Reply::Done))
+                if self.confirm(&name, output, confirmed, version) { DONE } else { wait_for(Cause::Clients) }
             }
             Request::Unsubscribe { name } => {
                 edit!(self, subscriptions).retain(|subscription| subscription.name != name);
@@ -138,7 +176,7 @@ impl Controller {
             }
             Request::LeaveHistory { name } => self.leave_history(&name),
         };
-        if matches!(outcome, Ok(Some(_))) {
+        if outcome.is_ok() {
             self.log.draft.refresh();
         }
         outcome
@@ -156,7 +194,7 @@ impl Controller {
             return DONE;
         }
         if !self.releases.has_called_the_roll(self.now) {
-            return Ok(None);
+            return wait_for(Cause::Nodes);
         }
         self.releases.check_upgrade(&self.describe(), to, force)?;
         tracing::info!(version = %to, force, "finished the upgrade");
@@ -194,7 +232,7 @@ impl Controller {
                     Prepared::Submission(accepted)
                 });
             }
-            return Ok(None);
+            return wait_for(Cause::Planning);
         };
         let Accepted { run, tables, subscriptions, running, first_plan } = *accepted?;
         let (without, _) = nodes_for(self.observed(), &submission.first_plan)?;

@@ -1,0 +1,79 @@
+"""A request that cannot advance is undone, and refused with its reason."""
+
+import signal
+import time
+
+import numpy as np
+import pytest
+from testbed import Call, Reader, eventually, require
+
+import retune
+
+FRAME = 256
+ONES = np.ones((FRAME, 4), np.float32)
+
+
+def program(bed, stage, tables=""):
+    path = bed.folder / "program.toml"
+    inputs = f'frame = {FRAME}\n[inputs]\nx = "f32[lane=4]"\n'
+    path.write_text(f'{inputs}{tables}\n[stages.y]\nfrom = "x"\n{stage}\n[outputs]\nout = "y"\n')
+    return retune.Program.load(path)
+
+
+def gain(bed):
+    return program(bed, 'kind = "gain"', "[tables]\ngains = 1.0")
+
+
+def status_names(bed, *words):
+    lines = bed.cluster.status()["waiting_for"]
+    return any(all(word in line for word in words) for line in lines)
+
+
+@pytest.mark.parametrize("verb", ["replace", "add"])
+def test_a_third_change_returns_beside_a_slow_reader(bed, verb):
+    cluster, smooth = bed.start(3), program(bed, 'kind = "smooth"\nweight = 0.5')
+    cluster.submit(smooth, subscriptions=["default", "archive"])
+    bed.keep_feeding(ONES, times_a_second=20)
+    punctual = Reader(cluster)
+
+    def archive():
+        for array in cluster.read("out", subscription="archive"):
+            time.sleep(0.5 * len(array) / FRAME)
+
+    bed.in_background(archive)
+    require(eventually(lambda: punctual.tokens > 200 * FRAME, 30), "output to flow")
+    for number in range(1, 7):
+        call = Call(getattr(cluster, verb), smooth, f"scan{number}", at=number * 10**9)
+        assert call.ends_within(40), f"{verb} number {number} is neither carried out nor refused after 40 s"
+        assert call.error is None or (call.refused and "the oldest of" in str(call.error)), call.error
+        outputs = [output["name"] for output in cluster.status()["run"]["outputs"]]
+        assert (f"scan{number}.out" in outputs) == (call.error is None)
+        time.sleep(1)
+
+
+def test_set_is_refused_while_one_of_two_nodes_is_away_and_never_acts(bed):
+    cluster = bed.start(2)
+    cluster.submit(gain(bed))
+    bed.signal(["n0"], signal.SIGSTOP)
+    call = Call(cluster.set_table, "gains", np.full(4, 2, np.float32))
+    assert eventually(lambda: status_names(bed, "`set`", "on two nodes"), 25)
+    assert call.ends_within(100), "it is neither carried out nor refused after 100 s"
+    assert call.refused and "no word from n0" in str(call.error), call.error
+
+    bed.signal(["n0"], signal.SIGCONT)
+    with cluster.source("x") as source:
+        source.send(np.tile(ONES, (100, 1)))
+        source.close()
+    assert np.array_equal(np.concatenate(list(cluster.read("out"))), np.tile(ONES, (100, 1)))
+
+
+def test_a_run_that_cannot_start_is_withdrawn(bed):
+    cluster = bed.start(2)
+    bed.signal(["n0"], signal.SIGSTOP)
+    call = Call(cluster.submit, gain(bed))
+    assert call.ends_within(180), "it is neither carried out nor refused after 180 s"
+    assert call.refused and "a second node" in str(call.error), call.error
+    assert cluster.status()["run"] is None
+
+    bed.signal(["n0"], signal.SIGCONT)
+    cluster.submit(gain(bed))
