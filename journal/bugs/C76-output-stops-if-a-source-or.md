@@ -1,8 +1,4 @@
-# C76: Output stops if a source, or all clients, lose only their way to the leader
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# C76: Output stopped if a source, or all clients, lost only their way to the leader
 
 ## Who found it
 
@@ -10,26 +6,17 @@ An independent test of live changes, and one of earlier leads, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### Output stops if a source loses only its link to the leader
+A source that still reached all nodes had its input acknowledged, but output stopped about 280 frames after the cut. With tables it stopped at the horizon.
+The leader learns how far input and output have got only from the clients' own reports, and those had one path.
 
-- **Kind:** hang. **Breaks:** P37, P39. **Takes:** one ordinary fault.
-- **What happens.** The source still reaches all nodes, and so does the reader. The program has no tables. The nodes go on acknowledging, but output stops about 280 frames after the cut.
-  After 37 s it stood at 150,784 tokens of 1,029,888 that were acknowledged. `status` says that the source has gone away. With the controller dead instead, output goes on.
-- **Repeats:** 4 of 4.
-- **Cause,** from the code. `Observed::ingested` in `controller/progress/input.rs` goes only by the sources' reports. `is_far_off` in `node/compute/serve.rs` parks every task that lies
-  256 frames and two windows beyond that mark. It widens that only while the controller is silent.
-- **Fix.** While a source is silent and the nodes report newer frames, raise `marks.ingested` from an inventory poll's `replicated_extent`.
-- **Test:** `test_changes_source_without_leader.py::test_output_goes_on_while_the_source_is_cut_off_from_the_leader`.
+## Fix
 
-### Output stops if the clients cannot reach the leader, and the nodes can (U15)
-
-- **Breaks** P37, P39 and P40. It takes one broken path. Two other controllers and etcd stay in everybody's reach.
-- Output goes on for under 6 s, to the tables' horizon, and then stands for the rest of the 50 s. If the nodes are cut off too, output goes on. 3 of 3.
-- **Cause:** crates/controller/src/handover.rs counts only nodes. C9's page says so.
-- **Fix:** let other controllers relay for clients. Handing over at a client's word would let any caller depose leaders.
-- **Test:** `test_audit_leader.py`.
+A node or a standby controller carries the client's link to the leader. [Detours](../detours.md) has the design.
 
 ## Tests
 
-- [test_output_goes_on_if_no_client_can_reach_the_leader](../../checks/finds/audit/test_audit_leader.py)
-- [test_output_goes_on_while_the_source_is_cut_off_from_the_leader](../../checks/finds/changes/test_changes_source_without_leader.py)
+[test_detours.py](../../tests/control/test_detours.py), and [paths.rs](../../crates/sim/tests/main/paths.rs), which cuts each kind of link for good in the simulator.
+
+## Cost
+
+Two messages, at cluster version 30. A cluster that is still at version 29 has the bug. Speed was not measured.

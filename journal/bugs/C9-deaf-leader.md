@@ -1,6 +1,6 @@
 # C9: a leader that nobody could reach kept its office for ever
 
-**Status.** Fixed. Left: a leader that hears at least two nodes and a quarter of them, or that only clients cannot reach, still keeps its office.
+**Status.** Fixed. Left: a leader that hears at least two nodes and a quarter of them still keeps its office. Clients that cannot reach it take [a detour](../detours.md).
 
 **How it showed.** Found by the review of a789985, in its part on the control plane.
 A controller that was cut off from the nodes but not from etcd stood aside once, and stayed when it was elected again. It never stood

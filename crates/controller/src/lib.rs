@@ -2,6 +2,7 @@
 
 mod handover;
 mod serve;
+mod standby;
 pub mod store;
 
 pub use retune_shell::identify_as_controller;

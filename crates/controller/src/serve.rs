@@ -9,10 +9,11 @@ use retune_protocol::controller::{Controller, Effect};
 use retune_protocol::deals::DealLog;
 use retune_protocol::view::{OtherFormat, View, check_format};
 use retune_protocol::{StateMachine, Time, ViewRefusal};
-use retune_shell::{Event, Links, build, identity};
+use retune_shell::{Links, build, identity};
 use tokio::task::JoinSet;
 
 use crate::handover::Handover;
+use crate::standby::stand_by;
 use crate::store::{Records, Store, StoreError, StoreEvent};
 
 #[derive(Debug, thiserror::Error)]
@@ -32,7 +33,7 @@ pub async fn serve(
     listener: Listener,
     security: Security,
     address: String,
-    controllers: usize,
+    controllers: Vec<String>,
     mut store: Store,
 ) -> Result<Infallible, Error> {
     let limits = Limits {
@@ -44,12 +45,12 @@ pub async fn serve(
         turn: security.has_credentials().then_some(CONTROLLER_TURN),
         ..Limits::default()
     };
-    let mut links = Links::new(security.always_encrypted(), &[], limits);
+    let mut links = Links::new(security.always_encrypted(), &controllers, limits);
     links.listen(listener);
     let mut handover = Handover::default();
     loop {
-        let records = stand_by(&mut links, &mut store).await?;
-        let controller = match take_office(&records, address.clone(), controllers, links.now()) {
+        let records = stand_by(&mut links, &mut store, controllers.len()).await?;
+        let controller = match take_office(&records, address.clone(), controllers.len(), links.now()) {
             Ok(controller) => controller,
             Err(error) => {
                 drop(links);
@@ -59,8 +60,7 @@ pub async fn serve(
         };
         lead(controller, &mut links, &mut store, &mut handover).await?;
         tracing::warn!("no longer leading");
-        let callers: Vec<_> = links.open().map(|(link, _)| link).collect();
-        callers.into_iter().for_each(|link| links.close(link));
+        links.close_all();
     }
 }
 
@@ -81,20 +81,6 @@ fn take_office(
         return Err(Error::OtherBuild(why));
     }
     Ok(controller)
-}
-
-/// Hangs up on every caller, which then tries the next controller.
-async fn stand_by(links: &mut Links, store: &mut Store) -> Result<Records, StoreError> {
-    loop {
-        tokio::select! {
-            event = store.next() => if let StoreEvent::Elected(records) = event? {
-                return Ok(records);
-            },
-            event = links.next(Time::MAX) => if let Some(Event::Accepted { link, .. } | Event::Message { link, .. }) = event {
-                links.close(link);
-            },
-        }
-    }
 }
 
 async fn lead(

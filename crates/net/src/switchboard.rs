@@ -143,6 +143,17 @@ where
         self.routes.remove(&link);
     }
 
+    /// Dials a member at `address`, in place of any connection that `link` has. Its route is left as it is.
+    pub fn dial_at(&mut self, link: L, address: String) {
+        self.connect(link, address, Right::Member, false);
+    }
+
+    /// The address of `link`'s route that comes so many places after the one that was last dialled.
+    pub fn address_after(&self, link: L, places: usize) -> Option<&str> {
+        let addresses = &self.routes.get(&link)?.addresses;
+        addresses.back().into_iter().chain(addresses.iter().cycle()).nth(places).map(String::as_str)
+    }
+
     pub fn is_open(&self, link: L) -> bool {
         self.open.contains_key(&link)
     }
@@ -229,8 +240,13 @@ where
         let Some(route) = self.routes.get_mut(&link) else { return };
         let Some(address) = route.addresses.front().cloned() else { return };
         route.addresses.rotate_left(1);
-        let connection = self.exchange.connection(link, route.server);
-        tokio::spawn(self.exchange.clone().dial(connection.clone(), address, route.is_local));
+        let Route { server, is_local, .. } = *route;
+        self.connect(link, address, server, is_local);
+    }
+
+    fn connect(&mut self, link: L, address: String, server: Right, is_local: bool) {
+        let connection = self.exchange.connection(link, server);
+        tokio::spawn(self.exchange.clone().dial(connection.clone(), address, is_local));
         self.open.insert(link, Open { connection, failed: false });
     }
 

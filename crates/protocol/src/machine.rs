@@ -22,10 +22,17 @@ pub type Spawn = fn(Box<dyn FnOnce() + Send>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Link {
     Node(NodeId),
-    /// Each dial tries the next controller. One that does not lead hangs up.
+    /// Each dial tries the next controller. One that does not lead hangs up. A dial that opens with
+    /// [`Message::Detour`] goes to the node that it names, if any.
     Controller,
     /// Dialled by someone else. Numbers are never used again.
     Caller(u64),
+    /// Carries a caller's link on to a controller: the one so many places after that which was last dialled.
+    /// Only [`Message::OnBehalf`] dials it, so nothing of the caller's is ever sent with a member's right.
+    Onward {
+        caller: u64,
+        candidate: u8,
+    },
 }
 
 #[derive(Debug)]

@@ -75,7 +75,7 @@ impl Controller {
                     Store::etcd(etcd, cluster, &name)
                 }
             };
-            let controllers = file.controllers.len();
+            let controllers = file.controllers.clone();
             let shut_out = start_fillers(file, known_address.clone());
             tokio::select! {
                 Err(error) = retune_controller::serve(listener, security, known_address, controllers, store) => {

@@ -22,6 +22,7 @@ const MIN_TIMEOUT: Duration = CONTACT_TIMEOUT;
 /// In a large cluster the timeout may back off to so much for each node, since all would dial again together.
 const TIMEOUT_PER_NODE: Duration = ms(16);
 const MAX_TIMEOUT: Duration = ms(30_000);
+const PROMPT: Duration = ms(500);
 const REDIAL_DELAY: Duration = ms(50);
 
 /// The time over which nodes spread their calls after losing the leader. It then gets 2,000 a second.
@@ -52,6 +53,8 @@ pub(super) struct ControllerLink {
     /// Whether a leader has sent a view that we believe on this connection. Requests wait for that, so one that
     /// fails while no leader is in reach is known not to have acted.
     is_led: bool,
+    /// Whether this connection goes through a node, or else the last one did.
+    pub is_by_node: bool,
 }
 
 impl ControllerLink {
@@ -77,10 +80,19 @@ impl ControllerLink {
     }
 
     pub fn lose(&mut self, now: Time, jitter: Duration) {
-        self.failed_dials += 1;
-        self.next_heartbeat = now + REDIAL_DELAY * self.failed_dials.min(6) + jitter;
+        // A node that would not carry the link must not delay the next plain dial.
+        if self.is_by_node && self.failed_dials > 0 {
+            self.next_heartbeat = now;
+        } else {
+            self.failed_dials += 1;
+            self.next_heartbeat = now + REDIAL_DELAY * self.failed_dials.min(6) + jitter;
+        }
         (self.open, self.is_led, self.unanswered_heartbeats, self.unanswered_since, self.clocks) =
             Default::default();
+    }
+
+    pub fn failed_dials(&self) -> u32 {
+        self.failed_dials
     }
 
     /// Returns whether a heartbeat has gone unanswered for too long. Our own `lull` does not count.
@@ -91,6 +103,10 @@ impl ControllerLink {
         let nodes = if self.is_node && nodes == 0 { MAX_NODES } else { nodes };
         let longest = (TIMEOUT_PER_NODE * nodes as u32).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
         let timeout = (self.longest_wait * 2).clamp(MIN_TIMEOUT, longest);
+        // The node may be as dead as the last leader, while the next is waiting for our call.
+        if self.is_by_node && self.failed_dials > 0 {
+            return now >= *since + PROMPT * self.failed_dials.min(4);
+        }
         let is_overdue = now >= *since + timeout;
         if is_overdue {
             self.longest_wait = timeout;
@@ -126,6 +142,12 @@ impl Agent {
     /// Whether the leader is connected, and has no backlog of our heartbeats.
     pub fn is_heeded(&self) -> bool {
         self.controller.open && self.controller.unanswered_heartbeats < MAX_UNANSWERED_HEARTBEATS
+    }
+
+    /// Whether a leader is connected, and is not keeping us waiting.
+    pub fn is_leader_prompt(&self) -> bool {
+        self.controller.is_led
+            && self.controller.unanswered_since.is_none_or(|since| self.now < since + PROMPT)
     }
 
     /// A time on the leader's clock that has surely come. It lets the leader tell how long a report has waited.
@@ -169,6 +191,11 @@ impl Agent {
         let interval = ms(3 * sources as u64).clamp(CLIENT_HEARTBEAT, CLIENT_HEARTBEAT * 2);
         let heard = self.controller.clocks.map(|(theirs, _)| theirs);
         let is_checking = self.checking.is_busy();
+        if !self.controller.open {
+            let detour = self.choose_detour(!matches!(report, ClientReport::Nothing));
+            self.controller.is_by_node = matches!(detour, Some(Message::Detour { via: Some(_) }));
+            detour.into_iter().for_each(|detour| self.send(Link::Controller, detour));
+        }
         self.heartbeat(Message::Watch { have: self.view().head(), heard, is_checking, report }, interval);
     }
 

@@ -3,6 +3,7 @@
 mod checking;
 mod controller;
 mod dealing;
+mod detour;
 mod downlink;
 mod isolation;
 pub(crate) mod keep_alive;
@@ -291,7 +292,7 @@ impl Agent {
         match link {
             Link::Node(node) => self.peers.note_progress(self.now, node),
             Link::Controller => self.controller.note_progress(self.now),
-            Link::Caller(_) => {}
+            Link::Caller(_) | Link::Onward { .. } => {}
         }
     }
 
@@ -310,7 +311,7 @@ impl Agent {
                 let spread = redial_spread(self.me.map_or(0, |_| self.view().roster.0.len()));
                 self.controller.lose(self.now, spread * (self.rng.roll() % 1024) as u32 / 1024);
             }
-            Link::Caller(_) => {}
+            Link::Caller(_) | Link::Onward { .. } => {}
         }
     }
 

@@ -16,6 +16,8 @@ use crate::{Identity, Link, Right, Time};
 
 /// How long a new leader gives all processes to find it, before it judges an upgrade.
 const ROLL_CALL: Duration = Duration::from_secs(5);
+/// How long it gives its clients to find it by themselves, or many would stay on a detour that they do not need.
+const DIRECT_CALLS_ONLY: Duration = Duration::from_millis(1500);
 /// A refusal names at most so many obstacles, and counts the rest.
 const MAX_NAMED: usize = 6;
 
@@ -96,6 +98,10 @@ impl Releases {
             .into_values()
             .map(|(it, tasks)| describe(ProcessRole::Client, Vec::from_iter(tasks).join(", "), it));
         controllers.chain(nodes).chain(clients).collect()
+    }
+
+    pub fn takes_detours(&self, now: Time) -> bool {
+        now >= self.term_began + DIRECT_CALLS_ONLY
     }
 
     pub fn has_called_the_roll(&self, now: Time) -> bool {

@@ -352,6 +352,16 @@ pub enum Message {
     Echoed {
         sent: Time,
     },
+
+    /// From version 30. A client opens with this to have its link carried to the leader: by that node, or else by
+    /// the controller that it has dialled. The leader itself ignores it.
+    Detour {
+        via: Option<NodeId>,
+    },
+    /// From version 30. All that follows on this link comes from a caller with this right.
+    OnBehalf {
+        right: Right,
+    },
 }
 
 impl Message {
@@ -367,6 +377,7 @@ impl Message {
             | AnswerGrant { .. }
             | Fetch { .. }
             | Hello(_)
+            | Detour { .. }
             | Receiving => Right::Watch,
             Watch { report: ClientReport::Nothing, .. } => Right::Watch,
             Watch { report: ClientReport::Source(_), .. } => Right::Feed,

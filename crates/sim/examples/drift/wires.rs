@@ -102,7 +102,7 @@ impl Wires {
         }
         let to = match link {
             _ if self.inboxes[from].lost.contains(&link) => return None,
-            Link::Caller(_) => return None,
+            Link::Caller(_) | Link::Onward { .. } => return None,
             Link::Controller => CONTROLLER,
             Link::Node(node) => machine.address(node)?.parse().expect("an address is a number"),
         };

@@ -112,6 +112,8 @@ pub enum Fault {
     },
     /// Between two processes only.
     CutLink(Target, Target, Duration),
+    /// The same for good.
+    LoseLink(Target, Target),
     /// The target's own calls to nodes go unanswered, as behind a firewall. It reaches the controllers, and can be called.
     Firewall(Target, Duration),
     /// No call to the target gets through, although its own do.
@@ -395,6 +397,11 @@ impl World {
             }
             Fault::Isolate(target, duration) => {
                 self.cut_both_ways(self.side(target)?, Side::All, None, duration)
+            }
+            Fault::LoseLink(a, b) => {
+                let (a, b) = (self.side(a)?, self.side(b)?);
+                let cuts = [(a, b), (b, a)].map(|(from, to)| (Cut { from, to, delay: None }, Time::MAX));
+                self.network.cuts.extend(cuts);
             }
             Fault::Partition(duration) => {
                 let mask = self.chance.number();

@@ -40,5 +40,6 @@ pub fn encodable(link: Link) -> (u8, u64) {
         Link::Controller => (0, 0),
         Link::Node(node) => (1, node.0.into()),
         Link::Caller(number) => (2, number),
+        Link::Onward { caller, .. } => (3, caller),
     }
 }

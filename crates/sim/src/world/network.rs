@@ -146,8 +146,15 @@ impl World {
             (Some(&end), _) => end,
             (None, Link::Caller(_)) => return,
             (None, Link::Controller) => {
-                process.dials += 1;
+                let via = if let Message::Detour { via } = message { via.and_then(address) } else { None };
+                process.dials += usize::from(via.is_none());
+                let host = via.unwrap_or(Host::Controller(process.dials % self.scenario.controllers));
+                self.dial(pid, link, host)
+            }
+            (None, Link::Onward { .. }) if !matches!(message, Message::OnBehalf { .. }) => return,
+            (None, Link::Onward { .. }) => {
                 let host = Host::Controller(process.dials % self.scenario.controllers);
+                self.tally.detours += 1;
                 self.dial(pid, link, host)
             }
             (None, Link::Node(node)) => {
