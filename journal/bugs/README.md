@@ -25,7 +25,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A84](A84-masked-channels-lower-snr.md) | Masked channels lower `snr`, so bursts are missed |  | [test_a_burst_has_its_snr_with_half_of_the_channels_masked](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
 | [A85](A85-a-file-of-another-start.md) | A file whose start differs from the program's gets the program's time |  | [test_a_first_file_of_another_start_does_not_get_the_programs_time](../../checks/finds/remainders/test_remainders_feeds.py) | No fix yet |
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
-| [C76](C76-output-stops-if-a-source-or.md) | Output stops if a source, or all clients, lose only their way to the leader |  | [test_output_goes_on_while_the_source_is_cut_off_from_the_leader](../../checks/finds/changes/test_changes_source_without_leader.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
@@ -64,6 +63,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C76](C76-output-stops-if-a-source-or.md) | Output stopped if a source, or all clients, lost only their way to the leader | with its tests | [test_detours.py](../../tests/control/test_detours.py) | Two messages, at cluster version 30 |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace`, `set`, `switch`, `drain` and `submit` were neither done nor refused | with its tests | [test_deadlines.py](../../tests/control/test_deadlines.py) | A request that would have succeeded late must be repeated |
 | [A86](A86-a-silence-beside-a-closed-slice.md) | With `--close`, a silence ends the stream before a closed slice's end | with its tests | [test_beside_a_closed_slice.py](../../tests/gateway/test_beside_a_closed_slice.py) | A slice whose digitisers fall silent short of a fed slice's end, with no stop heap, stays open until a person closes it |
 | [A90](A90-a-packet-with-the-same-ends.md) | A wrongly stamped packet with the same ends passes for a copy | with its tests | [test_false_copies.py](../../tests/gateway/test_false_copies.py) | Another pass over each packet |
