@@ -160,3 +160,88 @@ def test_a_guest_with_no_subscription_is_held_for_its_first_reader(bed):
     cluster.feed("x", DATA, close=True)
     time.sleep(2)
     assert np.array_equal(cluster.read("heir.out").all(), DATA)
+
+
+def assert_a_mend_gets_all(bed, at):
+    with pytest.raises(retune.StageFault):
+        bed.cluster.read("scan2.out").all()
+    time.sleep(2)
+    assert f"from position {at}" in str(bed.cluster.status()["waiting_for"])
+    bed.cluster.add(program(bed), "mended", at=at)
+    bed.cluster.source("x").close()
+    assert np.array_equal(bed.cluster.read("mended.out").all(), DATA[at:])
+
+
+@pytest.mark.parametrize("best_effort", [True, False])
+def test_a_guest_that_starts_with_a_scan_which_fails_at_once_is_no_heir(bed, best_effort):
+    cluster = bed.start(3)
+    cluster.submit(program(bed))
+    cluster.replace(program(bed, "fragile.py:fragile"), "scan2", at=FAILS_AT)
+    cluster.add(program(bed), "look", at=FAILS_AT, best_effort=best_effort)
+    Reader(cluster, "look.out", best_effort=best_effort)
+    cluster.feed("x", DATA)
+    cluster.read("out").all()
+    assert_a_mend_gets_all(bed, FAILS_AT)
+
+
+def test_an_older_best_effort_guest_does_not_stand_in_for_a_failed_heir(bed):
+    cluster = bed.start(3)
+    cluster.submit(program(bed))
+    cluster.add(program(bed), "look", at=0, best_effort=True)
+    cluster.add(program(bed, "fragile.py:fragile"), "scan2", at=FRAME)
+    cluster.remove("out", at=FRAME)
+    cluster.feed("x", DATA)
+    cluster.read("out").all()
+    assert_a_mend_gets_all(bed, FAILS_AT)
+
+
+@pytest.mark.parametrize("pause_at", [0, 3000])
+def test_all_the_input_of_the_failed_firing_is_kept(bed, pause_at):
+    cluster = bed.start(3)
+    cluster.submit(program(bed))
+    text = FRAGILE.replace('Read(i32["lane"])', 'Read(i32["lane"], pop=2048)')
+    (bed.folder / "wide.py").write_text(text.replace("assert x[0,", f"assert x[{FAILS_AT - 2048},"))
+    cluster.replace(program(bed, "wide.py:fragile"), "scan2", at=0)
+    reader, source = Reader(cluster, "scan2.out"), cluster.source("x")
+    source.send(DATA[:pause_at])
+    source.flush()
+    time.sleep(2)
+    source.send(DATA[pause_at:])
+    source.flush()
+    assert reader.call.ends_within(30)
+    time.sleep(2)
+    assert np.array_equal(np.load(cluster.dump(bed.folder / "step.npy", 2048, 4096)), DATA[2048:4096])
+    assert floor(bed) < 4096
+    assert_a_mend_gets_all(bed, floor(bed))
+
+
+def test_a_best_effort_guest_that_fails_beside_a_younger_main_program_holds_nothing(bed):
+    cluster = bed.start(3)
+    cluster.submit(program(bed))
+    cluster.add(program(bed, "fragile.py:fragile"), "look", at=0, best_effort=True)
+    cluster.add(program(bed), "scan2", at=FRAME)
+    cluster.remove("out", at=FRAME)
+    cluster.feed("x", DATA, close=True)
+    with pytest.raises(retune.StageFault):
+        cluster.read("look.out", best_effort=True).all()
+    for output in "out", "scan2.out":
+        cluster.read(output).all()
+    assert eventually(lambda: floor(bed) == len(DATA), 20)
+
+
+def test_a_best_effort_guest_that_failed_long_ago_does_not_hold_a_pause_between_scans(bed):
+    cluster = bed.start(3)
+    cluster.submit(program(bed))
+    cluster.add(program(bed, "fragile.py:fragile"), "look", at=0, best_effort=True)
+    look, _ = Reader(cluster, "look.out", best_effort=True), Reader(cluster)
+    cluster.feed("x", DATA[: 12 * FRAME])
+    require(look.call.ends_within(20) and isinstance(look.call.error, retune.StageFault), "the fault")
+    require(eventually(lambda: "is left out" in bed.run("why").stdout, 30), "the guest to be retired")
+    cluster.add(program(bed), "next", at=30 * FRAME)
+    require(
+        eventually(lambda: not bed.run("remove", "out", "--at", str(25 * FRAME)).returncode, 20),
+        "the removal",
+    )
+    Reader(cluster, "next.out")
+    cluster.feed("x", DATA[12 * FRAME :])
+    assert eventually(lambda: floor(bed) == len(DATA), 20)

@@ -51,12 +51,13 @@ pub(super) fn waiting_for(
     let mut lines = Vec::from_iter(waiting_for_commit(seen));
     lines.extend(waiting_for_nodes(seen, dissenters));
     lines.extend((0..run.graph.inputs.len()).flat_map(|input| waiting_for_sources(seen, run, status, input)));
-    let last_removal = run.graph.last_removal().filter(|&last| last < seen.view().marks.ingested);
+    let kept = KeptInput::of(seen.view(), &run.graph).filter(|kept| kept.from < seen.view().marks.ingested);
+    let is_first = |last| last < seen.view().marks.ingested && kept.is_none_or(|kept| last <= kept.from);
+    let last_removal = run.graph.last_removal().filter(|&last| is_first(last));
     lines.extend(last_removal.map(|last| {
         let last = last.0;
         format!("a guest: no output is left from position {last}, and the input is kept for `retune add`")
     }));
-    let kept = KeptInput::of(seen.view(), &run.graph).filter(|kept| kept.from < seen.view().marks.ingested);
     lines.extend(
         kept.filter(|kept| Some(kept.from) != last_removal)
             .map(|kept| format!("a guest: {}", kept.describe(&run.graph))),

@@ -21,17 +21,16 @@ impl KeptInput {
     }
 
     pub fn all(view: &View, graph: &Graph) -> impl Iterator<Item = KeptInput> {
-        let faults = view.amendments.log().iter().filter_map(|entry| match &entry.amendment {
-            Amendment::Remove { outputs, at, fault: Some(_) } => Some((outputs, *at, entry.version)),
-            _ => None,
-        });
-        faults.flat_map(move |(outputs, at, version)| {
-            outputs.iter().filter_map(move |&output| {
-                let from = first_orphaned(view, graph, output, at, version)?;
-                (from >= view.marks.floor && !is_given_up(view, output, from))
-                    .then_some(KeptInput { from, output })
-            })
+        failed_outputs(view).filter_map(move |(output, at, version)| {
+            let from = first_orphaned(view, graph, output, at, version)?;
+            (!is_given_up(view, output, from)).then_some(KeptInput { from, output })
         })
+    }
+
+    /// The input stays on the disks from here. That is before `from` if the floor had entered the failed firing's input.
+    pub(crate) fn stored_from(self, graph: &Graph) -> Position {
+        let output = &graph.outputs[self.output];
+        if self.from <= end(output) { next_turn(graph, output) } else { self.from }
     }
 
     /// Says what is kept, and what the operator can do about it.
@@ -50,6 +49,25 @@ impl KeptInput {
              or discard that input with `retune remove {name} --discard-unread`"
         )
     }
+}
+
+/// Each output that a fault has ended, with where it did, and in which version of the view.
+pub(crate) fn failed_outputs(view: &View) -> impl Iterator<Item = (usize, Position, ViewVersion)> {
+    let faults = view.amendments.log().iter().filter_map(|entry| match &entry.amendment {
+        Amendment::Remove { outputs, at, fault: Some(_) } => Some((outputs, *at, entry.version)),
+        _ => None,
+    });
+    faults.flat_map(|(outputs, at, version)| outputs.iter().map(move |&output| (output, at, version)))
+}
+
+fn end(output: &Endpoint) -> Position {
+    output.life.removal.map_or(Position(u64::MAX), |it| it.whole_until)
+}
+
+/// Where the input begins for which an output has no token. One that peeks has read beyond that.
+fn next_turn(graph: &Graph, output: &Endpoint) -> Position {
+    let turn = output.life.removal.map(|it| output.life.origin.after(it.count, graph[output.stream].rate));
+    turn.map_or(end(output), |turn| turn.floor().min(end(output)))
 }
 
 /// Whether the operator has ended an output by `from`.
@@ -73,31 +91,45 @@ fn first_orphaned(
         let is_its = |entry: &&AmendmentEntry| matches!(&entry.amendment, Amendment::Add(it) if Some(it.id) == output.life.guest);
         view.amendments.log().iter().find(is_its).map(|entry| entry.version)
     };
-    let end = |output: &Endpoint| output.life.removal.map_or(Position(u64::MAX), |it| it.whole_until);
-    // An output that peeks has read input for which it has no token.
-    let next_turn = |output: &Endpoint| {
-        let turn =
-            output.life.removal.map(|it| output.life.origin.after(it.count, graph[output.stream].rate));
-        turn.map_or(end(output), |turn| turn.floor().min(end(output)))
+    let next_turn = |output: &Endpoint| next_turn(graph, output);
+    let subscriptions = |output: &Endpoint| {
+        let stream = output.stream;
+        view.subscriptions.iter().filter(move |it| graph.outputs[it.output].stream == stream)
     };
-    let is_held = |output: &Endpoint| {
-        view.holding_subscriptions().any(|it| graph.outputs[it.output].stream == output.stream)
-    };
+    let is_held = |output: &Endpoint| subscriptions(output).any(|it| !it.is_best_effort);
+    let is_best_effort = |output: &Endpoint| subscriptions(output).next().is_some() && !is_held(output);
     let inputs = |output: &Endpoint| BTreeSet::from_iter(graph.inputs_behind(output.stream));
-    let ours = &graph.outputs[output];
+    let (ours, floor) = (&graph.outputs[output], view.marks.floor);
+    // The floor may have entered the failed firing's input before that was whole.
+    let unused = next_turn(ours).max(floor).min(at);
     let orphaned = inputs(ours).into_iter().filter_map(|input| {
         let others =
             graph.outputs.iter().filter(|it| it.life.guest != ours.life.guest && inputs(it).contains(&input));
         let others = Vec::from_iter(others);
-        let older = others.iter().copied().filter(|it| joined(it) < joined(ours) && it.life.from <= at);
-        let (from, read_until) =
-            (older.clone().map(next_turn).fold(at, Position::max), older.map(end).fold(at, Position::max));
-        let is_heir = |it: &Endpoint| {
-            it.life.from <= read_until
-                && from.max(it.life.from) < end(it)
-                && (it.life.from >= at || joined(it) > Some(failed) || (at < from && is_held(it)))
+        let main = graph.main_at(input, Position(at.0.saturating_sub(1)));
+        let is_main = |it: &Endpoint| it.life.guest == main.guest;
+        if is_best_effort(ours) && !is_main(ours) {
+            return None;
+        }
+        let left_by = |counts: &dyn Fn(&Endpoint) -> bool| {
+            let first = others
+                .iter()
+                .copied()
+                .filter(|it| joined(it) < joined(ours) && counts(it) && it.life.from <= at);
+            let from = first.clone().map(next_turn).fold(unused, Position::max);
+            let read_until = first.map(end).fold(at, Position::max);
+            let follows = |it: &Endpoint| {
+                it.life.from >= unused && it.life.from > ours.life.from && !is_best_effort(it)
+            };
+            let is_heir = |it: &&Endpoint| {
+                it.life.from <= read_until
+                    && from.max(it.life.from).max(at) < end(it)
+                    && (follows(it) || joined(it) > Some(failed) || (at < from && is_held(it)))
+            };
+            ((floor..Position(u64::MAX)).contains(&from) && !others.iter().any(is_heir)).then_some(from)
         };
-        (from < Position(u64::MAX) && !others.into_iter().any(is_heir)).then_some(from)
+        // An output that nothing holds is no use of the input. But it may have been held when the floor passed the fault.
+        left_by(&|it| is_main(it) || is_held(it)).or_else(|| left_by(&|_| true))
     });
     orphaned.min()
 }

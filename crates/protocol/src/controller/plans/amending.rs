@@ -304,9 +304,12 @@ fn to_name(seen: Observed, reached: Position, lead: Duration) -> Position {
 
 /// A guest can start anywhere that the work has not reached, also within a backlog. One that `replaces` the program
 /// must lie ahead of the input, so that readers hear of their end before they can pass it.
+///
+/// One for which input is kept may start behind the work, although other outputs with state then wait for a replay.
 pub fn can_start_at(seen: Observed, from: Position, replaces: bool) -> bool {
-    let is_ahead_of_work = !replaces && from >= earliest_cut(seen);
-    from >= seen.view().marks.floor && (is_ahead_of_work || from >= earliest_live_cut(seen))
+    let is_awaited = || KeptInput::all(seen.view(), &seen.running().graph).any(|kept| kept.from == from);
+    let fits_in_backlog = !replaces && (from >= earliest_cut(seen) || is_awaited());
+    from >= seen.view().marks.floor && (fits_in_backlog || from >= earliest_live_cut(seen))
 }
 
 /// Whether these staged versions are safely stored. Fails if one has been displaced.

@@ -20,7 +20,7 @@ use crate::controller::plans::planner::Refusal;
 use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
 use crate::controller::requests::{NotDone, Outcome, Pending, wait_for};
-use crate::model::kept_input::KeptInput;
+use crate::model::kept_input::{KeptInput, failed_outputs};
 use crate::model::view::{Amendment, GuestEntry};
 use crate::wire::bounds::check_amendments;
 use crate::wire::request::{Addition, Reply, RequestError};
@@ -142,11 +142,15 @@ impl Controller {
         let graph = self.observed().running().graph.clone();
         replacement.iter().flat_map(|guest| removals(&graph, guest)).for_each(|removal| self.amend(removal));
         unclaimed.into_iter().for_each(|name| self.await_first_readers(graph.outputs_called(&name)));
-        // A best-effort reader that returns must still learn what it has missed.
+        // A best-effort reader that returns must still learn what it has missed. And only its subscription shows that
+        // no input is to be kept for an output that has failed.
+        let failed = BTreeSet::from_iter(failed_outputs(self.view()).map(|(output, ..)| output));
         let floor = self.observed().running().floor.clone();
         edit!(self, subscriptions).retain(|it| {
             let has_missed = it.is_best_effort && it.confirmed < graph.output_before(&floor, it.output);
-            has_missed || !graph.outputs[it.output].life.is_retired()
+            has_missed
+                || (it.is_best_effort && failed.contains(&it.output))
+                || !graph.outputs[it.output].life.is_retired()
         });
         Ok(latest_cut)
     }
