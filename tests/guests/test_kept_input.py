@@ -198,7 +198,7 @@ def test_an_older_best_effort_guest_does_not_stand_in_for_a_failed_heir(bed):
 @pytest.mark.parametrize("pause_at", [0, 3000])
 def test_all_the_input_of_the_failed_firing_is_kept(bed, pause_at):
     cluster = bed.start(3)
-    cluster.submit(program(bed))
+    cluster.submit(program(bed), keep=0)
     text = FRAGILE.replace('Read(i32["lane"])', 'Read(i32["lane"], pop=2048)')
     (bed.folder / "wide.py").write_text(text.replace("assert x[0,", f"assert x[{FAILS_AT - 2048},"))
     cluster.replace(program(bed, "wide.py:fragile"), "scan2", at=0)

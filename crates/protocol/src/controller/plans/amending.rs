@@ -11,9 +11,9 @@ use retune_graph::{Endpoint, Fault, Graph, Position, Slice};
 use super::Switcher;
 use super::cut::{earliest_cut, earliest_live_cut, has_lost_none};
 use super::orders::{REPLAN_INTERVAL, STALL_TIMEOUT, wait_of_planning};
-use super::planner::{Approved, Planner, Refusal};
+use super::planner::{Approved, Planner, Refusal, Replan};
 use super::replacing::plan_replacement;
-use super::switch::{MAX_PLANS, SwitchRequest};
+use super::switch::{MAX_PLANS, Overlap, SwitchRequest, needed_overlap};
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Prepared, Purpose};
 use crate::controller::callers::admission::check_room_to_subscribe;
 use crate::controller::deadlines::Cause;
@@ -77,6 +77,7 @@ impl Amending {
         build: Build,
         force: bool,
         replaces: bool,
+        overlap: Overlap,
     ) -> Result<Amending, Refusal> {
         let graph = amended(&planner.run.graph, &amendment, build)?;
         let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
@@ -97,7 +98,7 @@ impl Amending {
         }
         let approved = match &amendment {
             Amendment::Add(guest) if replaces => plan_replacement(&planner, guest, force)?,
-            _ => planner.amended_plan(force, reason)?,
+            _ => planner.amended_plan(force, overlap, reason)?,
         };
         // A plan that the operator wrote out does not have the same stages.
         let asked = &planner.view.plans.target;
@@ -187,16 +188,27 @@ impl Switcher {
         jobs.prepare(request, &seen.log.draft.view, move || {
             let program = PackedProgram::of_guest(program, *planner.view.cluster_version);
             let guest = GuestEntry { id, name, program, taps, from };
-            let amending = Amending::new(Amendment::Add(guest), planner, build, force, replaces);
+            let amending =
+                Amending::new(Amendment::Add(guest), planner, build, force, replaces, Overlap::Required);
             Prepared::Addition(amending.map(Box::new))
         });
     }
 
-    /// Whether a switch can begin now, and has no lost node to deal with first.
-    pub fn can_amend(&self, seen: Observed) -> bool {
-        self.await_turn_to_amend(seen).is_ok()
+    /// Whether a switch that leaves out removed stages can begin now.
+    pub fn can_retire(&self, seen: Observed) -> bool {
+        self.await_turn_to_amend(seen).is_ok() || (self.is_stranded(seen) && self.switching.is_none())
     }
 
+    /// Whether the plan has lost a node, and the others cannot hold the program until removed stages have left it.
+    fn is_stranded(&self, seen: Observed) -> bool {
+        self.nothing_fits && needed_overlap(seen) == Overlap::IfItFits
+    }
+
+    pub fn note_replan(&mut self, outcome: &Replan) {
+        self.nothing_fits = matches!(outcome, Replan::NothingFits(_));
+    }
+
+    /// Succeeds once a switch can begin, and has no lost node to deal with first.
     fn await_turn_to_amend(&self, seen: Observed) -> Outcome<()> {
         if !has_lost_none(seen) {
             return wait_for(Cause::LostNodes);
@@ -219,16 +231,23 @@ impl Switcher {
         let is_due = seen.running().graph.can_retire(floor);
         if !is_due
             || seen.now < self.next_retirement
-            || !self.can_amend(seen)
+            || !self.can_retire(seen)
             || jobs.is_running(Purpose::Retirement)
         {
             return;
         }
         self.next_retirement = seen.now + RETIRE_INTERVAL;
-        let (planner, build) = (self.planner(seen, seen.view().plans.basis.clone()), seen.log.draft.build);
+        let (plans, overlap) = (&seen.view().plans, needed_overlap(seen));
+        let stranded = plans.log.last().filter(|_| self.is_stranded(seen));
+        let nodes = stranded.map_or_else(|| plans.basis.clone(), |present| self.usable(seen, present));
+        if nodes.is_empty() {
+            return;
+        }
+        let (planner, build) = (self.planner(seen, nodes), seen.log.draft.build);
         jobs.start(Purpose::Retirement, &seen.log.draft.view, move || {
             Finished::Retirement(
-                Amending::new(Amendment::Retire { floor }, planner, build, true, false).map(Box::new),
+                Amending::new(Amendment::Retire { floor }, planner, build, true, false, overlap)
+                    .map(Box::new),
             )
         });
     }

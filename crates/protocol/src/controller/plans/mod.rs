@@ -54,6 +54,8 @@ pub struct Switcher {
     next_replan: Time,
     /// When a plan may next be made to leave removed stages out.
     next_retirement: Time,
+    /// Whether the last search for a plan on the nodes that are left has found none.
+    nothing_fits: bool,
     tuner: Option<Tuner>,
     deliberation: Option<Deliberation>,
     link_tests: LinkTests,

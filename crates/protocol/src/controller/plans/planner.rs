@@ -197,7 +197,7 @@ impl Planner {
     }
 
     /// For a graph that has just been amended. It keeps to a layout that the operator chose, if that can be done.
-    pub fn amended_plan(&self, force: bool, reason: String) -> Result<Approved, Refusal> {
+    pub fn amended_plan(&self, force: bool, overlap: Overlap, reason: String) -> Result<Approved, Refusal> {
         let search = Search::new(self.run.graph.clone(), self.machines.clone());
         let chosen =
             if let Target::Layout(name) = &self.view.plans.target { name.parse().ok() } else { None };
@@ -207,7 +207,7 @@ impl Planner {
         if let Some(why) = self.shortfall(&proposal.compiled).filter(|_| !force) {
             return Err(why.into());
         }
-        self.approve_or_refuse(proposal, Overlap::Required, reason)
+        self.approve_or_refuse(proposal, overlap, reason)
     }
 
     /// A paused or pinned plan without the stages that have retired since `before`, and what is then left of the pin.

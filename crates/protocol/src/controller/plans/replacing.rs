@@ -9,6 +9,7 @@ use retune_compiler::{Compiled, Plan, Proposal};
 use retune_graph::{Graph, Position, Writer};
 
 use super::planner::{Approved, Planner, Refusal};
+use super::switch::Overlap;
 use crate::limits::MAX_TOKEN;
 use crate::model::view::{Amendment, GuestEntry};
 use crate::wire::bounds::check_plan;
@@ -35,10 +36,10 @@ pub(super) fn plan_replacement(
     alone.run.graph =
         Arc::new(both.with_removal(&ended, guest.from).with_retirement(Position(2 * MAX_TOKEN)));
     let reason = format!("`{}` replaces the program at position {}", guest.name, guest.from.0);
-    let approved = alone.amended_plan(force, reason.clone())?;
+    let approved = alone.amended_plan(force, Overlap::Required, reason.clone())?;
     match beside_present_plan(planner, &approved.plan.plan) {
         Some(plan) => Ok(Approved { plan: Arc::new(plan), ..approved }),
-        None => planner.amended_plan(true, reason),
+        None => planner.amended_plan(true, Overlap::Required, reason),
     }
 }
 

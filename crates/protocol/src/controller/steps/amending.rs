@@ -325,7 +325,7 @@ impl Controller {
     pub(in crate::controller) fn finish_retirement(&mut self, amending: Result<Box<Amending>, Refusal>) {
         let has_room = |it: &Amending| check_amendments(&self.view().amendments, &it.amendment, 0).is_ok();
         match amending {
-            Ok(amending) if self.switcher.can_amend(self.observed()) && has_room(&amending) => {
+            Ok(amending) if self.switcher.can_retire(self.observed()) && has_room(&amending) => {
                 self.propose_amendment(*amending, None)
             }
             Ok(_) => {}

@@ -203,6 +203,7 @@ impl Controller {
         if !self.switcher.accept_replan(observed!(self), &nodes) {
             return self.switcher.replan(observed!(self), &mut self.jobs);
         }
+        self.switcher.note_replan(&outcome);
         match outcome {
             Replan::Keep => {
                 self.note_fit(&nodes);
