@@ -63,6 +63,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C96](C96-ended-scans-stay-after-a-loss.md) | After a loss in tight memory, ended scans never left the plan | with its tests | [test_retirement_after_a_loss.py](../../tests/guests/test_retirement_after_a_loss.py) | None is known |
 | [C76](C76-output-stops-if-a-source-or.md) | Output stopped if a source, or all clients, lost only their way to the leader | with its tests | [test_detours.py](../../tests/control/test_detours.py) | Two messages, at cluster version 30 |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace`, `set`, `switch`, `drain` and `submit` were neither done nor refused | with its tests | [test_deadlines.py](../../tests/control/test_deadlines.py) | A request that would have succeeded late must be repeated |
 | [A86](A86-a-silence-beside-a-closed-slice.md) | With `--close`, a silence ends the stream before a closed slice's end | with its tests | [test_beside_a_closed_slice.py](../../tests/gateway/test_beside_a_closed_slice.py) | A slice whose digitisers fall silent short of a fed slice's end, with no stop heap, stays open until a person closes it |
