@@ -11,5 +11,3 @@ These rules were weighed, and only the last was built.
 
 The main program of an input stays so until its outputs of that input end. A guest for which they ended, as `Graph::handover` has it, takes over at its own start.
 Failing that, the oldest guest that goes on takes over at their end, or else the next to begin. Retirement changes none of this.
-
-Sources are checked when they open. Nothing checks a replacement against the headers of a source that is already running, since the run does not record those.

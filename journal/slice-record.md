@@ -20,5 +20,4 @@ Only the chosen ones were built. The others were ruled out by arithmetic or by r
 ## What is left
 
 - With `--at`, bytes that contradict the stream are found only after opening while another slice has yet to open, since the input cannot be read until then.
-- A feed that is killed and then filled has zeros for its last flags, since only its file has the true ones.
 - Python sources state no times, so they keep the record but add nothing to it.

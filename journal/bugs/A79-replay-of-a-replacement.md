@@ -10,7 +10,9 @@ An independent test of live changes at d8f0b98b, by reading the code.
 
 ## Fix
 
-A history lists its guests, and `--guest NAME` replays one with its own versions and the run's clock. Without that flag, a program that matches a guest and not the submitted one is refused. One that matches both gets a note.
+A history lists its guests, and `--guest NAME` replays one with its own versions and the run's clock. Without that flag, a program that matches a guest and not the submitted one is refused. Any other that could be a guest's gets a note.
+
+The first fix compared only the text of settings, so an independent test got wrong bits from another spelling of a path, and from a table that Python gave. Tables are now compared by their contents.
 
 ## Tests
 

@@ -1,9 +1,5 @@
 # A82: A fill after a killed `feed` flags acknowledged samples as missing
 
-## Status
-
-Open. The fix that is suggested below is untried.
-
 ## Who found it
 
 The fix of [B60](B60-a-close-or-a-kill-leaves.md) left it, and a later test showed it on real processes.
@@ -17,8 +13,16 @@ Only the file has a feed's flags, so the fill writes zeros from the last acknowl
 
 ## Fix
 
-Have a feed's flags acknowledged before their samples, and keep a fill from leaving a 1 over its zeros. Or refuse the fill until the feed is repeated, as a bare close does. That would also hold up `fill_after`.
+The slice's record is now a write-ahead log of the flags, in run-length code. A feed sends no new sample before the record has its flag. A fill, a bare close and a gateway send those flags first.
+Sending flags before their samples would have left a 1 over a fill's zeros. Reading them off the bytes is wrong for real zeros and for GUPPI. Refusing the fill would have held up `fill_after`.
+
+The seeded test then found the other edge of a fill. The flags' zeros could run ahead of the samples', and a feed stored real samples under them. It now ends the flags' fill first, and the samples' no sooner.
 
 ## Tests
 
-- [test_a_feed_that_is_killed_and_filled_keeps_the_flags_of_its_samples](../../checks/finds/remainders/test_remainders_flags.py)
+[test_flags_of_a_killed_source.py](../../tests/ingest/test_flags_of_a_killed_source.py), [test_random_recordings.py](../../tests/ingest/test_random_recordings.py)
+
+## Cost
+
+Flags get an eighth of the record, at most 512 bytes. A file with more losses than that holds goes in batches, each of which waits for its acknowledgements and two commits. Speed was not measured.
+Cluster version 29 has no room for them, so the first fix acts once the upgrade is finished.

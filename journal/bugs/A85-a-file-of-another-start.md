@@ -1,9 +1,5 @@
 # A85: A file whose start differs from the program's gets the program's time
 
-## Status
-
-Open. The fix that is suggested below is untried.
-
 ## Who found it
 
 The fix of [A70](A70-labels-are-wrong-a-mirrored-sideband.md) left it, and a later test showed it on real processes.
@@ -17,8 +13,13 @@ It breaks P86, in plain use. A run's first and only DADA file began on 1 March 2
 
 ## Fix
 
-If the program states a `start`, refuse a file for sample 0 that has another, unless `--relabel` is given. Later scans would still get the program's times.
+If the program states a `start` and a rate, `feed` refuses files that begin a scan at another time, before it opens the slice. That covers later scans too.
+`--relabel` overrules it. So do `--at` and `--again` beyond sample 0, since they exist to put files where their time does not.
 
 ## Tests
 
-- [test_a_first_file_of_another_start_does_not_get_the_programs_time](../../checks/finds/remainders/test_remainders_feeds.py)
+[test_contradicting_files.py](../../tests/ingest/test_contradicting_files.py)
+
+## Cost
+
+A script that feeds several scans to a program with a `start` needs `--relabel`.

@@ -1,9 +1,5 @@
 # A91: A replacement can misread the VDIF of a running gateway or feed
 
-## Status
-
-Open. The fix that is suggested below is untried.
-
 ## Who found it
 
 The fix of [A62](A62-after-replace-packed-samples-are-unpacked.md) left it, and a later test showed it on real processes.
@@ -17,8 +13,13 @@ A source is checked only when it opens, and the run does not record its headers.
 
 ## Fix
 
-Let a source check each later main program before it sends that program's samples. Or record the headers' packing in the run, so that `replace` can refuse.
+The slice's record says how its samples are packed. `replace`, and a `remove` that lets a guest take over, are refused if the new main program would misread samples that are stored, or that a running source will send.
+Sources also follow the program. A feed stops if a new one would misread the rest of its files. A VDIF gateway checks each frame against the program of its position, so its senders may change their mode with the scan.
 
 ## Tests
 
-- [test_a_replacement_does_not_misread_a_running_source](../../checks/finds/remainders/test_remainders_unpack.py)
+[test_replaced_unpack.py](../../tests/guests/test_replaced_unpack.py)
+
+## Cost
+
+Until the upgrade is finished the record lacks the packing, so only the sources check. A SPEAD gateway is guarded only by the refusals, and by a check at its start.

@@ -1,9 +1,5 @@
 # C95: A close succeeds, but the flags of a slice that was padded from `.npy` never end
 
-## Status
-
-Open. The fix that is suggested below is untried.
-
 ## Who found it
 
 A later test of the fixes of `feed --close`, on real processes.
@@ -17,8 +13,13 @@ A `.npy` file makes no flags, so they stay open at token 10. Feeding the other 1
 
 ## Fix
 
-Refuse to close samples whose flags are behind them, and name the command that feeds the rest.
+A close is refused while flags that `feed` has made are behind their samples, and the refusal says how many to feed. That goes for `--close` with a file too, which now ends the flags.
+Flags that follow from a fill or from a killed feed's record are sent instead. If another client is sending the flags, they are left to it.
 
 ## Tests
 
-- [test_the_flags_end_when_a_padded_slice_is_closed](../../checks/finds/remainders/test_remainders_padding.py)
+[test_padded_close.py](../../tests/ingest/test_padded_close.py)
+
+## Cost
+
+Such a close waits for two inventory polls more.

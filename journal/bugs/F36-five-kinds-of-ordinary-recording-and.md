@@ -16,6 +16,8 @@ An independent test of file formats, and one of the gateway, at d8f0b98b.
 - Two floats are taken for a complex one.
 - Unknown items are ignored only within 0.4 s of their sender's last samples.
 
+An independent test found a regression: zeros over a header spoilt the frame before it only if they were a frame long. A file of only zeros was also refused if it was named first. [test_zeroed_pages.py](../../tests/formats/test_zeroed_pages.py) shows both.
+
 ## Tests
 
 [test_odd_senders.py](../../tests/gateway/test_odd_senders.py), [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py)

@@ -42,3 +42,4 @@ def test_a_history_replays_a_replacement_with_its_own_tables_and_the_runs_clock(
     assert "--guest scan2" in site.refusal(replay)
     site.retune(f"{replay} --guest scan2")
     assert site.load("again.npy").tobytes() == site.load("scan2.beams.npy").tobytes()
+    assert "--guest scan2" in site.refusal(replay.replace("=a.npy", "=./a.npy"))

@@ -191,7 +191,7 @@ def all_stored(bed):
 
 
 def test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation(bed):
-    bed.start(2).submit(chain(bed))
+    bed.start(2).submit(chain(bed, start="unknown"))
     require(feed_files(bed, [1, 2]).returncode == 0, "the first files to be fed")
 
     for indices, advice in [([0], "--again"), ([1], "--at 0"), ([2], "--at 8192"), ([2, 3], "--at 8192"), ([4], "8192 samples")]:
@@ -203,7 +203,7 @@ def test_a_later_feed_neither_doubles_nor_skips_samples_of_an_observation(bed):
 
 
 def test_an_observation_goes_on_from_where_it_was_last_placed(bed):
-    bed.start(2).submit(chain(bed))
+    bed.start(2).submit(chain(bed, start="unknown"))
     require(feed_files(bed, [0, 1]).returncode == 0, "the first files to be fed")
     assert feed_files(bed, [0], start="11:00:00").returncode == 0
     assert feed_files(bed, [1]).returncode, "another observation has made the run forget the first"

@@ -1,6 +1,5 @@
 //! Gives `run` and `reference` the tables that one program of a run had, from a saved history.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use miette::{IntoDiagnostic, Result, bail, ensure};
@@ -23,7 +22,7 @@ impl Replay {
         let folder = Folder(folder);
         let history = folder.history().into_diagnostic()?;
         let Some(name) = guest else {
-            expect_submitted(&history, &loaded.program)?;
+            expect_submitted(&history, loaded)?;
             return Ok(Replay { folder, history, guest: None });
         };
         let Some(guest) = history.guests.iter().find(|it| it.unique_name() == name).cloned() else {
@@ -120,21 +119,42 @@ impl Replay {
 }
 
 /// Refuses a program that is one of the run's guests and not its first, whose tables it would silently be given.
-fn expect_submitted(history: &History, program: &Program) -> Result<()> {
-    let is = |file: &str, defines: &BTreeMap<String, String>| {
-        let mut settings = program.defines.iter().filter(|(name, _)| !name.starts_with('@'));
-        Path::new(file).file_name() == Path::new(&program.file).file_name()
-            && settings.all(|(name, value)| defines.get(name) == Some(value))
+fn expect_submitted(history: &History, loaded: &Loaded) -> Result<()> {
+    let (program, graph) = (&loaded.program, &loaded.graph);
+    let versions = |guest: Option<&GuestRecord>, table: &str| match guest {
+        Some(guest) => Vec::from_iter(
+            history.of(&format!("{}.{table}", guest.name)).filter(|it| guest.owns(it)).cloned(),
+        ),
+        None => Vec::from_iter(history.of(table).cloned()),
     };
-    if let Some(name) =
-        history.guests.iter().find(|it| is(&it.program, &it.defines)).map(|it| it.unique_name())
-    {
-        ensure!(
-            is(&history.program, &history.defines),
-            help = format!("add --guest {name}, and give it the input from where that began"),
-            "this is the program of `{name}`, and not the one that the run was submitted with"
-        );
-        note!("note: this replays the program that was submitted; for `{name}`, add --guest {name}");
-    }
+    let has_settings = |guest: Option<&GuestRecord>| {
+        let defines = guest.map_or(&history.defines, |it| &it.defines);
+        program.defines.iter().filter(|(name, _)| !name.starts_with('@')).all(|(name, value)| {
+            // A path or a number has many spellings, and Python gives a table none.
+            let contents = graph.table(name).and_then(|table| loaded.table(table).ok());
+            let is_equal = |theirs: &String| {
+                theirs == value || value.parse::<f64>().is_ok_and(|it| theirs.parse() == Ok(it))
+            };
+            contents.is_some_and(|bytes| versions(guest, name).first().is_some_and(|it| it.is(&bytes)))
+                || defines.get(name).is_some_and(is_equal)
+        })
+    };
+    let is_file = |file: &str| Path::new(file).file_name() == Path::new(&program.file).file_name();
+    let likeness = |guest: Option<&GuestRecord>| {
+        let has_settings = has_settings(guest);
+        (has_settings, has_settings && is_file(guest.map_or(&history.program, |it| &it.program)))
+    };
+    let has_tables = |guest: &&GuestRecord| {
+        graph.tables.iter().all(|table| !versions(Some(guest), &table.name).is_empty())
+    };
+    let alike = history.guests.iter().filter(|it| has_tables(it) || is_file(&it.program));
+    let Some(guest) = alike.rev().max_by_key(|&it| likeness(Some(it))) else { return Ok(()) };
+    let name = guest.unique_name();
+    ensure!(
+        likeness(None) >= likeness(Some(guest)),
+        help = format!("add --guest {name}, and give it the input from where that began"),
+        "this is the program of `{name}`, and not the one that the run was submitted with"
+    );
+    note!("note: this replays the program that was submitted; for `{name}`, add --guest {name}");
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use retune_formats::Stated;
-use retune_graph::{Diagnostic, Graph, Guest, Position, input_tap};
+use retune_graph::{Diagnostic, Graph, Guest, Position, input_tap, is_input_tap};
 use retune_protocol::Failure;
 use retune_protocol::request::{Addition, Reply, Request};
 use retune_protocol::view::RunId;
@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 
 use crate::client::unexpected;
 use crate::endpoint::find_input;
+use crate::record::check_sources;
 use crate::submit::{first_versions, held_outputs};
 use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 
@@ -81,6 +82,9 @@ impl Client {
         let taps = guest.graph.inputs.iter().map(|it| inputs.get(&it.name).unwrap_or(&it.name).clone());
         let taps = taps.map(|tap| if replaces { input_tap(&tap) } else { tap });
         let (id, taps) = (rand::random(), Vec::from_iter(taps));
+        if let Some(tap) = taps.iter().find(|tap| !replaces && is_input_tap(tap)) {
+            return Err(Error::Invalid(format!("the running program has no stream `{tap}`")));
+        }
         let statements = self.for_run(run).statements()?;
         let beside = (!replaces).then(|| at.unwrap_or(statements.present()));
         let (own, read, tap_rate) = statements.of_guest(&guest.program, &taps, beside)?;
@@ -102,6 +106,14 @@ impl Client {
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;
 
         let client = self.for_run(run);
+        if replaces {
+            let replaced = |from| {
+                let joined = join(from)?;
+                let ends = joined.handovers(id, from);
+                Ok(ends.iter().fold(joined, |graph, (&at, outputs)| graph.with_removal(outputs, at)))
+            };
+            check_sources(&client, at, replaced).await?;
+        }
         let tables = client.stage_tables(run, guest, host.tables.len()).await?;
         let addition = Addition {
             id,
@@ -147,6 +159,11 @@ impl Client {
     ///
     /// With `discard_unread` they may end in the past, by default where their input has been freed already.
     pub async fn remove(&self, name: &str, at: Option<Position>, discard_unread: bool) -> Result<Position> {
+        // A guest may take over as the main program. But nothing may keep an operator from discarding an output.
+        if !discard_unread {
+            let graph = self.graph().await?;
+            check_sources(self, at, |at| Ok(graph.with_removal(&graph.outputs_called(name), at))).await?;
+        }
         match self.request(Request::Remove { name: name.into(), at, discard_unread }).await? {
             Reply::Amended { at } => Ok(at),
             other => Err(unexpected(other)),

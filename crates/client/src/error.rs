@@ -65,6 +65,8 @@ pub enum Error {
     OutOfPlace { at: i128, end: u64 },
     #[error("these files begin at {ours}, but those of another slice of the input began at {theirs}")]
     OtherStart { ours: retune_formats::Timestamp, theirs: retune_formats::Timestamp, at: u64 },
+    #[error("these files begin at {ours}, but the program's `start` would give them the time {programs}")]
+    OtherTime { ours: retune_formats::Timestamp, programs: retune_formats::Timestamp, at: u64 },
     /// `at` is where the files would be appended.
     #[error(
         "these files would lie beside samples of another time: their scan of {ours} would begin at sample {our_start}, \
@@ -96,10 +98,10 @@ pub enum Error {
     )]
     ForgottenScans { at: u64 },
     #[error(
-        "a feed was interrupted before it had sent the flags from sample {from} on; repeat it, or give those \
-         samples up by closing `{flags}` first"
+        "the samples from {from} on have no flags, so readers would wait for ever; first feed {rows} tokens to this \
+         slice of `{flags}` from a .npy file, with 1 for real samples and 0 for padding"
     )]
-    FlagsBehind { flags: String, from: u64 },
+    FlagsLacking { flags: String, from: u64, rows: u64 },
     #[error(transparent)]
     Failed(#[from] Failure),
 }

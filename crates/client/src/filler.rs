@@ -12,6 +12,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::driver::Driver;
+use crate::feed::complete_feeds_flags;
 use crate::gateway::complete_flags;
 use crate::{Client, Error, Result, find_input};
 
@@ -71,6 +72,7 @@ impl Client {
 
     async fn fill(self, run: RunId, input: String, range: Rectangle) {
         let fill = async {
+            complete_feeds_flags(&self.for_run(run), &input, &range).await?;
             complete_flags(&self.for_run(run), &input, &range).await?;
             let filler = StateMachine::filler(
                 run,

@@ -49,7 +49,7 @@ pub use client::Client;
 pub use consumer::{Consumer, ConsumerOptions};
 pub use endpoint::{check_slice, find_input, find_output};
 pub use error::{Error, Result};
-pub use feed::{Feed, FeedPosition, Flags, close_input};
+pub use feed::{Feed, FeedOptions, FeedPosition, Flags, close_input};
 pub use history::SavedHistory;
 pub use recording::{Format, Recording, RecordingEvent, SpeadOptions, Transport};
 pub use retriever::{Retrieval, Retriever};

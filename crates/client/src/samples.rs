@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::Bytes;
 use rayon::prelude::*;
 use retune_buffer::Buffer;
-use retune_formats::{Burst, BurstError, Contents, Expected, FlagGrid, Noise, Reader, Sky, Stated};
+use retune_formats::{Burst, BurstError, Contents, Expected, FlagGrid, Noise, Packed, Reader, Sky, Stated};
 use retune_graph::{CHANNEL, DeclaredBand, Elem, Name, Part, Region, Shape, Slice, StreamId};
 
 use crate::endpoint::check_slice;
@@ -88,6 +88,10 @@ impl Samples {
     pub fn contents(&self) -> Option<&Contents> {
         let Origin::File { reader, .. } = &self.origin else { return None };
         reader.contents()
+    }
+
+    pub(crate) fn packing(&self) -> Option<Packed> {
+        self.contents()?.packing
     }
 
     /// Whether the files have all of the input's channels, however few the slice takes.

@@ -41,7 +41,9 @@ impl Statements {
 
     /// What the [main program](Graph::main_at) at a position states of an input.
     pub fn of_input(&self, input: usize, position: Position) -> Stated {
-        let mut guest = self.graph.main_at(input, position).guest;
+        // While the guests are being listed, each inherits from those that joined before it.
+        let mut mains = self.graph.mains_back_from(input, position);
+        let mut guest = mains.find_map(|main| main.guest.filter(|id| self.guests.contains_key(id)));
         // A guest that reads another program's stage describes that stream, which may be a part of the band.
         while let Some(&upstream) = guest.and_then(|id| self.upstream.get(&id)) {
             guest = upstream;
@@ -134,8 +136,10 @@ impl Client {
         let mut statements = Statements { graph, program, host, guests, upstream, present, sources };
         for guest in view.amendments.guests() {
             let program = guest.program.unpack().ok_or(Failure::NoRun)?;
-            // A replacement is itself the main program at its start. It is not listed yet, so the host stands in.
-            let (own, read, tap_rate) = statements.of_guest(&program, &guest.taps, Some(guest.from))?;
+            let is_replacement =
+                statements.graph.guests.iter().any(|it| it.id == guest.id && it.is_replacement);
+            let beside = (!is_replacement).then_some(guest.from);
+            let (own, read, tap_rate) = statements.of_guest(&program, &guest.taps, beside)?;
             statements.guests.insert(guest.id, own.as_guest_of(&read, tap_rate));
             // The inputs outlast an observation, so only a guest that reads a stage can be taken to share its source.
             let read =

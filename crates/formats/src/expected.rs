@@ -1,6 +1,7 @@
 //! What a program takes an input's samples to be. Headers of files and packets are checked against that.
 
 use retune_graph::Sideband;
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default)]
 pub struct Expected {
@@ -26,8 +27,68 @@ pub struct Unpacking {
     pub channels: Option<usize>,
 }
 
+/// What headers or a layout say of samples that stay packed. It is stored, so new variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Packed {
+    /// So many bits to a sample.
+    Bits(usize),
+    /// Frames whose headers have yet to be seen.
+    AnyVdif,
+    Vdif {
+        bits: usize,
+        is_complex: bool,
+        channels: Option<usize>,
+    },
+}
+
+impl Packed {
+    /// The frames that a stage takes.
+    pub fn vdif_for(&Unpacking { bits, is_complex, channels, .. }: &Unpacking) -> Packed {
+        Packed::Vdif { bits, is_complex, channels }
+    }
+
+    pub fn check(self, expected: &Expected) -> Result<(), String> {
+        let Some((stage, cure)) = self.misreading(expected) else { return Ok(()) };
+        Err(match self {
+            Packed::Bits(bits) => format!("its samples have {bits} bits, and the stage `{stage}` {cure}"),
+            _ => format!("the stage `{stage}` would misread its frames of VDIF; {cure}"),
+        })
+    }
+
+    /// The first stage that would misread the samples, and what is wrong with it.
+    pub(crate) fn misreading(self, expected: &Expected) -> Option<(&str, String)> {
+        expected.unpackings.iter().find_map(|it| Some((it.stage.as_str(), self.fault_of(it)?)))
+    }
+
+    fn fault_of(self, unpacking: &Unpacking) -> Option<String> {
+        match self {
+            Packed::Bits(bits) => {
+                Some(unpacking.sample_bits()).filter(|&it| it != bits).map(|it| format!("takes {it}"))
+            }
+            Packed::AnyVdif => Packed::vdif_for(unpacking).fault_of(unpacking),
+            Packed::Vdif { bits, .. } if ![2, 4].contains(&bits) => {
+                Some("take it out, and declare the input as i8 or ci8".into())
+            }
+            Packed::Vdif { bits, is_complex, .. }
+                if (unpacking.bits, unpacking.is_complex) != (bits, is_complex)
+                    || !unpacking.is_little_endian
+                    || unpacking.is_signed =>
+            {
+                let coding = if bits == 2 { "odd" } else { "offset" };
+                Some(format!(
+                    "give it bits = {bits}, complex = {is_complex}, bit_order = \"little\" and coding = \"{coding}\""
+                ))
+            }
+            Packed::Vdif { channels, .. } => {
+                let (channels, taken) = channels.zip(unpacking.channels).filter(|it| it.0 != it.1)?;
+                Some(format!("it must give {channels} along `channel`, not {taken}"))
+            }
+        }
+    }
+}
+
 impl Unpacking {
-    pub(crate) fn sample_bits(&self) -> usize {
+    fn sample_bits(&self) -> usize {
         self.bits * (1 + usize::from(self.is_complex))
     }
 }

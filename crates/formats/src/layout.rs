@@ -12,7 +12,7 @@ use serde::Deserialize;
 use crate::error::on_file;
 use crate::recording::unfit;
 use crate::spead::{self, Items, MAX_PLACED_AXES, Stored};
-use crate::{Error, Expected, vdif};
+use crate::{Error, Expected, Packed, vdif};
 
 /// What `order` and `heap` call the axis of time.
 const TIME: &str = "time";
@@ -142,6 +142,14 @@ impl Layout {
         fitted.map_err(|why| Unfit { token: token.clone(), why })
     }
 
+    /// `None` unless samples stay packed in this token.
+    pub fn packing(&self, token: &Shape) -> Option<Packed> {
+        match self.format {
+            Format::Vdif => (token.elem == Elem::U8).then_some(Packed::AnyVdif),
+            Format::Spead => self.bits.map(|it| Packed::Bits(it.get())),
+        }
+    }
+
     fn heap_len(&self, axis: &str) -> Option<usize> {
         self.heap.get(axis).map(|it| it.get() as usize)
     }
@@ -192,12 +200,8 @@ impl Layout {
             return Err(format!("it takes at most {MAX_AXES} axes"));
         } else if !(self.stations.is_empty() && self.threads.is_empty()) {
             return Err("--stations and --threads are only for VDIF".into());
-        } else if let Some(bits) = self.bits
-            && let Some(other) = expected.unpackings.iter().find(|it| it.sample_bits() != bits.get())
-        {
-            let (stage, taken) = (&other.stage, other.sample_bits());
-            return Err(format!("its samples have {bits} bits, and the stage `{stage}` takes {taken}"));
         }
+        self.packing(token).map_or(Ok(()), |it| it.check(expected))?;
         let (sample, samples_a_token) = (self.sample(token)?, self.samples_a_token(token)?);
         let tokens = match self.heap_len(TIME) {
             Some(len) if !len.is_multiple_of(samples_a_token) => {

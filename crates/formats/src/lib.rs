@@ -32,7 +32,7 @@ pub mod vdif;
 pub use band::Band;
 pub use burst::{Burst, BurstError, DISPERSION_CONSTANT};
 pub use error::{Error, Problem};
-pub use expected::{Expected, Unpacking};
+pub use expected::{Expected, Packed, Unpacking};
 pub use flags::FlagGrid;
 pub use gaussian::Gaussian;
 pub use jiff::Timestamp;

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use retune_graph::{ChannelOrder, DeclaredBand, Shape};
 
 use crate::error::on_file;
-use crate::{Error, Observation, Problem, Stated};
+use crate::{Error, Observation, Packed, Problem, Stated};
 
 /// The files of one observation. Any number of threads may read them at once.
 pub trait Recording: Debug + Send + Sync {
@@ -44,6 +44,8 @@ pub struct Contents {
     pub has_uneven_channels: bool,
     /// VDIF's id of each of the token's antennas and polarisations.
     pub threads: Vec<u16>,
+    /// How the samples are packed, if they stay so.
+    pub packing: Option<Packed>,
     /// Whether a part of a sample comes before the first token, and is left out.
     pub begins_inside_sample: bool,
     /// What is left out or assumed, for the user to read.

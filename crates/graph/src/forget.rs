@@ -25,6 +25,8 @@ pub struct Joined {
     /// The first numbers that are not its own.
     pub end: Numbers,
     pub expense: Expense,
+    /// Whether every older output was ended for it. It then takes no label from the program that ran before it.
+    pub is_replacement: bool,
 }
 
 impl Graph {

@@ -28,7 +28,7 @@ mod succession;
 mod timeline;
 mod worker;
 
-pub use amend::{Guest, input_tap};
+pub use amend::{Guest, input_tap, is_input_tap};
 pub use ancestry::components;
 pub use band::*;
 pub use builder::*;

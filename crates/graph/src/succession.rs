@@ -4,7 +4,9 @@
 //! best-effort. This follows from where outputs begin and end, so it holds for stored runs too, and for a guest that
 //! was left alone by a removal as for a replacement.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use crate::{Endpoint, Graph, Numbered, Position, StageId, StreamId, Turn};
 
@@ -53,6 +55,11 @@ impl Graph {
         mains.split_off(mains.partition_point(|main| main.from <= position) - 1)
     }
 
+    /// [`Graph::main_at`], followed by each earlier main program back to the submitted one.
+    pub fn mains_back_from(&self, input: usize, position: Position) -> impl Iterator<Item = MainProgram> {
+        self.succession(input).into_iter().rev().filter(move |main| main.from <= position)
+    }
+
     /// The stages that a program's outputs need from a position on. They may be another program's.
     pub fn stages_needed_by(&self, main: MainProgram, position: Position) -> BTreeSet<StageId> {
         let has_ended = main.end.is_some_and(|end| end < position);
@@ -80,15 +87,18 @@ impl Graph {
         let mut mains = vec![MainProgram { guest: None, from: Position(0), end }];
         while let Some(&MainProgram { from: since, end: Some(end), .. }) = mains.last() {
             // An heir takes over at its own start, although the old outputs need later input for their last tokens.
-            let takeover = |next: Outputs| {
-                let is_heir = (since..=end).contains(&next.from())
-                    && present.is_some_and(|old| self.ends_for(old, next));
+            let heir = present.and_then(|old| self.heir(old, since..=end, &waiting));
+            let takeover = |place: usize, next: Outputs| {
+                let is_heir = heir == Some(place);
                 let from = if is_heir { next.from() } else { next.from().max(end) };
                 // It also comes before an older guest that is merely left at that position.
                 (is_heir || next.outlast(end)).then_some((from, !is_heir))
             };
-            let next =
-                waiting.iter().enumerate().filter_map(|(place, &it)| Some((takeover(it)?, place))).min();
+            let next = waiting
+                .iter()
+                .enumerate()
+                .filter_map(|(place, &it)| Some((takeover(place, it)?, place)))
+                .min();
             let Some(((from, _), place)) = next else { break };
             let next = *present.insert(waiting.remove(place));
             mains.push(MainProgram { guest: next.0[0].life.guest, from, end: next.end() });
@@ -96,13 +106,35 @@ impl Graph {
         mains
     }
 
-    /// Whether each old output ends no later than its [handover](Graph::handover) to the new ones.
-    fn ends_for(&self, old: Outputs, new: Outputs) -> bool {
-        old.0.iter().all(|&&Endpoint { stream, life, .. }| {
-            let last = life.origin.count_before(new.latest_origin(), self[stream].rate).saturating_sub(1);
-            let is_handover = |at: Position| at.0 - 1 <= self.position_before_retirement(stream, last).0;
-            life.removal.is_some_and(|removal| removal.at <= new.from() || is_handover(removal.at))
-        })
+    /// Which of the `waiting` programs the old outputs have ended for, at the end of their `term`. An end is the same
+    /// for all starts within one step. Of those, a replacement was meant, or else the oldest guest.
+    fn heir(&self, old: Outputs, term: RangeInclusive<Position>, waiting: &[Outputs]) -> Option<usize> {
+        let heirs = waiting.iter().enumerate().filter(|(_, new)| term.contains(&new.from())).filter_map(
+            |(place, &new)| {
+                let ends = old
+                    .0
+                    .iter()
+                    .filter_map(|it| Some((it.life.removal?.at, self.handover_to(it, new).max(new.from()))));
+                let exact = ends.clone().filter(|(end, handover)| end == handover);
+                let are_timely = ends.clone().all(|(end, handover)| end <= handover);
+                // Outputs that are removed together all end at the latest of their handovers.
+                let are_together = ends.clone().all(|(end, _)| end == *term.end());
+                let is_replacement =
+                    self.guests.iter().any(|it| Some(it.id) == new.0[0].life.guest && it.is_replacement);
+                let is_heir = (is_replacement && are_timely)
+                    || ((are_timely || are_together) && exact.clone().any(|(end, _)| end == *term.end()));
+                is_heir.then(|| {
+                    (Reverse(exact.count()), !is_replacement, is_replacement.then(|| new.from()), place)
+                })
+            },
+        );
+        heirs.min().map(|(.., place)| place)
+    }
+
+    /// The least end at which an output has all its tokens before the new ones. See [`Graph::handover`].
+    fn handover_to(&self, &Endpoint { stream, life, .. }: &Endpoint, new: Outputs) -> Position {
+        let last = life.origin.count_before(new.latest_origin(), self[stream].rate).checked_sub(1);
+        Position(last.map_or(0, |last| self.position_before_retirement(stream, last).0.saturating_add(1)))
     }
 
     /// Which streams are made from this one, or were until they retired.

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{
-    Client, Error, Failure, Feed as Feeding, FeedPosition, Flags, Samples, SourceOptions, Statements,
+    Client, Error, Failure, Feed as Feeding, FeedOptions, FeedPosition, Flags, Samples, SourceOptions,
+    Statements,
 };
-use retune_formats::Stated;
+use retune_formats::{Observation, Stated};
 use retune_graph::{Graph, Position, Slice};
 
 use crate::cluster::ClusterArgs;
@@ -24,6 +25,8 @@ const INSIDE_SAMPLE_HELP: &str =
     "name the file before them too, and give --at with the sample where that one begins";
 const UNKNOWN_START_HELP: &str =
     "repeat the feed that was interrupted first, or give --at with the sample where this file begins";
+const LATER_SCAN_HELP: &str =
+    "a run has one clock, so give this scan a run of its own, or add --relabel to keep the program's times";
 const RELEASED_HELP: &str =
     "nothing was added; if you are sure that these samples are in their place, add --skip-released";
 
@@ -117,7 +120,7 @@ pub struct Feed {
     // journal/refusals.md.
     #[arg(long, requires = "from", conflicts_with_all = ["at", "sky"])]
     again: bool,
-    /// Feed files whose rate or frequency is not the program's. Outputs get the program's labels all the same
+    /// Feed files whose rate, frequency or time is not the program's. Outputs get the program's labels all the same
     // Lets files with wrong headers be fed; there is nothing to measure. Off because a forgotten -D would silently
     // label every output wrongly. Turn it on if the headers are wrong, or no label matters. See
     // journal/bugs/, under A70.
@@ -223,7 +226,9 @@ impl Feed {
                 None => FeedPosition::Append,
             };
             let flags = flags.map(|(rows, grid)| Flags { input: self.flags.clone(), grid, rows });
-            let opening = Feeding::open(&client, &self.input, options, (samples, flags), position);
+            let clock = statements.expected(input, first).token_rate.zip(stated.start).filter(|_| !self.relabel);
+            let clock = clock.map(|(sample_rate, start)| Observation { sample_rate, frequency: 0.0, start });
+            let opening = Feeding::open(&client, &self.input, options, (samples, flags), FeedOptions { position, clock, close: self.close });
             let feeding = with_help(waiting(&client, opening).await)?;
             if let Some(filled) = feeding.ended_fill() {
                 note!("note: tokens {filled:?} were filled with zeros while this source was absent");
@@ -244,7 +249,7 @@ impl Feed {
                 note!("note: for headers that agree with these files, submit with -D {corrections}");
             }
             let bar = byte_counter(feeding.bytes_left());
-            let feed = feeding.run(self.rate, self.close, |bytes| bar.inc(bytes));
+            let feed = feeding.run(self.rate, |bytes| bar.inc(bytes));
             with_help(explaining_stalls(&client, &bar, feed).await)
         })
     }
@@ -261,6 +266,10 @@ fn with_help<T>(outcome: retune_client::Result<T>) -> Result<T> {
         Error::Failed(Failure::Released { .. }) => RELEASED_HELP.into(),
         Error::OutOfPlace { at, end } => out_of_place_help(at, end),
         Error::OtherStart { at, .. } | Error::OtherScan { at, .. } => other_time_help(at),
+        Error::OtherTime { ours, at: 0, .. } => {
+            format!("submit with -D start={ours}, or add --relabel to keep the program's times")
+        }
+        Error::OtherTime { .. } => LATER_SCAN_HELP.into(),
         Error::OtherRate { at, .. } | Error::OtherBand { at, .. } | Error::ForgottenScans { at } => {
             format!("if these samples do belong side by side, add --at {at}")
         }

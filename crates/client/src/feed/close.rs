@@ -1,11 +1,17 @@
 //! Ends a slice's stream where it is, together with its flags.
 
-use retune_formats::FlagGrid;
-use retune_protocol::Failure;
+use std::sync::Arc;
 
+use retune_formats::FlagGrid;
+use retune_graph::Graph;
+use retune_protocol::Failure;
+use retune_protocol::view::View;
+
+use super::left_flags::KnownFlags;
 use super::survey::Survey;
 use crate::gateway::flag_stored_samples;
-use crate::{Client, Error, Result, SourceOptions};
+use crate::record::{Record, SliceId};
+use crate::{Client, Error, Result, Source, SourceOptions};
 
 /// A live gateway may take its slice back before the end is committed.
 const MAX_RETRIES: usize = 4;
@@ -23,52 +29,135 @@ pub async fn close_input(client: &Client, input: &str, options: SourceOptions) -
 }
 
 async fn try_to_close(client: &Client, input: &str, options: SourceOptions) -> Result<()> {
-    let (run, graph) = client.run().await?;
-    let (client, slice) = (client.for_run(run), options.slice_id(&graph, input)?);
-    let record = slice.record(&client.view());
-    let Some((flags, grid)) = record.flags.and_then(|it| Some((it, FlagGrid::of(&graph, slice.input, it)?)))
-    else {
+    let graph = client.graph().await?;
+    let Some(slice) = FlaggedSlice::of(client, &graph, input, &options)? else {
         return client.source(input, options).await?.close().await;
     };
-    let (name, stretch) = (&graph.inputs[flags].name, grid.stretch());
-    let flag_options = options.of_flags(input, &grid)?;
-    // How many flags so many samples need. Neither input goes on beyond its shortest slice.
-    let due = |samples: u64| {
-        let view = client.view();
-        (samples.min(view.input_end(slice.input)) / stretch).min(view.input_end(flags))
-    };
-    // Only a file's headers can give its flags.
-    let check = |samples: u64, rows: u64| {
-        let are_lacking = record.log.has_unfinished() && rows < due(samples);
-        if are_lacking {
-            Err(Error::FlagsBehind { flags: name.clone(), from: rows * stretch })
-        } else {
-            Ok(())
-        }
-    };
-    if record.log.has_unfinished() {
-        let samples = Survey::of(&client, &graph, &slice, true).await?;
-        let rows = Survey::of(&client, &graph, &flag_options.slice_id(&graph, name)?, true).await?;
+    if !slice.reads_flags_off() {
+        let (samples, rows) =
+            (Survey::of(client, &graph, &slice.samples, true).await?, slice.survey().await?);
+        // If nothing is at work on the slices, opening them does no harm, and settles any doubt.
         if samples.is_in_use || rows.is_in_use {
-            check(samples.held.extent, rows.held.extent)?;
+            slice.check(samples.held.extent, &rows)?;
         }
     }
-    let mut samples = client.source(input, options).await?;
-    let mut flags = None;
-    if record.log.has_unfinished() {
-        let opened = flags.insert(client.source(name, flag_options.clone()).await?);
-        check(samples.position(), opened.position())?;
+    slice.close(&mut client.source(input, options).await?).await
+}
+
+/// A slice whose flags a feed or a gateway has made.
+pub(super) struct FlaggedSlice {
+    client: Client,
+    graph: Arc<Graph>,
+    samples: SliceId,
+    record: Record,
+    flags: SliceId,
+    flag_options: SourceOptions,
+    stretch: u64,
+}
+
+impl FlaggedSlice {
+    pub fn of(
+        client: &Client,
+        graph: &Arc<Graph>,
+        input: &str,
+        options: &SourceOptions,
+    ) -> Result<Option<FlaggedSlice>> {
+        let samples = options.slice_id(graph, input)?;
+        let record = samples.record(&client.view());
+        let Some((flags, grid)) =
+            record.flags.and_then(|it| Some((it, FlagGrid::of(graph, samples.input, it)?)))
+        else {
+            return Ok(None);
+        };
+        let (flag_options, stretch) = (options.of_flags(input, &grid)?, grid.stretch());
+        let flags = flag_options.slice_id(graph, &graph.inputs[flags].name)?;
+        let (client, graph) = (client.clone(), graph.clone());
+        Ok(Some(FlaggedSlice { client, graph, samples, record, flags, flag_options, stretch }))
     }
-    // Once the samples have ended, no gateway takes the flags back.
-    samples.close().await?;
-    let mut flags = match flags {
-        Some(opened) => opened,
-        None => client.source(name, flag_options).await?,
-    };
-    let rows = due(samples.position());
-    if record.gateway.is_some() && flags.position() < rows {
-        flags = flag_stored_samples(&client, &slice, flags, rows * stretch).await?;
+
+    pub fn has_gateway(&self) -> bool {
+        self.record.gateway.is_some()
     }
-    // Or else the last samples came from a client that sends its own flags, and has yet to.
-    if flags.position() >= rows { flags.close().await } else { Ok(()) }
+
+    /// Whether the flags that are lacking are a gateway's, which can be read off its samples.
+    fn reads_flags_off(&self) -> bool {
+        self.has_gateway() && !self.record.log.has_unfinished()
+    }
+
+    /// Of the flags.
+    pub async fn survey(&self) -> Result<Survey> {
+        Survey::of(&self.client, &self.graph, &self.flags, true).await
+    }
+
+    fn are_flags_filled(&self) -> bool {
+        self.client.view().sources.iter().any(|it| self.flags.is(it) && it.is_absent)
+    }
+
+    /// Whether a client that sends its own flags is at work, and will end them.
+    fn has_other_source(&self, rows: &Survey) -> bool {
+        rows.is_in_use && !self.are_flags_filled() && !self.record.log.has_unfinished()
+    }
+
+    /// How many flags so many samples need. Neither input goes on beyond its shortest slice.
+    fn due(&self, samples: u64) -> u64 {
+        let view = self.client.view();
+        (samples.min(view.input_end(self.samples.input)) / self.stretch).min(view.input_end(self.flags.input))
+    }
+
+    fn known(&self, view: &View) -> KnownFlags {
+        self.samples
+            .source(view)
+            .map(|it| KnownFlags::of(&view.sources[it], self.stretch))
+            .unwrap_or_default()
+    }
+
+    /// Refuses to end the stream after so many samples, if their flags would then never end.
+    pub fn check(&self, samples: u64, rows: &Survey) -> Result<()> {
+        if self.has_other_source(rows) || self.are_flags_filled() {
+            return Ok(());
+        }
+        self.check_rows(samples, self.known(&self.client.view()).reach(rows.held.extent))
+    }
+
+    fn check_rows(&self, samples: u64, rows: u64) -> Result<()> {
+        let (flags, from) =
+            (self.graph.inputs[self.flags.input].name.clone(), rows.saturating_mul(self.stretch));
+        match self.due(samples).saturating_sub(rows) {
+            0 => Ok(()),
+            rows => Err(Error::FlagsLacking { flags, from, rows }),
+        }
+    }
+
+    async fn open_flags(&self) -> Result<Source> {
+        self.client.source(&self.graph.inputs[self.flags.input].name, self.flag_options.clone()).await
+    }
+
+    pub async fn close(&self, samples: &mut Source) -> Result<()> {
+        if self.reads_flags_off() {
+            // Once the samples have ended, no gateway takes the flags back.
+            samples.close().await?;
+            let (mut flags, rows) = (self.open_flags().await?, self.due(samples.position()));
+            if flags.position() < rows {
+                flags = flag_stored_samples(&self.client, &self.samples, flags, rows * self.stretch).await?;
+            }
+            return flags.close().await;
+        }
+        let (rows, end) = (self.survey().await?, samples.position().max(samples.extent()));
+        if self.has_other_source(&rows) && rows.held.extent < self.due(end) {
+            return samples.close().await;
+        }
+        let (known, were_filled) = (self.known(&samples.view()), self.are_flags_filled());
+        let mut flags = self.open_flags().await?;
+        if !were_filled {
+            self.check_rows(end, known.reach(flags.position()))?;
+        }
+        samples.close().await?;
+        known.send(&mut flags, self.due(end)).await?;
+        // Opening the flags has ended their fill, which may have been behind.
+        while let lacking @ 1.. = self.due(end).saturating_sub(flags.position()) {
+            let count = lacking.min(flags.frame_rest()) as usize;
+            flags.send(vec![0; count * flags.shape().bytes()].into()).await?;
+        }
+        flags.close().await
+    }
 }

@@ -1,14 +1,23 @@
 //! Feeds the flags of files that say which of their samples are real.
 //!
 //! As a gateway does, it sends a flag only once its samples are acknowledged. Zeros that later fill in for an
-//! interrupted feed are thus never flagged as real.
+//! interrupted feed are thus never flagged as real. The slice's record has the flags [beforehand](PendingFlags).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use retune_formats::FlagGrid;
-use retune_graph::overlap;
+use retune_graph::{Graph, overlap};
+use retune_protocol::view::SourceEntry;
+use tokio::time::timeout;
 
-use crate::{Error, Receipts, Result, Samples, Source};
+use crate::record::{PendingFlags, PendingFlagsWriter};
+use crate::{Client, Error, Receipts, Result, Samples, Source, SourceOptions};
+
+/// A fill that has not begun after so long is taken to have failed. It must not keep the real source out.
+const FILL_TIMEOUT: Duration = Duration::from_secs(10);
+/// So many flags are read at a time for the record.
+const READ_FLAGS: usize = 1 << 16;
 
 /// The flags of a feed's files.
 pub struct Flags {
@@ -20,6 +29,31 @@ pub struct Flags {
 }
 
 impl Flags {
+    /// Opens their source if the samples are being filled, and gives the sample up to which the flags are zeros. The
+    /// two fills go at their own pace, and no real sample may be stored under the flags of the faster.
+    pub(super) async fn end_fill(
+        &self,
+        client: &Client,
+        graph: &Graph,
+        input: &str,
+        options: &SourceOptions,
+    ) -> Result<Option<(Source, u64)>> {
+        let (samples, options) = (options.slice_id(graph, input)?, options.of_flags(input, &self.grid)?);
+        let (view, flags) = (client.view(), options.slice_id(graph, &self.input)?);
+        let Some(id) =
+            flags.source(&view).and(samples.source(&view)).filter(|&it| view.sources[it].is_absent)
+        else {
+            return Ok(None);
+        };
+        let source = client.source(&self.input, options).await?;
+        let end = source.filled().last().map_or(0, |zeros| zeros.end * self.grid.stretch());
+        let is_due = |it: &SourceEntry| it.is_absent && it.fills.ranges().last().map_or(0, |it| it.end) < end;
+        let has_begun =
+            client.until(|it| Ok((!it.resolved().view.sources.get(id).is_some_and(is_due)).then_some(())));
+        timeout(FILL_TIMEOUT, has_begun).await.unwrap_or(Ok(()))?;
+        Ok(Some((source, end)))
+    }
+
     /// For samples that begin at `start`, and an input that has so many `rows` of flags.
     pub(super) fn check_start(&self, start: u64, rows: u64) -> Result<()> {
         let stretch = self.grid.stretch();
@@ -53,6 +87,28 @@ impl FlagFeed {
         let filled = samples.filled().iter().map(|it| it.start / stretch..it.end.div_ceil(stretch)).collect();
         let rows = tokens.start / stretch..tokens.end / stretch;
         Ok(FlagFeed { source, flags: flags.rows, rows, stretch, samples: samples.receipts(), filled })
+    }
+
+    /// Whether it has sent the flags of the samples before this one.
+    pub fn has_reached(&self, sample: u64) -> bool {
+        self.source.position() >= sample / self.stretch
+    }
+
+    /// As many flags from a sample on as fit in `room` bytes, and the sample where those end unless they are the last.
+    pub fn pending(&self, sample: u64, room: usize) -> Result<(PendingFlags, Option<u64>)> {
+        let (width, first) = (self.source.shape().bytes(), sample / self.stretch);
+        let (mut writer, step) =
+            (PendingFlagsWriter::new(first, self.stretch, width, room), READ_FLAGS.div_ceil(width));
+        for row in (first..self.rows.end).step_by(step) {
+            let end = self.rows.end.min(row + step as u64);
+            let flags = self.flags.read(row - self.rows.start..end - self.rows.start)?;
+            if !flags.chunks(width).all(|row| writer.push(row)) {
+                break;
+            }
+        }
+        let pending = writer.finish();
+        let end = pending.rows().end;
+        Ok((pending, (end < self.rows.end).then_some(end * self.stretch)))
     }
 
     pub async fn close(mut self) -> Result<()> {

@@ -13,6 +13,7 @@
 mod close;
 mod digests;
 mod flags;
+mod left_flags;
 mod placement;
 mod survey;
 #[cfg(test)]
@@ -23,20 +24,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use retune_formats::Observation;
 use retune_graph::overlap;
+use retune_protocol::Source as StateMachine;
+use retune_protocol::view::ClusterVersion;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::close::FlaggedSlice;
 pub use self::close::close_input;
 use self::flags::FlagFeed;
 pub use self::flags::Flags;
+pub(crate) use self::left_flags::{complete_feeds_flags, send_left_flags};
 use self::placement::{Holdings, Placement, Placer};
 use self::survey::{Survey, check_overlap};
-use crate::record::Record;
+use crate::record::{Record, check_packing};
 use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions};
 
 /// A source that has only just opened shows as connected once it has reported, which it does within this time.
 const FIRST_REPORT_DELAY: Duration = Duration::from_millis(500);
+
+/// Pending flags take about one part in this many of a record's room.
+const PENDING_FLAGS_DIVISOR: usize = 8;
 
 /// Where in the stream a feed puts its samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -53,6 +62,15 @@ pub enum FeedPosition {
     AtSkippingReleased(u64),
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FeedOptions {
+    pub position: FeedPosition,
+    /// The times of the input's tokens, if files must agree with them.
+    pub clock: Option<Observation>,
+    /// Ends the stream after the samples.
+    pub close: bool,
+}
+
 pub struct Feed {
     source: Source,
     samples: Arc<Samples>,
@@ -65,6 +83,11 @@ pub struct Feed {
     record_due: Option<u64>,
     /// The token that follows those which the slice was given before. Only zeros lie beyond it.
     sent_before: u64,
+    close: bool,
+    /// Flags that earlier files made, and that are to end with these samples, which have none.
+    earlier_flags: Option<FlaggedSlice>,
+    /// The revision of the program against which the samples' packing was last checked.
+    checked_revision: Option<usize>,
 }
 
 impl Feed {
@@ -74,12 +97,14 @@ impl Feed {
         input: &str,
         options: SourceOptions,
         (samples, flags): (Samples, Option<Flags>),
-        position: FeedPosition,
+        FeedOptions { position, clock, close }: FeedOptions,
     ) -> Result<Feed> {
         let (run, graph) = client.run().await?;
         let (client, slice, samples) =
             (client.for_run(run), options.slice_id(&graph, input)?, Arc::new(samples));
-        let (mut placer, mut asks_nodes) = (Placer::new(samples.clone(), position), false);
+        let (mut placer, mut asks_nodes) = (Placer::new(samples.clone(), position).on_clock(clock), false);
+        let earlier_flags = FlaggedSlice::of(&client, &graph, input, &options)?
+            .filter(|it| close && flags.is_none() && samples.tokens().is_some() && !it.has_gateway());
         loop {
             let survey = Survey::of(&client, &graph, &slice, asks_nodes).await?;
             // If nothing is at work on the slices, opening them does no harm, and settles any doubt.
@@ -90,6 +115,9 @@ impl Feed {
             (placer, placed) = place(placer, survey.held).await;
             if is_in_use && let Ok(placement) = &placed {
                 check_overlap(&client, &graph, &slice, &samples, placement, known_extent).await?;
+            }
+            if let (Some(earlier), Ok(placement)) = (&earlier_flags, &placed) {
+                earlier.check(placement.tokens.end.max(known_extent), &earlier.survey().await?)?;
             }
             let mut verdict = placed.and_then(|Placement { log, tokens, .. }| {
                 Record { log, ..slice.record(&client.view()) }.note(version).map(|_| tokens.start)
@@ -114,21 +142,45 @@ impl Feed {
             }
         }
 
-        let mut source = client.source(input, options.clone()).await?;
+        let rejoined = match &flags {
+            Some(flags) => flags.end_fill(&client, &graph, input, &options).await?,
+            None => None,
+        };
+        let (rejoined, zeros_end) = rejoined.unzip();
+        let rejoin = |machine: StateMachine| machine.with_earliest_rejoin(zeros_end.unwrap_or(0));
+        let mut source = client.open_source(input, options.clone(), rejoin).await?;
         let held = Holdings::of(&source);
         let (extent, sent_before) = (held.extent, held.end_of_samples());
         let placement = place(placer, held).await.1?;
         source.seek(placement.first_to_send)?;
         source.skip_released_before(placement.recorded_end);
         let mut record = Record { log: placement.log.clone(), ..source.record().clone() };
+        if record.log != source.record().log {
+            record.cut(extent);
+            record.packed.add_file(samples.packing(), placement.tokens.clone());
+        }
         let mut flag_feed = None;
         if let Some(flags) = flags {
-            let opened = client.source(&flags.input, options.of_flags(input, &flags.grid)?).await?;
+            let opened = match rejoined {
+                Some(opened) => opened,
+                None => client.source(&flags.input, options.of_flags(input, &flags.grid)?).await?,
+            };
             record.flags = Some(opened.slice().input);
             flag_feed = Some(FlagFeed::begin(opened, flags, &placement.tokens, &source)?);
         }
         let record_due = (record != *source.record()).then_some(extent);
-        Ok(Feed { source, samples, flags: flag_feed, placement, record, record_due, sent_before })
+        Ok(Feed {
+            source,
+            samples,
+            flags: flag_feed,
+            placement,
+            record,
+            record_due,
+            sent_before,
+            close,
+            earlier_flags,
+            checked_revision: None,
+        })
     }
 
     /// The zeros that had stood in for the slice's source until this feed opened it.
@@ -171,11 +223,12 @@ impl Feed {
     }
 
     /// Returns once everything is acknowledged. `rate` is in bytes a second, and `sent` is told of each piece.
-    pub async fn run(mut self, rate: Option<f64>, close: bool, sent: impl FnMut(u64)) -> Result<()> {
-        let mut flags = self.flags.take();
-        let flagging =
-            async { if let Some(flags) = &mut flags { flags.send(u64::MAX).await } else { Ok(()) } };
-        let outcome = tokio::try_join!(self.send(rate, sent), flagging);
+    pub async fn run(mut self, rate: Option<f64>, sent: impl FnMut(u64)) -> Result<()> {
+        let (mut flags, mut pace) = (self.flags.take(), Pace { rate, due: Instant::now(), sent });
+        let outcome = match &mut flags {
+            Some(flags) => self.send_with_flags(flags, &mut pace).await,
+            None => self.send(u64::MAX, &mut pace).await,
+        };
         if let (Err(Error::Failed(Failure::Ended { .. })), Some(flags)) = (&outcome, &mut flags) {
             // A shorter slice has ended the stream, and output needs our flags up to there.
             _ = flags.send(self.source.receipts().acknowledged()).await;
@@ -185,28 +238,76 @@ impl Feed {
         if self.record_due.take_if(|_| self.placement.tokens.end > self.sent_before).is_some() {
             self.claim(self.record.clone()).await?;
         }
-        if close {
+        if self.close {
             // The file stays unfinished, so that running this feed again adds nothing.
-            self.source.close().await?;
+            match self.earlier_flags {
+                Some(earlier) => earlier.close(&mut self.source).await?,
+                None => self.source.close().await?,
+            }
             if let Some(flags) = flags {
                 flags.close().await?;
             }
         } else if self.record_due.is_none() {
             self.record.log.finish();
+            self.record.pending_flags.take_if(|_| flags.is_some());
             self.source.keep(self.record).await?;
         }
         Ok(())
     }
 
-    async fn send(&mut self, rate: Option<f64>, mut sent: impl FnMut(u64)) -> Result<()> {
-        let (mut due, mut ahead) = (Instant::now(), Bytes::new());
-        while self.tokens_left() > 0 {
+    /// Sends no new sample before the record has its flag. If it lacks the room for all, they go in several batches.
+    async fn send_with_flags(
+        &mut self,
+        flags: &mut FlagFeed,
+        pace: &mut Pace<impl FnMut(u64)>,
+    ) -> Result<()> {
+        let (view, extent) = (self.source.view(), self.source.extent());
+        let room = self.source.slice().room(&view, self.source.graph()) / PENDING_FLAGS_DIVISOR;
+        let is_logged = *view.cluster_version >= ClusterVersion::V30 && extent < self.placement.tokens.end;
+        let mut batch_end = is_logged.then_some(extent);
+        while let Some(end) = batch_end {
+            if self.source.position() < end || !flags.has_reached(end) {
+                tokio::try_join!(self.send(end, pace), flags.send(end))?;
+            }
+            let pending;
+            (pending, batch_end) = flags.pending(end, room)?;
+            self.record.pending_flags = Some(pending);
+            if self.record_due.is_none() {
+                self.source.keep(self.record.clone()).await?;
+            }
+        }
+        tokio::try_join!(self.send(u64::MAX, pace), flags.send(u64::MAX)).map(drop)
+    }
+
+    /// Refuses to go on if a program that has come since would misread the rest.
+    fn check_programs(&mut self) -> Result<()> {
+        let Some((packing, (revision, graph))) = self.samples.packing().zip(self.source.latest_graph())
+        else {
+            return Ok(());
+        };
+        if self.checked_revision.replace(revision) == Some(revision) {
+            return Ok(());
+        }
+        check_packing(
+            &graph,
+            self.source.slice().input,
+            packing,
+            self.source.position()..self.placement.tokens.end,
+        )
+    }
+
+    /// Sends the samples before `until`.
+    async fn send(&mut self, until: u64, Pace { rate, due, sent }: &mut Pace<impl FnMut(u64)>) -> Result<()> {
+        let mut ahead = Bytes::new();
+        while self.tokens_left() > 0 && self.source.position() < until {
+            self.check_programs()?;
             let position = self.source.position();
             if self.record_due.take_if(|due| position >= *due).is_some() {
                 self.claim(self.record.clone()).await?;
             }
             let before_record = self.record_due.map_or(u64::MAX, |due| due - position);
-            let count = self.source.frame_rest().min(self.tokens_left()).min(before_record);
+            let count =
+                self.source.frame_rest().min(self.tokens_left()).min(before_record).min(until - position);
             let len = count as usize * self.source.shape().bytes();
             if ahead.len() < len {
                 // Small frames are read several at a time, since each read wakes two threads.
@@ -216,10 +317,10 @@ impl Feed {
                 ahead = spawn_blocking(move || samples.read(tokens)).await.expect("reading panicked")?;
             }
             let bytes = ahead.split_to(len);
-            if let Some(rate) = rate {
-                due += Duration::from_secs_f64(bytes.len() as f64 / rate);
+            if let Some(rate) = *rate {
+                *due += Duration::from_secs_f64(bytes.len() as f64 / rate);
                 self.source.set_gathering(true);
-                sleep_until(due).await;
+                sleep_until(*due).await;
                 self.source.set_gathering(false);
             }
             sent(bytes.len() as u64);
@@ -227,6 +328,14 @@ impl Feed {
         }
         self.source.flush().await
     }
+}
+
+struct Pace<F> {
+    /// In bytes a second.
+    rate: Option<f64>,
+    /// When the last piece was to be sent.
+    due: Instant,
+    sent: F,
 }
 
 /// Does so on another thread, since it may read whole files.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use retune_formats::Counter;
+use retune_formats::{Counter, Observation};
 use retune_graph::overlap;
 use retune_protocol::view::ClusterVersion;
 
@@ -11,6 +11,9 @@ use super::FeedPosition;
 use super::digests::Digests;
 use crate::record::{FeedLog, File, Hashing, Place, Scan};
 use crate::{Error, Failure, Result, Samples};
+
+/// In seconds. A header that gives its time as a Julian date in a double is no more exact.
+const TIME_SLACK: f64 = 1e-6;
 
 /// What a slice holds.
 #[derive(Clone, Debug, Default)]
@@ -56,11 +59,17 @@ pub(super) struct Placer {
     samples: Arc<Samples>,
     position: FeedPosition,
     digests: Digests,
+    /// The times that the program gives to the input's tokens, if files must agree with them.
+    clock: Option<Observation>,
 }
 
 impl Placer {
     pub fn new(samples: Arc<Samples>, position: FeedPosition) -> Placer {
-        Placer { samples, position, digests: Digests::default() }
+        Placer { samples, position, digests: Digests::default(), clock: None }
+    }
+
+    pub fn on_clock(self, clock: Option<Observation>) -> Placer {
+        Placer { clock, ..self }
     }
 
     pub fn place(&mut self, held: &Holdings) -> Result<Placement> {
@@ -107,7 +116,23 @@ impl Placer {
         let skips_released = matches!(self.position, FeedPosition::AtSkippingReleased(_));
         let recorded_end = if skips_released { u64::MAX } else { recorded_end };
         let placement = Placement { tokens, first_to_send, recorded_end, log, unplaced_scan };
-        placement.check_beside(&held.neighbours).map(|()| placement)
+        placement.check_beside(&held.neighbours)?;
+        // Beyond sample 0, `--at` and `--again` are how the user puts files where their time does not.
+        if start >= sent_before && (start == 0 || self.position == FeedPosition::Append) {
+            self.check_time(&placement)?;
+        }
+        Ok(placement)
+    }
+
+    /// Refuses files that begin a scan at another time than the program gives to their place.
+    fn check_time(&self, Placement { tokens, log, .. }: &Placement) -> Result<()> {
+        let scan = log.scans().last().filter(|it| self.samples.is_file() && it.tokens.start == tokens.start);
+        let Some((clock, scan)) = self.clock.zip(scan) else { return Ok(()) };
+        let (ours, programs) = (scan.timestamp(), clock.time(tokens.start as f64));
+        if ours.duration_since(programs).as_secs_f64().abs() <= TIME_SLACK.max(0.5 / clock.sample_rate) {
+            return Ok(());
+        }
+        Err(Error::OtherTime { ours, programs, at: tokens.start })
     }
 
     /// What the log says of putting the samples at `start`, if it knows their observation.

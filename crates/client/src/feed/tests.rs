@@ -85,7 +85,7 @@ fn the_note_of_version_30_keeps_its_bytes() {
         is_origin_guessed: false,
         is_step_guessed: true,
     };
-    let record = Record { log, gateway: Some(gateway), flags: Some(1) };
+    let record = Record { log, gateway: Some(gateway), flags: Some(1), ..Record::default() };
     let note = "1:AQoBAZB9YRXpvAAAAXKZgc2nwAATAAEACqD8/cySqI6nLwEAAAAAgIQuQQGc5KZOAAAAAAEAAAABgAUCAwEEAAEBAQ";
     assert_eq!(record.note(V30).unwrap(), note);
     assert_eq!(Record::parse(note), record);

@@ -19,6 +19,7 @@ use super::active::send_closed;
 use super::coverage::Coverage;
 use super::post::Inlet;
 use super::shared::Shared;
+use crate::feed::send_left_flags;
 use crate::record::{Record, SliceId};
 use crate::{Client, Failure, Result, Retriever, Source, SourceOptions, find_input};
 
@@ -31,6 +32,7 @@ pub(super) async fn mend(
     coverage: &Coverage,
     end: u64,
 ) -> Result<()> {
+    send_left_flags(&mut flags.source, &samples.source, coverage.grid.stretch()).await?;
     let retriever = client.retriever().await?;
     let (receipts, strays) = (samples.source.receipts(), flags.source.stray_bytes());
     let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays, witness: Some(shared) };
@@ -80,7 +82,7 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
     let open_fill = |entry: &SourceEntry| entry.fills.ranges().last().filter(|fill| fill.end == OPEN_END);
     let sources = client.view().sources;
     let flagged_by_us = |entry: &SourceEntry| {
-        let Record { gateway, flags, log } = Record::parse(&entry.note);
+        let Record { gateway, flags, log, .. } = Record::parse(&entry.note);
         // The flags of a file that was interrupted are in its headers, and cannot be read off its samples.
         let is_ours = gateway.is_some() && flags == Some(index) && !log.has_unfinished();
         let endpoint = graph.inputs.get(entry.input).filter(|_| is_ours)?;

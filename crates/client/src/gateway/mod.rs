@@ -20,6 +20,7 @@ mod merge;
 mod options;
 mod placement;
 mod post;
+mod programs;
 mod reporter;
 mod salvager;
 mod shared;
@@ -53,7 +54,7 @@ use self::shared::Shared;
 pub use self::socket::bind;
 pub use self::subnet::Subnet;
 use self::verdict_file::VerdictFile;
-use crate::record::Senders;
+use crate::record::{Senders, check_packing};
 use crate::{Client, Error, Result};
 
 /// What a gateway is doing.
@@ -99,6 +100,9 @@ impl Gateway {
             .layout
             .fit(&token, &statements.expected(samples, statements.present()))
             .map_err(|error| Error::Invalid(error.to_string()))?;
+        let (packing, present) =
+            (options.layout.packing(&token), graph.input_before(samples, statements.present()));
+        packing.map_or(Ok(()), |it| check_packing(&graph, samples, it, present..u64::MAX))?;
         let settings = settings(&graph, &coverage, &layout, stated.sample_rate, &options)?;
         let mut decoder = options.decoder(&layout.packets, unix_epoch)?;
         if settings.sample_rate.is_none() {
@@ -129,6 +133,7 @@ impl Gateway {
             graph,
             placement: Placement::new(&coverage, &options, &layout, &stated),
             senders: Senders::default(),
+            packing,
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),
@@ -144,6 +149,7 @@ impl Gateway {
         let shared_token = address.ip().is_multicast().then_some(token);
         let shared =
             Arc::new(Shared::new(post.settings.clone(), first, decoder, salvager, shared_token, epoch));
+        programs::tell_programs(&post, &shared);
         if let Some(anchor) = anchor::anchor(&post, &stated, first) {
             shared.change(|machine, _| machine.handle_anchor(anchor - unix_epoch.as_secs_f64()));
         }
@@ -179,6 +185,7 @@ impl Gateway {
         let outcome = tokio::select! {
             outcome = follow_phases(&post, &shared, &reporter, inlets, changed) => outcome,
             error = reporter.keep_reporting(&shared) => Err(error),
+            Err(error) = programs::follow_programs(&post, &shared) => Err(error),
             error = listener.failure() => Err(error),
             () = shared.abandoned.notified() => Err(Error::Abandoned),
             never = links.run(&shared, &reporter) => match never {},

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use retune_formats::Packed;
 use retune_gateway::Settings;
 use retune_graph::Graph;
 use tokio::time::timeout;
@@ -26,6 +27,7 @@ pub(super) struct Post {
     pub placement: Placement,
     /// What it puts in its slice's record.
     pub senders: Senders,
+    pub packing: Option<Packed>,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,
@@ -53,7 +55,9 @@ impl Post {
     }
 
     fn entered_in(&self, record: &Record) -> Record {
-        Record { gateway: Some(self.senders), flags: Some(self.coverage.inputs[1]), log: record.log.clone() }
+        let mut record = record.clone();
+        record.packed.packets = self.packing;
+        Record { gateway: Some(self.senders), flags: Some(self.coverage.inputs[1]), ..record }
     }
 
     /// Writes its part of the record. The other slices' records are read again after that, so of two gateways that

@@ -4,6 +4,8 @@
 //! says so, and whatever only those entries could have decided is refused.
 
 mod log;
+mod packed;
+mod pending;
 mod scan;
 mod text;
 
@@ -15,6 +17,8 @@ use retune_protocol::view::{ClusterVersion, SourceEntry, View};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::log::{Digest, FeedLog, File, Hashing, Place, digest};
+pub(crate) use self::packed::{PackedSamples, check_packing, check_sources};
+pub(crate) use self::pending::{PendingFlags, PendingFlagsWriter};
 pub(crate) use self::scan::{Scan, Tuning};
 use crate::{Error, Result};
 
@@ -27,6 +31,11 @@ pub(crate) struct Record {
     pub gateway: Option<Senders>,
     /// The index of the input that takes the flags of these samples.
     pub flags: Option<usize>,
+    /// These two follow the rest, unless both are empty. Cluster version 29 records neither.
+    #[serde(skip)]
+    pub pending_flags: Option<PendingFlags>,
+    #[serde(skip)]
+    pub packed: PackedSamples,
 }
 
 /// How the slice's gateways place the samples of their packets.
@@ -47,7 +56,16 @@ impl Record {
     /// A note that some other kind of source wrote gives an empty record.
     pub fn parse(note: &str) -> Record {
         let Some(encoded) = note.strip_prefix(PREFIX) else { return text::parse(note) };
-        BASE64.decode(encoded).ok().and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_default()
+        let bytes = BASE64.decode(encoded).unwrap_or_default();
+        let (record, rest) = postcard::take_from_bytes(&bytes).unwrap_or_default();
+        let (pending_flags, packed) = postcard::from_bytes(rest).unwrap_or_default();
+        Record { pending_flags, packed, ..record }
+    }
+
+    /// Other samples than those of the newest file follow from this token on.
+    pub fn cut(&mut self, token: u64) {
+        self.pending_flags.iter_mut().for_each(|pending| pending.cut(token));
+        self.packed.cut(token);
     }
 
     /// The note, in the form that all clients of a cluster at `version` read.
@@ -55,8 +73,12 @@ impl Record {
         if *self == Record::default() {
             Ok(String::new())
         } else if version >= ClusterVersion::V30 {
-            let bytes = postcard::to_stdvec(self).expect("a record always encodes");
-            Ok(format!("{PREFIX}{}", BASE64.encode(bytes)))
+            let bytes = if self.pending_flags.is_none() && self.packed == PackedSamples::default() {
+                postcard::to_stdvec(self)
+            } else {
+                postcard::to_stdvec(&(self, &self.pending_flags, &self.packed))
+            };
+            Ok(format!("{PREFIX}{}", BASE64.encode(bytes.expect("a record always encodes"))))
         } else {
             text::write(self).ok_or_else(|| {
                 Error::Invalid(format!(

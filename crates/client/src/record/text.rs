@@ -19,7 +19,7 @@ pub fn parse(note: &str) -> Record {
 }
 
 /// `None` if the record has both parts.
-pub fn write(Record { log, gateway, flags }: &Record) -> Option<String> {
+pub fn write(Record { log, gateway, flags, .. }: &Record) -> Option<String> {
     let Some(Senders { origin, step, ids, .. }) = *gateway else { return Some(write_log(log)) };
     let step = if step == 1 { String::new() } else { format!("{STEP}{step}") };
     let ids = if ids == 0 { String::new() } else { format!("{IDS}{ids}") };
@@ -33,7 +33,7 @@ fn parse_gateway(note: &str) -> Option<Record> {
     let (origin, flags) = rest.split_once(FLAGS)?;
     let (origin, step, ids) = (origin.parse().ok()?, step.parse().ok()?, ids.parse().ok()?);
     let gateway = Some(Senders { origin, step, ids, ..Senders::default() });
-    Some(Record { gateway, flags: Some(flags.parse().ok()?), log: FeedLog::default() })
+    Some(Record { gateway, flags: Some(flags.parse().ok()?), ..Record::default() })
 }
 
 fn parse_log(list: &str) -> FeedLog {

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use retune_graph::{BYTE, Elem, Shape};
 
 use super::header::Format;
-use crate::{Expected, Unpacking};
+use crate::{Expected, Packed};
 
 /// A *cell* is one thread's part of one token.
 #[derive(Clone, Copy, Debug)]
@@ -19,7 +19,9 @@ impl Coding {
     /// Samples stay packed if the token has an axis `byte`, or the program unpacks it.
     pub fn new(format: Format, token: &Shape, expected: &Expected) -> Result<Coding, String> {
         format.check()?;
-        expected.unpackings.iter().try_for_each(|it| check_unpacking(format, it))?;
+        if let Some((stage, cure)) = packing_of(format).misreading(expected) {
+            return Err(format!("the stage `{stage}` would misread its frames ({format}); {cure}"));
+        }
         let packed_bytes = token.axis(BYTE).filter(|_| token.elem == Elem::U8).map(|it| token.axes[it].len);
         let packed_bytes = packed_bytes.or(expected.unpackings.first().map(|_| 1));
         match packed_bytes {
@@ -31,6 +33,11 @@ impl Coding {
             }
             _ => Ok(Coding { format, packed_bytes }),
         }
+    }
+
+    /// `None` unless samples stay packed.
+    pub fn packing(&self) -> Option<Packed> {
+        self.packed_bytes.map(|_| packing_of(self.format))
     }
 
     /// The token that has these axes for its threads.
@@ -75,24 +82,8 @@ impl Coding {
     }
 }
 
-fn check_unpacking(format: Format, unpacking: &Unpacking) -> Result<(), String> {
-    let (Format { bits, is_complex, channels, .. }, stage) = (format, &unpacking.stage);
-    let cure = if ![2, 4].contains(&bits) {
-        "take it out, and declare the input as i8 or ci8".into()
-    } else if (unpacking.bits, unpacking.is_complex) != (bits, is_complex)
-        || !unpacking.is_little_endian
-        || unpacking.is_signed
-    {
-        let coding = if bits == 2 { "odd" } else { "offset" };
-        format!(
-            "give it bits = {bits}, complex = {is_complex}, bit_order = \"little\" and coding = \"{coding}\""
-        )
-    } else if let Some(taken) = unpacking.channels.filter(|&it| it != channels) {
-        format!("it must give {channels} along `channel`, not {taken}")
-    } else {
-        return Ok(());
-    };
-    Err(format!("the stage `{stage}` would misread its frames ({format}); {cure}"))
+fn packing_of(Format { bits, is_complex, channels, .. }: Format) -> Packed {
+    Packed::Vdif { bits, is_complex, channels: Some(channels) }
 }
 
 fn widen<const N: usize>(payload: &[u8], cells: &mut [u8], values: impl Fn(u8) -> [u8; N]) {

@@ -1,16 +1,17 @@
 //! From datagrams, each of which is one frame, to pieces of samples. It remembers nothing of earlier frames.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use jiff::Timestamp;
 use retune_graph::{BYTE, CHANNEL, Elem, Shape, Sideband};
 
 use super::coding::Coding;
 use super::header::{Format, Header, epoch_start, has_fill};
-use crate::Expected;
 use crate::recording::expect_token;
 use crate::spead::{Arrival, Corner, Handler, Number, Piece, Refusal};
 use crate::time::elapsed_seconds;
+use crate::{Expected, Unpacking};
 
 /// The VDIF Transport Protocol puts a serial number of this size before each frame.
 const SERIAL_BYTES: usize = 8;
@@ -24,6 +25,10 @@ pub struct Decoder {
     stations: BTreeMap<u16, u64>,
     threads: BTreeMap<u16, u64>,
     expected: Expected,
+    /// The unpackings of each program, with the timestamp from which it reads.
+    programs: Vec<(u64, Vec<Unpacking>)>,
+    /// The timestamps for which `expected` has the right ones, if those are all one program's.
+    expected_for: Range<u64>,
     /// Tokens a second.
     rate: u64,
     /// Timestamps count tokens from this second, which is the first of 2000.
@@ -75,6 +80,8 @@ impl Decoder {
                 stations,
                 threads,
                 expected: expected.clone(),
+                programs: Vec::new(),
+                expected_for: 0..u64::MAX,
                 rate,
                 zero,
                 coding: None,
@@ -93,6 +100,28 @@ impl Decoder {
         let seconds = u64::try_from(elapsed_seconds(time)).ok()?.checked_sub(self.zero)?;
         let rest = (f64::from(time.subsec_nanosecond()) * self.rate as f64 / 1e9).round();
         seconds.checked_mul(self.rate)?.checked_add(rest as u64)
+    }
+
+    /// Has each frame checked against the programs that will read it. They are in order, each with its first timestamp.
+    pub fn set_programs(&mut self, programs: Vec<(u64, Vec<Unpacking>)>) {
+        if self.cell.elem == Elem::U8 && !programs.is_empty() {
+            (self.programs, self.expected_for) = (programs, 0..0);
+        }
+    }
+
+    /// Expects what the programs that read a packed frame do.
+    fn choose_programs(&mut self, header: &Header) {
+        let tokens = (header.format.payload_bytes() / self.cell.bytes()).max(1) as u64;
+        let second = header.elapsed().saturating_sub(self.zero).saturating_mul(self.rate);
+        let first = second.saturating_add(u64::from(header.number) * tokens);
+        let ends = [first, first.saturating_add(tokens - 1)];
+        if ends.iter().all(|it| self.expected_for.contains(it)) {
+            return;
+        }
+        let [first, last] = ends.map(|end| self.programs.partition_point(|it| it.0 <= end).saturating_sub(1));
+        self.expected.unpackings = self.programs[first..=last].iter().flat_map(|it| it.1.clone()).collect();
+        let end = self.programs.get(first + 1).map_or(u64::MAX, |it| it.0);
+        (self.expected_for, self.coding) = (self.programs[last].0..end, None);
     }
 
     pub fn handle_datagram(&mut self, arrival: Arrival, datagram: &[u8], handler: &mut impl Handler) {
@@ -114,6 +143,10 @@ impl Decoder {
         };
         if !header.is_valid || has_fill(frame) {
             return Err(Refusal::Invalid);
+        }
+        if !self.programs.is_empty() {
+            header.format.check().map_err(Refusal::Misfit)?;
+            self.choose_programs(&header);
         }
         let coding = match self.coding.filter(|it| it.format == header.format) {
             Some(coding) => coding,

@@ -9,7 +9,7 @@ use jiff::tz::TimeZone;
 use crate::time::elapsed_seconds;
 
 pub(super) const HEADER_BYTES: usize = 32;
-const LEGACY_HEADER_BYTES: usize = 16;
+pub(super) const LEGACY_HEADER_BYTES: usize = 16;
 /// Recorders write the word 0x11223344 over and over in the place of data that they have lost.
 pub(super) const FILL_PATTERN: [u8; 8] = 0x1122_3344_1122_3344_u64.to_le_bytes();
 /// The extended data version of frames that wrap Mark 5B, whose codes are in another order.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::header::{FILL_PATTERN, Format, HEADER_BYTES, Header, has_fill};
+use super::header::{FILL_PATTERN, Format, HEADER_BYTES, Header, LEGACY_HEADER_BYTES, has_fill};
 use super::scatter::Scatter;
 use crate::Problem;
 use crate::recording::unfit;
@@ -129,7 +129,7 @@ impl Run {
 }
 
 impl Index {
-    /// An empty index for the format of the file's first valid frame, if it has one.
+    /// An empty index for the format of the file's first valid frame, if it has one before any zeros.
     pub fn like(path: &Path) -> Result<Option<Index>, Problem> {
         let (file, mut offset, mut bytes) = (File::open(path)?, 0, [0; HEADER_BYTES]);
         while let len = file.read_at(&mut bytes, offset)?
@@ -137,6 +137,7 @@ impl Index {
         {
             offset +=
                 match bytes[..len].chunks(FILL_PATTERN.len()).take_while(|it| *it == FILL_PATTERN).count() {
+                    0 if bytes[..len].iter().all(|&it| it == 0) => return Ok(None),
                     0 if is_valid || format.frame_bytes == 0 => {
                         return Ok(Some(Index {
                             format,
@@ -175,7 +176,7 @@ impl Index {
                 offset += frame_bytes;
                 continue;
             }
-            let is_blank = bytes.iter().all(|&it| it == 0);
+            let is_blank = bytes.iter().take(LEGACY_HEADER_BYTES).all(|&it| it == 0);
             let next = self.next_header(&mut window, last.map_or(offset, |it| it.1))?;
             if let Some(odd) = header.filter(|it| it.is_valid && !is_blank)
                 && (self.is_near(&odd) || (next.is_none() && is_whole))

@@ -36,8 +36,9 @@ impl Reader {
     /// The files may hold different times or threads.
     pub fn open(paths: &[&Path], shape: &Shape, expected: &Expected) -> Result<(Reader, Contents), Error> {
         let index = paths.iter().find_map(|path| on_file(path, || Index::like(path)).transpose());
-        let mut index =
-            index.unwrap_or_else(|| on_file(paths[0], || unfit("it has no valid frame of VDIF")))?;
+        let mut index = index.unwrap_or_else(|| {
+            on_file(paths[0], || unfit("it has no valid frame of VDIF, or begins with zeros"))
+        })?;
         let coding = on_file(paths[0], || Coding::new(index.format, shape, expected).or_else(unfit))?;
         for (number, path) in paths.iter().enumerate() {
             on_file(path, || index.add_file(number, path))?;
@@ -125,6 +126,7 @@ impl Reader {
             damage: damage(&ids, &holes, frame_tokens),
             holes,
             threads: ids,
+            packing: self.coding.packing(),
             ..Contents::default()
         })
     }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use retune_graph::{Graph, Joined, Position};
+use retune_graph::{Graph, Joined, Position, Program, Writer};
 
 use crate::controller::observed::Observed;
 use crate::limits::{MAX_AMENDMENTS_BYTES, MAX_RETIRED_GUESTS};
-use crate::model::view::{Amendments, TableEntry, View};
+use crate::model::view::{Amendments, GuestEntry, TableEntry, View};
 use crate::wire::bounds::encoded_bytes;
 
 /// The retired guests that are remembered take no more than this of the log's room, and of the run's allowance.
@@ -32,7 +32,11 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
             count += 1;
             share += guest.expense.share().max(encoded_bytes(entry) as f64 / MAX_AMENDMENTS_BYTES as f64);
             let is_surplus = count > MAX_RETIRED_GUESTS || share > RETIRED_SHARE;
-            if is_surplus && !read.contains(&guest.id) && is_history_saved(view, guest) {
+            if is_surplus
+                && !read.contains(&guest.id)
+                && is_history_saved(view, guest)
+                && !labels_another(view, graph, guest)
+            {
                 forgotten.push(*guest);
                 continue;
             }
@@ -48,6 +52,29 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
 fn has_retired(graph: &Graph, guest: &Joined) -> bool {
     (guest.first.stage..guest.end.stage)
         .all(|stage| graph.stages.get(stage).is_some_and(|it| it.life.is_retired()))
+}
+
+/// Whether a guest that has not retired may have its frequency from this one, which was the main program before its start.
+fn labels_another(view: &View, graph: &Graph, old: &Joined) -> bool {
+    let entries = || graph.guests.iter().zip(view.amendments.guests());
+    let mut heirs = entries().filter(|(guest, _)| !guest.is_replacement && !has_retired(graph, guest));
+    heirs.any(|(heir, entry)| {
+        let tapped = entry.taps.first().and_then(|tap| graph.tapped(tap));
+        let Some(Writer::Input(input)) = tapped.map(|stream| graph[stream].writer) else { return false };
+        let older = |id| entries().take_while(|it| it.0.id != heir.id).find(|it| it.0.id == id);
+        let mains = graph.mains_back_from(input, entry.from).filter_map(|main| older(main.guest?));
+        let mains = Vec::from_iter(mains);
+        let place = mains.iter().position(|main| main.0.id == old.id);
+        place.is_some() && mains.into_iter().position(settles_frequency) == place
+    })
+}
+
+fn settles_frequency((guest, entry): (&Joined, &GuestEntry)) -> bool {
+    let states_one = |program: Program| {
+        program.band().is_ok_and(|band| band.is_some())
+            || program.parameters().is_ok_and(|it| it.real("frequency").is_some())
+    };
+    guest.is_replacement || entry.program.unpack().is_some_and(states_one)
 }
 
 fn versions<'a>(view: &'a View, guest: &Joined) -> impl Iterator<Item = &'a TableEntry> {

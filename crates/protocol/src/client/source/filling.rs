@@ -52,7 +52,8 @@ impl Source {
                 }
                 (Role::StandIn, Some(_)) => return Err(Failure::Absent),
                 (Role::Real, Some(from)) => {
-                    Some(Request::Rejoin { run, source, incarnation, at: reach.max(from), secret })
+                    let at = reach.max(from).max(self.earliest_rejoin);
+                    Some(Request::Rejoin { run, source, incarnation, at, secret })
                 }
                 _ => None,
             };

@@ -79,6 +79,8 @@ pub struct Source {
     jury_kept_under: ViewVersion,
     mark: Mark,
     role: Role,
+    /// A fill that it ends goes on at least to this token.
+    earliest_rejoin: u64,
     filling: Filling,
     /// When a node first said that a later incarnation has begun. The view will say whose that is.
     fenced_at: Option<Time>,
@@ -120,6 +122,7 @@ impl Source {
             jury_kept_under: ViewVersion(0),
             mark: Mark::Done,
             role: Role::Real,
+            earliest_rejoin: 0,
             filling: Filling::Undecided,
             fenced_at: None,
             keep_alive: KeepAlive::default(),
@@ -148,6 +151,10 @@ impl Source {
     /// It fails if a fill is open already.
     pub fn standing_in(self) -> Source {
         Source { role: Role::StandIn, ..self }
+    }
+
+    pub fn with_earliest_rejoin(self, earliest_rejoin: u64) -> Source {
+        Source { earliest_rejoin, ..self }
     }
 
     pub fn with_packing(self, packing: Packing) -> Source {

@@ -60,7 +60,6 @@ def replace_behind(bed, source, coding):
     return is_real
 
 
-@pytest.mark.open_bug("A91")
 @pytest.mark.parametrize("source", ["gateway", "feed"])
 def test_a_replacement_does_not_misread_a_running_source(bed, source):
     replace_behind(bed, source, "signed")
@@ -69,3 +68,40 @@ def test_a_replacement_does_not_misread_a_running_source(bed, source):
 @pytest.mark.parametrize("source", ["gateway", "feed"])
 def test_control_with_the_coding_of_the_headers(bed, source):
     assert replace_behind(bed, source, "odd")
+
+
+def submit_odd(bed, program=PROGRAM):
+    shell = Shell.of_cluster(bed)
+    (bed.folder / "first.toml").write_text(program % "odd")
+    (bed.folder / "next.toml").write_text(program.replace("bits = 2", "bits = 4") % "offset")
+    shell.does("submit first.toml")
+    return shell
+
+
+def test_no_program_takes_over_samples_that_are_stored_in_another_packing(bed):
+    shell = submit_odd(bed, PROGRAM.replace("antenna=1", "antenna=2"))
+    shell.write("x.vdif", two_bit_frames(voltages(END * SAMPLES, 1)))
+    shell.does("feed x --slice antenna=0 --from x.vdif")
+    shell.does(f"add next.toml --name guest --at {CHANGE * SAMPLES}")
+    for line in "replace next.toml", "remove y":
+        is_done, said = shell.tries(f"{line} --at {CHANGE * SAMPLES}")
+        assert not is_done and "would misread" in said, said
+    shell.does("feed x --slice antenna=1 --from x.vdif")
+    shell.does("replace next.toml")
+
+
+@pytest.mark.parametrize("follows", [True, False])
+def test_a_gateway_checks_each_frame_against_the_program_that_reads_it(bed, follows):
+    shell, port, values = submit_odd(bed), free_port(), voltages((END + CHANGE) * SAMPLES, 1)
+    gateway = shell.start(f"gateway x --listen 127.0.0.1:{port} --layout vdif --stations 0")
+    bed.processes["gateway"] = gateway
+    require("listening" in (said := gateway.stdout.readline()), f"a gateway, not {said}")
+    shell.does(f"replace next.toml --at {CHANGE * SAMPLES}")
+    shell.does(f"replace first.toml --at {END * SAMPLES}")
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for row, frame in enumerate(two_bit_frames(values)):
+            bits = 4 if follows and CHANGE <= row < END else 2
+            sender.sendto(frame[:15] + bytes([bits - 1 << 2]) + frame[16:], ("127.0.0.1", port))
+            time.sleep(SAMPLES / RATE)
+    assert bed.cluster.read("flags").all().all()
+    assert bed.cluster.read("next.flags").all().ravel().tolist() == [follows] * (END - CHANGE)

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from edge_tools import mark, stored
 from files_kit import RATE, SAMPLES, Shell, copying, flags, make_nodes_distant, vdif_frames, voltages
 from gateway_kit import Array, Plain, await_flags, start
@@ -56,7 +55,6 @@ def assert_flags_are_true(bed, input, end):
     )
 
 
-@pytest.mark.open_bug("A82")
 def test_a_feed_that_is_killed_and_filled_keeps_the_flags_of_its_samples(bed):
     feed_and_fill(bed, kills=True)
 

@@ -46,10 +46,24 @@ def feed_and_dump(bed, start):
     return fed
 
 
-@pytest.mark.open_bug("A85")
 def test_a_first_file_of_another_start_does_not_get_the_programs_time(bed):
     feed_and_dump(bed, "2024-02-29T12:00:00Z")
 
 
 def test_control_with_the_files_start(bed):
     assert feed_and_dump(bed, "2024-03-01T12:00:00Z")
+
+
+def test_a_later_scan_gets_the_programs_times_only_if_that_is_asked_for(bed):
+    shell = Shell.of_cluster(bed)
+    copying(bed.folder, dict(x="ci8[antenna=1]"), 'sample_rate = 1e6\nstart = "2024-03-01T12:00:00Z"')
+    shell.does("submit p.toml")
+    for name, second, offset in [("a", 0, 0), ("b", 0, 1280), ("c", 9, 0), ("d", 9, 1280)]:
+        keys = dict(UTC_START=f"2024-03-01-12:00:0{second}", OBS_OFFSET=offset)
+        shell.write(f"{name}.dada", dada(voltages(640, 2), **keys))
+        fed, said = shell.tries(f"feed x --from {name}.dada")
+        assert fed == (name != "c"), said
+        if not fed:
+            assert "--relabel" in said
+            shell.does("feed x --from c.dada --relabel")
+    assert bed.cluster.source("x").position == 4 * 640
