@@ -13,17 +13,12 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A87](A87-the-time-of-day-misplaces-a-playback.md) | The time of day puts a playback a wrap from its place |  | [test_a_recent_recording_is_played_into_its_place](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A88](A88-a-wrap-is-guessed-without-a-start.md) | With no noted time and no usable `start`, a timestamp's wrap is guessed |  | [test_an_origin_that_lies_ahead_is_not_taken_for_a_past_one_without_a_start](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
-| [A93](A93-an-heir-gets-the-first-frequency.md) | A guest that takes over at its own start gets the first program's frequency |  | [test_a_guest_that_takes_over_at_its_start_keeps_its_frequency](../../checks/finds/remainders/test_remainders_heirs_label.py) | No fix yet |
-| [A91](A91-a-replacement-misreads-a-running-source.md) | A replacement can misread the VDIF of a running gateway or feed |  | [test_a_replacement_does_not_misread_a_running_source](../../checks/finds/remainders/test_remainders_unpack.py) | No fix yet |
 | [A92](A92-sound-gains-of-three-antennas-are-zeroed.md) | Without `integrate`, `solve_gains` zeroes sound gains of three antennas |  | [test_a_weaker_source_leaves_three_antennas_their_gains](../../checks/finds/remainders/test_remainders_gains.py) | No fix yet |
-| [C95](C95-flags-do-not-end-after-padding.md) | A close succeeds, but the flags of a slice that was padded from `.npy` never end |  | [test_the_flags_end_when_a_padded_slice_is_closed](../../checks/finds/remainders/test_remainders_padding.py) | No fix yet |
 | [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_its_origin_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
-| [A82](A82-a-fill-after-a-killed-feed.md) | A fill after a killed `feed` flags acknowledged samples as missing |  | [test_a_feed_that_is_killed_and_filled_keeps_the_flags_of_its_samples](../../checks/finds/remainders/test_remainders_flags.py) | No fix yet |
 | [A83](A83-a-brief-return-with-few-beams.md) | With one or two beams, a brief return from an outage gives a candidate |  | [test_a_brief_return_gives_no_candidate_with_few_beams](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
 | [A84](A84-masked-channels-lower-snr.md) | Masked channels lower `snr`, so bursts are missed |  | [test_a_burst_has_its_snr_with_half_of_the_channels_masked](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
-| [A85](A85-a-file-of-another-start.md) | A file whose start differs from the program's gets the program's time |  | [test_a_first_file_of_another_start_does_not_get_the_programs_time](../../checks/finds/remainders/test_remainders_feeds.py) | No fix yet |
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
@@ -63,6 +58,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A82](A82-a-fill-after-a-killed-feed.md) | A fill after a killed `feed` flags acknowledged samples as missing | with its tests | [test_flags_of_a_killed_source.py](../../tests/ingest/test_flags_of_a_killed_source.py) | Flags get an eighth of the record, at most 512 bytes |
+| [A85](A85-a-file-of-another-start.md) | A file whose start differs from the program's gets the program's time | with its tests | [test_contradicting_files.py](../../tests/ingest/test_contradicting_files.py) | A script that feeds several scans to a program with a `start` needs `--relabel` |
+| [A91](A91-a-replacement-misreads-a-running-source.md) | A replacement can misread the VDIF of a running gateway or feed | with its tests | [test_replaced_unpack.py](../../tests/guests/test_replaced_unpack.py) | Until the upgrade is finished the record lacks the packing, so only the sources check |
+| [A93](A93-an-heir-gets-the-first-frequency.md) | A guest that takes over at its own start gets the first program's frequency | with its tests | [test_inherited_frequency.py](../../tests/guests/test_inherited_frequency.py) | A run can remember one more guest that has left for each that runs |
+| [C95](C95-flags-do-not-end-after-padding.md) | A close succeeds, but the flags of a slice that was padded from `.npy` never end | with its tests | [test_padded_close.py](../../tests/ingest/test_padded_close.py) | Such a close waits for two inventory polls more |
 | [C96](C96-ended-scans-stay-after-a-loss.md) | After a loss in tight memory, ended scans never left the plan | with its tests | [test_retirement_after_a_loss.py](../../tests/guests/test_retirement_after_a_loss.py) | None is known |
 | [C76](C76-output-stops-if-a-source-or.md) | Output stopped if a source, or all clients, lost only their way to the leader | with its tests | [test_detours.py](../../tests/control/test_detours.py) | Two messages, at cluster version 30 |
 | [C81](C81-add-replace-and-set-are-neither.md) | `add`, `replace`, `set`, `switch`, `drain` and `submit` were neither done nor refused | with its tests | [test_deadlines.py](../../tests/control/test_deadlines.py) | A request that would have succeeded late must be repeated |
