@@ -1,17 +1,21 @@
-# E18: a switch to `fetched` on slow links can stall for seconds
+# E18: With rare frames, a switch to `fetched` on slow links stalled for seconds
 
-## Status
+## Who found it
 
-Open, and not traced. It may have come with [rehearsals](../rehearsal.md), or with another change of the same day.
+A run of the whole suite at 1d295ddb. An independent test of earlier leads traced it at d8f0b98b.
 
-## How it showed
+## How it showed, and its cause
 
-Its test failed in one of two runs of the whole suite, on 1d295ddb. The switch was made after 12 s, and output stalled for 2.69 s. The machine was not to blame. Outputs were exact.
+With a frame every 2 s, a rehearsal that timed out passed the plan on two or three frames. With one every 5 s, the lull was taken for rest, and the plan was committed with no look at the links. Output stalled for 2.1 to 2.8 s.
+
+## Fix
+
+A plan that is neither proven nor flawed goes through [one gate](../switch-gate.md), which compares its bytes with the measured links.
 
 ## Tests
 
-`test_a_switch_to_fetched_frames_does_not_stall` in `tests/switches/test_slow_links.py`. We marked it after it had failed, and changed nothing else in it.
+[test_slow_links.py](../../tests/switches/test_slow_links.py)
 
-## What was tried
+## Cost
 
-Nothing.
+More plans are refused, and links are probed. See the gate's page.

@@ -1,8 +1,4 @@
-# E19: At 70% load, a plan that the links cannot carry takes over, and stays
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# E19: At 70% load, a plan that the links could not carry took over, and stayed
 
 ## Who found it
 
@@ -10,15 +6,16 @@ An independent test of earlier leads, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### At 70% load, a plan that the links cannot carry takes over, and stays (U50)
+One unforced switch stalled output for 2.8 to 5.1 s, and the delay went on growing. Any lag counted as harmless if the shadow was crowded out of the cores.
 
-- **Breaks** P4 and P141. It takes one unforced switch, and no fault. known-issues.md calls it a limit.
-- Output stalls for 2.8 to 5.1 s. 4 of 4. In the run whose delays were read, it was 9 s late after 12 s, and still falling behind. At 10% and 50% load the plan is withdrawn.
-- bccd3e95 called the switch off in 2 of 3 runs, with a stall of 0.42 s. In the third it stalled for 5.7 s.
-- **Cause, by reading:** `judge_lag` in controller/plans/rehearsal.rs takes any lag as harmless if `is_crowded_out`. `sample_shadows` counts no wait for a link while a shadow is crowded out. Nothing calls a switch off after its commit.
-- **Fix:** compare the plan's bytes with the measured links. Go back to the old plan if its bridge is needed again and again.
-- **Test:** `test_audit_rehearsal.py::test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links`.
+## Fix
+
+Such a rehearsal now proves nothing, and the plan goes through [the gate](../switch-gate.md).
 
 ## Tests
 
-- [test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links](../../checks/finds/audit/test_audit_rehearsal.py)
+[test_slow_links.py](../../tests/switches/test_slow_links.py)
+
+## Cost
+
+Links are probed, which needs cluster version 30. Before that, a path that is slow only between nodes is not seen.

@@ -12,7 +12,7 @@ pub(super) const SUBJECT: Subject = Subject {
         name: "promote a shadow that has not kept up",
         breaks: "NoStall",
         file: "controller/plans/switch.rs",
-        sound: "Verdict::Fits => Advance::Commit,",
-        broken: "Verdict::Fits => if has_begun { Advance::Promote } else { Advance::Commit },",
+        sound: "Some(Ok(())) => Advance::Commit,",
+        broken: "Some(Ok(())) => if has_begun { Advance::Promote } else { Advance::Commit },",
     }],
 };

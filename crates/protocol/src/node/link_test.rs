@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use retune_compiler::NodeId;
 
 use super::Context;
 use crate::agent::keep_alive::neighbours;
@@ -18,12 +19,12 @@ use crate::{Link, Message, Time};
 const PEERS: usize = 3;
 /// Each is sent what the link lately moved in this long. An echo is then late unless the link can carry several times that.
 const PADDING_TIME: Duration = ms(80);
-const MIN_PADDING_BYTES: usize = 8 << 10;
+pub(super) const MIN_PADDING_BYTES: usize = 8 << 10;
 const MAX_PADDING_BYTES: usize = 4 << 20;
 /// Nor is it more than one of so many parts of the smallest node's memory.
 const MEMORY_PARTS: u64 = 128;
 /// No scheduler or network makes every echo this late. A process that stands still for half as long spoils the test.
-const LATE: Duration = ms(200);
+pub(super) const LATE: Duration = ms(200);
 /// The rate is taken after this long, even if no echo has come.
 const MAX_LENGTH: Duration = ms(400);
 /// A link that was found full is tested again, or nothing would show that it has recovered. The wait is as long as it
@@ -68,6 +69,19 @@ fn rate((then, before): Reading, (now, bytes): Reading) -> f64 {
     sent.max(received) as f64 / (now - then).max(ms(1)).as_secs_f64()
 }
 
+/// A few neighbours from the one of this `turn` on, with other hosts first, and the longest padding that they may be sent.
+pub(super) fn echoing_peers(cx: &Context, turn: usize) -> (Vec<NodeId>, usize) {
+    let mut peers = neighbours(&cx.agent);
+    let (roster, count) = (&cx.agent.view().roster, peers.len());
+    peers.rotate_left(turn % count.max(1));
+    peers.retain(|&node| !cx.agent.peers.is_lost(node));
+    peers.sort_by_key(|&node| roster[node].profile.host == cx.profile.host);
+    peers.truncate(PEERS);
+    let memories = peers.iter().map(|&node| roster[node].profile.memory_bytes);
+    let memory = memories.fold(cx.profile.memory_bytes, u64::min);
+    (peers, MAX_PADDING_BYTES.min((memory / MEMORY_PARTS) as usize))
+}
+
 impl LinkTest {
     /// Returns the length of the padding to send.
     fn start(&mut self, reading: Reading, most_bytes: usize) -> usize {
@@ -110,17 +124,12 @@ impl LinkTest {
         if self.full.is_none() && cx.load.link().rate().is_some_and(|timed| 2.0 * traffic > timed) {
             return;
         }
-        let (reading, agent) = (read(cx, meters), &mut cx.agent);
-        let (mut peers, turn) = (neighbours(agent), agent.rng.roll() as usize);
-        let (roster, count) = (&agent.view().roster, peers.len());
-        peers.rotate_left(turn % count.max(1));
-        peers.retain(|&node| !agent.peers.is_lost(node));
-        peers.sort_by_key(|&node| roster[node].profile.host == cx.profile.host);
-        peers.truncate(PEERS);
-        let memories = peers.iter().map(|&node| roster[node].profile.memory_bytes);
-        let Some(memory) = memories.min().filter(|_| self.is_idle()) else { return };
-        let most_bytes = (memory.min(cx.profile.memory_bytes) / MEMORY_PARTS) as usize;
-        let padding = Bytes::from(vec![0; self.start(reading, most_bytes.min(MAX_PADDING_BYTES))]);
+        let (reading, turn) = (read(cx, meters), cx.agent.rng.roll() as usize);
+        let ((peers, most_bytes), agent) = (echoing_peers(cx, turn), &mut cx.agent);
+        if peers.is_empty() || !self.is_idle() {
+            return;
+        }
+        let padding = Bytes::from(vec![0; self.start(reading, most_bytes)]);
         for node in peers {
             agent.send_with(Link::Node(node), Message::Echo { sent: reading.0 }, padding.clone());
         }

@@ -13,7 +13,7 @@ use crate::model::deals::{DealBatch, DealCursor};
 use crate::model::view::{Head, OtherVersion, Profile, RunId, Update};
 use crate::wire::inventory::Page;
 use crate::wire::inventory_poll;
-use crate::wire::report::{ClientReport, Load, NodeReport};
+use crate::wire::report::{ClientReport, Load, NodeReport, ProbedRate};
 use crate::wire::request::{Origin, Reply, Request, RequestError};
 use crate::{Epoch, Identity, Incarnation, Right, Secret, SignedReceipt, Time, ViewVersion, Vote};
 
@@ -361,6 +361,16 @@ pub enum Message {
     /// From version 30. All that follows on this link comes from a caller with this right.
     OnBehalf {
         right: Right,
+    },
+
+    /// The controller asks whether a node's link has the bytes a second that a proposed plan wants. From version 30 on.
+    ProbeLink {
+        epoch: Epoch,
+        wanted: u64,
+    },
+    LinkProbed {
+        epoch: Epoch,
+        rate: ProbedRate,
     },
 }
 

@@ -88,6 +88,14 @@ pub struct RehearsalReport {
     pub link_bound: f64,
 }
 
+/// The rate that a node has seen on its link to other nodes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ProbedRate {
+    pub bytes_per_second: u64,
+    /// Whether the link could carry no more. Otherwise the rate is a lower bound.
+    pub is_full: bool,
+}
+
 /// How long a node's cores take for one frame under some plan. Tasks of a kind that has never run there count for nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct FrameTime {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use retune_compiler::{Crew, NodeId};
 
+use super::rehearsal::has_readers;
 use crate::controller::observed::Observed;
 use crate::model::succession::{Difference, owners};
 use crate::model::view::PlanEntry;
@@ -43,6 +44,8 @@ pub(super) struct Measurements {
     pub input_rate: f64,
     pub output_rate: f64,
     pub has_backlog: bool,
+    /// Whether no output can stall, as nobody reads or no input has come yet.
+    pub is_unread: bool,
     /// How much further the shadow trails the readers than any live work does.
     pub lag: Duration,
     pub is_crowded_out: bool,
@@ -80,6 +83,7 @@ impl Measurements {
             input_rate: seen.flow().ingress.rate() / frame,
             output_rate: seen.flow().delivery.rate() / frame,
             has_backlog: view.marks.ingested.0 > view.marks.delivered.0 + view.marks.window,
+            is_unread: !has_readers(seen) || view.marks.ingested.0 == 0,
             lag: worst(|it| it.lag).saturating_sub(worst(|it| it.live_lag)),
             is_crowded_out: reports().any(|(_, it)| it.crowded_out >= CROWDED_SHARE),
             link_bound: reports().find(|(_, it)| it.link_bound >= LINK_BOUND_SHARE).map(|(node, _)| node),
@@ -93,6 +97,20 @@ impl Measurements {
     /// as sources or readers catch up.
     pub fn load(&self) -> f64 {
         self.proposed.period.as_secs_f64() * self.input_rate.min(self.output_rate)
+    }
+
+    /// The frames a second that the proposed plan must carry.
+    pub fn pace(&self) -> f64 {
+        match (self.is_unread, self.has_backlog) {
+            (true, _) => self.input_rate,
+            (false, true) => self.output_rate,
+            (false, false) => self.input_rate.min(self.output_rate),
+        }
+    }
+
+    /// How much longer the cores take over one frame than they do now.
+    pub fn step(&self) -> Duration {
+        self.proposed.latency.saturating_sub(self.present.latency)
     }
 
     /// Whether the present plan goes as fast as it can.

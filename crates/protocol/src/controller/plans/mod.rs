@@ -7,6 +7,7 @@
 
 pub mod amending;
 pub mod cut;
+mod gate;
 mod link_tests;
 mod measurements;
 mod old_plans;
@@ -98,7 +99,13 @@ mod tests {
         let entry = plans.proposed.insert(plans.log[0].clone());
         entry.epoch = entry.epoch.next();
         let epoch = entry.epoch;
-        switcher.begin_preparation(scene.seen(), epoch, (0..3).map(NodeId).collect(), String::new());
+        switcher.begin_preparation(
+            scene.seen(),
+            epoch,
+            (0..3).map(NodeId).collect(),
+            String::new(),
+            Default::default(),
+        );
         (scene, switcher, NodeReport { prepared: epoch, ..NodeReport::default() })
     }
 

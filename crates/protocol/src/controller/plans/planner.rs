@@ -12,6 +12,7 @@ use retune_compiler::{
 };
 use retune_graph::{Graph, Position};
 
+use super::gate::Gate;
 use super::refusals::{MIN_SHARE_OF_PRESENT, Traffic};
 use super::switch::Overlap;
 use crate::Epoch;
@@ -50,6 +51,7 @@ pub(in crate::controller) struct Approved {
     /// Whether it must wait for the old plan to finish.
     pub held: bool,
     pub reason: String,
+    pub gate: Gate,
 }
 
 /// Why a switch cannot be made.
@@ -143,7 +145,9 @@ impl Planner {
             reason +=
                 "; both plans do not fit in memory, so the new one starts when the old one has finished";
         }
-        Ok(Approved { plan: Arc::new(proposal.compiled), nodes: self.nodes.clone(), held, reason })
+        let gate =
+            if overlap == Overlap::Required { self.gate_for(&proposal.compiled) } else { Gate::default() };
+        Ok(Approved { plan: Arc::new(proposal.compiled), nodes: self.nodes.clone(), held, reason, gate })
     }
 
     pub fn first_plan(&self, target: &Target) -> Result<Approved, RequestError> {

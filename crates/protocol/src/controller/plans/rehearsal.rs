@@ -1,8 +1,8 @@
 //! Judges a proposed plan while it runs as a shadow, on what the present plan leaves of the cores and links.
 //!
-//! A shadow that has kept up with every reader takes over as it is. One that trails may only have had no room, so it
-//! is judged by the times that the nodes measured for it. A reader can hasten a commit, but only the nodes' reports
-//! can have a plan withdrawn, since a reader may lie.
+//! A shadow that has kept up with every reader takes over as it is. One that trails may only have had no room, and is
+//! then left to `gate.rs`. A reader can hasten a commit, but only the nodes' reports can have a plan withdrawn, since a
+//! reader may lie.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::estimate::SLACK;
 use crate::machine::ms;
 use crate::model::succession::Difference;
 use crate::model::view::PlanEntry;
-use crate::settings::IDLE_TIMEOUT;
+use crate::settings::{IDLE_TIMEOUT, MAX_STALL};
 
 /// A shadow that has not kept up is judged this long after the readers have passed its cut, and again after each such
 /// round while that leaves a doubt.
@@ -25,21 +25,21 @@ const ROUND: Duration = ms(1500);
 /// No rehearsal lasts longer than this, even if the readers are slow to reach its cut.
 const TIMEOUT: Duration = ms(10_000);
 /// A shadow may be on time for a few frames by luck, as when its nodes happen to hold their input. So it must be for
-/// two frames a node, but for no more frames than this, and no longer than this.
+/// two frames a node, but for no more frames than this. If those take longer than this, it stays unproven.
 const MAX_PROOF_FRAMES: usize = 16;
 const MAX_PROOF_TIME: Duration = ms(5000);
 /// A new plan may steadily answer this much later than the old one, if that one is quick enough to bridge the step.
-const MAX_STEP: Duration = ms(600);
+const MAX_STEP: Duration = MAX_STALL.saturating_sub(SAME_LAG);
 /// Lags that are closer than this count as equal.
-const SAME_LAG: Duration = ms(50);
+pub(super) const SAME_LAG: Duration = ms(50);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verdict {
-    /// It takes over from the cut of its rehearsal.
-    KeptUp,
-    /// It has not kept up, but nothing speaks against it. It takes over at a new cut.
-    Fits,
-    Withdrawn(Flaw),
+    /// It has kept up for long enough, and takes over from the cut of its rehearsal.
+    Proven,
+    Flawed(Flaw),
+    /// The rehearsal can show neither.
+    Unknown,
 }
 
 /// Why a plan is withdrawn.
@@ -52,6 +52,9 @@ pub enum Flaw {
     /// One frame would take this much longer than it does now.
     AnswersLate(Duration),
     FillsLink(NodeId),
+    /// It would need this share of the node's link.
+    OverloadsLink(NodeId, f64),
+    Unprobed(NodeId),
     Trails(Duration),
 }
 
@@ -73,6 +76,15 @@ impl Flaw {
             Flaw::FillsLink(node) => {
                 format!("fell behind, as its data took too long to reach {}", seen.view().roster.name(node))
             }
+            Flaw::OverloadsLink(node, load) => format!(
+                "would fall behind, as it needs {:.0}% of the link of {}",
+                100.0 * load,
+                seen.view().roster.name(node)
+            ),
+            Flaw::Unprobed(node) => format!(
+                "needs more of the link of {}, which did not answer when asked to measure it",
+                seen.view().roster.name(node)
+            ),
             Flaw::Trails(lag) => format!("fell {} ms behind the present one", lag.as_millis()),
         };
         format!("the new plan {what}")
@@ -115,40 +127,42 @@ impl Rehearsal {
         let has_timed_out = now >= *self.began.get_or_insert(now) + TIMEOUT;
         self.round_end = self.round_end.or(is_reached.then_some(now + round(measured)));
         self.lag = self.lag.max(measured.lag);
-        let flaw = stall(measured).or(overload(measured).filter(|_| !self.is_forced));
+        let flaw = stall(measured, measured.step()).or(overload(measured).filter(|_| !self.is_forced));
         self.on_time_since = self.on_time_since.or(Some(now)).filter(|_| is_reached && measured.lag <= SLACK);
-        let is_proven = self.on_time_since.is_some_and(|since| is_proof(now - since, measured));
+        let on_time = self.on_time_since.map(|since| now - since);
+        let is_proven = on_time.is_some_and(|time| is_proof(time, measured));
+        let is_on_time = is_proven || on_time >= Some(MAX_PROOF_TIME);
         if flaw.is_none() && has_kept_up && is_proven {
-            return Some(Verdict::KeptUp);
+            return Some(Verdict::Proven);
         }
-        if flaw.is_none() && has_no_more_to_show(measured) {
-            return Some(Verdict::Fits);
+        if flaw.is_none() && ((has_kept_up && is_on_time) || has_no_more_to_show(measured)) {
+            return Some(Verdict::Unknown);
         }
         if !has_timed_out && self.round_end.is_none_or(|end| now < end) {
             return None;
         }
-        let verdict = flaw.map(Verdict::Withdrawn).or(self.judge_lag(measured, is_proven, has_timed_out));
+        let verdict = flaw.map(Verdict::Flawed).or(self.judge_lag(measured, is_on_time, has_timed_out));
         self.earlier_lags = [Some(std::mem::take(&mut self.lag)), self.earlier_lags[0]];
         self.round_end = Some(now + round(measured));
         verdict
     }
 
     /// At the end of a round, for a plan that its cores could carry.
-    fn judge_lag(&self, measured: &Measurements, is_proven: bool, is_last: bool) -> Option<Verdict> {
+    fn judge_lag(&self, measured: &Measurements, is_on_time: bool, is_last: bool) -> Option<Verdict> {
         let is_harmless =
-            measured.link_bound.is_none() && ((self.lag <= SLACK && is_proven) || measured.is_crowded_out);
+            measured.link_bound.is_none() && ((self.lag <= SLACK && is_on_time) || measured.is_crowded_out);
         // Nodes see a lag only to within a heartbeat, so it takes two rounds to show that one grows slowly.
         let is_steady = self.earlier_lags[1].is_some_and(|earlier| self.lag <= earlier + SAME_LAG);
         let may_catch_up = self.earlier_lags[0].is_none_or(|earlier| self.lag + SAME_LAG < earlier);
         // The last round may have been cut short.
         let worst = self.lag.max(self.earlier_lags[0].filter(|_| is_last).unwrap_or_default());
-        let withdrawn = Verdict::Withdrawn(measured.link_bound.map_or(Flaw::Trails(worst), Flaw::FillsLink));
+        let withdrawn = Verdict::Flawed(measured.link_bound.map_or(Flaw::Trails(worst), Flaw::FillsLink));
         // Once it is live, a plan that is short of a link would also be in the way of the bridge.
         match self.lag <= if measured.link_bound.is_some() { BEARABLE } else { MAX_STEP } {
             _ if measured.is_being_timed => is_last.then_some(withdrawn),
-            _ if is_harmless => Some(Verdict::Fits),
-            true if is_steady && (self.lag > SLACK || is_proven) => Some(Verdict::Fits),
-            true => is_last.then_some(if worst <= BEARABLE { Verdict::Fits } else { withdrawn }),
+            _ if is_harmless => Some(Verdict::Unknown),
+            true if is_steady && (self.lag > SLACK || is_on_time) => Some(Verdict::Unknown),
+            true => is_last.then_some(if worst <= BEARABLE { Verdict::Unknown } else { withdrawn }),
             false => (!may_catch_up || is_last).then_some(withdrawn),
         }
     }
@@ -162,7 +176,7 @@ fn round(measured: &Measurements) -> Duration {
 
 fn is_proof(on_time: Duration, measured: &Measurements) -> bool {
     let frames = MAX_PROOF_FRAMES.min(2 * measured.workers);
-    on_time >= MAX_PROOF_TIME || on_time.as_secs_f64() * measured.output_rate >= frames as f64
+    on_time.as_secs_f64() * measured.output_rate >= frames as f64
 }
 
 /// A shadow of unchanged tasks would be the live work itself, and beside a plan at its limit it would get no room.
@@ -171,15 +185,20 @@ fn has_no_more_to_show(measured: &Measurements) -> bool {
     match measured.difference {
         Difference::Nothing => !measured.present.period.is_zero(),
         Difference::Owners => measured.is_at_limit(),
-        Difference::Structure => measured.is_at_limit() && measured.is_timed,
+        Difference::Structure => measured.is_at_limit() && measured.is_timed && measured.link_bound.is_none(),
     }
 }
 
 /// Why output would stall under the proposed plan however smoothly that took over, if it would. There must be a way out
-/// of a plan that is as slow.
-pub(super) fn stall(measured @ &Measurements { proposed, present, .. }: &Measurements) -> Option<Flaw> {
+/// of a plan that is as slow. `step` is how much later it answers.
+pub(super) fn stall(
+    measured @ &Measurements { proposed, present, .. }: &Measurements,
+    step: Duration,
+) -> Option<Flaw> {
+    if measured.is_unread {
+        return None;
+    }
     let can_bridge = present.latency <= BEARABLE && !measured.is_at_limit();
-    let step = proposed.latency.saturating_sub(present.latency);
     if step > if can_bridge { MAX_STEP } else { BEARABLE } {
         return Some(Flaw::AnswersLate(step));
     }
@@ -253,17 +272,17 @@ mod tests {
     #[test]
     fn a_shadow_that_falls_behind_is_withdrawn_unless_live_work_was_in_its_way() {
         let falling = |measured| verdict(false, measured, |now| now / 4);
-        assert_eq!(falling(busy()), (3000, Verdict::Withdrawn(Flaw::Trails(ms(750)))));
+        assert_eq!(falling(busy()), (3000, Verdict::Flawed(Flaw::Trails(ms(750)))));
         let crowded = Measurements { is_crowded_out: true, ..busy() };
-        assert_eq!(falling(crowded), (1500, Verdict::Fits));
+        assert_eq!(falling(crowded), (1500, Verdict::Unknown));
         let bound = Measurements { link_bound: Some(NodeId(3)), ..crowded };
-        assert_eq!(falling(bound), (3000, Verdict::Withdrawn(Flaw::FillsLink(NodeId(3)))));
+        assert_eq!(falling(bound), (3000, Verdict::Flawed(Flaw::FillsLink(NodeId(3)))));
     }
 
     #[test]
     fn a_steady_step_in_delay_is_accepted_up_to_a_limit() {
         let steady = |lag| verdict(false, busy(), |_| lag).1;
-        assert_eq!([600, 1100].map(steady), [Verdict::Fits, Verdict::Withdrawn(Flaw::Trails(ms(1100)))]);
+        assert_eq!([450, 500].map(steady), [Verdict::Unknown, Verdict::Flawed(Flaw::Trails(ms(500)))]);
     }
 
     #[test]
@@ -274,7 +293,7 @@ mod tests {
 
     #[test]
     fn a_shadow_that_is_catching_up_gets_more_time() {
-        assert_eq!(verdict(false, busy(), |now| 2000_u64.saturating_sub(now / 2)), (4500, Verdict::Fits));
+        assert_eq!(verdict(false, busy(), |now| 2000_u64.saturating_sub(now / 2)), (4500, Verdict::Unknown));
     }
 
     #[test]
@@ -282,17 +301,17 @@ mod tests {
         let taking = |proposed, is_forced| {
             verdict(is_forced, Measurements { proposed, is_crowded_out: true, ..busy() }, |now| now / 2).1
         };
-        assert_eq!(taking(speed(200, 200), false), Verdict::Withdrawn(Flaw::Overloads(2.0)));
-        assert_eq!(taking(speed(200, 200), true), Verdict::Fits);
-        assert_eq!(taking(speed(500, 500), true), Verdict::Withdrawn(Flaw::AnswersRarely(ms(500))));
-        assert_eq!(taking(speed(70, 900), true), Verdict::Withdrawn(Flaw::AnswersLate(ms(700))));
+        assert_eq!(taking(speed(200, 200), false), Verdict::Flawed(Flaw::Overloads(2.0)));
+        assert_eq!(taking(speed(200, 200), true), Verdict::Unknown);
+        assert_eq!(taking(speed(500, 500), true), Verdict::Flawed(Flaw::AnswersRarely(ms(500))));
+        assert_eq!(taking(speed(70, 900), true), Verdict::Flawed(Flaw::AnswersLate(ms(700))));
     }
 
     #[test]
     fn behind_a_backlog_a_plan_is_committed_once_it_has_been_timed_and_not_before() {
         let behind = Measurements { has_backlog: true, is_crowded_out: true, ..busy() };
-        assert_eq!(verdict(false, behind, |now| now), (0, Verdict::Fits));
+        assert_eq!(verdict(false, behind, |now| now), (0, Verdict::Unknown));
         let untimed = Measurements { is_timed: false, is_being_timed: true, ..behind };
-        assert_eq!(verdict(false, untimed, |now| now), (10_000, Verdict::Withdrawn(Flaw::Trails(TIMEOUT))));
+        assert_eq!(verdict(false, untimed, |now| now), (10_000, Verdict::Flawed(Flaw::Trails(TIMEOUT))));
     }
 }

@@ -10,16 +10,19 @@ use retune_graph::Position;
 use super::Switcher;
 use super::amending::{Baggage, awaits_clients};
 use super::cut::has_lost_none;
+use super::gate::Gate;
 use super::measurements::Measurements;
 use super::planner::Approved;
 use super::preparation::{Preparation, Readiness, Step, Unprepared};
-use super::rehearsal::{Flaw, Rehearsal, Verdict, has_kept_up, has_readers, is_flowing, stall};
+use super::rehearsal::{Flaw, Rehearsal, Verdict, has_kept_up, has_readers, is_flowing};
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
 use crate::controller::observed::Observed;
 use crate::controller::requests::Pending;
-use crate::model::view::{PlanEntry, Plans};
+use crate::estimate::SLACK;
+use crate::model::view::{ClusterVersion, PlanEntry, Plans};
+use crate::wire::report::ProbedRate;
 use crate::wire::request::{RequestError, Target};
-use crate::{Epoch, Time};
+use crate::{Epoch, Link, Message, Time};
 
 pub const MAX_PLANS: usize = 3;
 
@@ -66,9 +69,11 @@ pub struct Switching {
     has_left_out_stragglers: bool,
     /// `None` for a switch that follows a guest, a drain, or nodes that have come or gone.
     rehearsal: Option<Rehearsal>,
+    gate: Gate,
 }
 
 /// What becomes of a proposed plan at this tick.
+#[derive(Debug)]
 pub enum Advance {
     Wait,
     /// It is to be given a cut, from which it runs as a shadow.
@@ -106,7 +111,14 @@ pub struct Committed {
 
 impl Switcher {
     /// Begins to wait for `nodes` to prepare the plan that has just been proposed.
-    pub fn begin_preparation(&mut self, seen: Observed, epoch: Epoch, nodes: Vec<NodeId>, reason: String) {
+    pub fn begin_preparation(
+        &mut self,
+        seen: Observed,
+        epoch: Epoch,
+        nodes: Vec<NodeId>,
+        reason: String,
+        gate: Gate,
+    ) {
         let earlier = self.switching.as_ref().map(|switching| &switching.preparation);
         let needs_all = seen.view().plans.log.is_empty()
             || self.unprepared.as_ref().is_some_and(|it| it.is_recent(seen.now));
@@ -116,7 +128,7 @@ impl Switcher {
         let rehearsal =
             self.switching.as_ref().and_then(|earlier| earlier.rehearsal).map(Rehearsal::restarted);
         self.switching =
-            Some(Switching { nodes, reason, preparation, attempt, has_left_out_stragglers, rehearsal });
+            Some(Switching { nodes, reason, preparation, attempt, has_left_out_stragglers, rehearsal, gate });
     }
 
     /// Makes the commit of the plan that has just been proposed depend on its rehearsal.
@@ -158,7 +170,7 @@ impl Switcher {
         let has_others = !ready.is_empty() || self.eligible(seen) != switching.nodes;
         let switching = self.switching.as_mut().expect("it was just seen");
         match switching.preparation.next_step(seen.now, readiness) {
-            Step::Commit if may_commit => match self.rehearse(seen, proposed) {
+            Step::Commit if may_commit => match self.rehearse(seen, proposed, &ready) {
                 Advance::Commit => self.commit_unless_state_lags(seen, epoch, ready),
                 other => other,
             },
@@ -171,29 +183,63 @@ impl Switcher {
     }
 
     /// Decides what becomes of a plan that the nodes have prepared.
-    fn rehearse(&mut self, seen: Observed, proposed: &PlanEntry) -> Advance {
-        if needed_overlap(seen) != Overlap::Required || !has_readers(seen) {
+    fn rehearse(&mut self, seen: Observed, proposed: &PlanEntry, ready: &[NodeId]) -> Advance {
+        if !self.is_judged(seen) {
             return Advance::Commit;
         }
-        let Switching { nodes, rehearsal, .. } = self.switching.as_mut().expect("a switch is under way");
-        let (measured, is_draining) = (Measurements::new(seen, proposed, nodes), !has_lost_none(seen));
-        let may_be_refused = rehearsal.is_some() || is_draining;
-        let Some(rehearsal) = rehearsal.as_mut().filter(|_| is_flowing(seen) && !is_draining) else {
-            // The nodes may have timed the same kinds of task under other plans.
-            return stall(&measured).filter(|_| may_be_refused).map_or(Advance::Commit, Advance::Withdraw);
-        };
+        let Switching { nodes, rehearsal, gate, .. } =
+            self.switching.as_mut().expect("a switch is under way");
+        let is_draining = !has_lost_none(seen);
+        let (measured, epoch) = (Measurements::new(seen, proposed, nodes), proposed.epoch);
         let has_begun = seen.view().plans.rehearsed().is_some();
         let is_reached = has_begun && seen.view().marks.live > proposed.cut;
-        let Some(verdict) =
-            rehearsal.judge(seen.now, &measured, is_reached, has_begun && has_kept_up(seen, proposed))
-        else {
-            return if has_begun { Advance::Wait } else { Advance::Rehearse };
+        let has_kept_up = has_begun && has_kept_up(seen, proposed);
+        let verdict =
+            match rehearsal.as_mut().filter(|_| has_readers(seen) && is_flowing(seen) && !is_draining) {
+                Some(rehearsal) => rehearsal.judge(seen.now, &measured, is_reached, has_kept_up),
+                None => Some(Verdict::Unknown),
+            };
+        let advance = match verdict {
+            None => return if has_begun { Advance::Wait } else { Advance::Rehearse },
+            Some(Verdict::Proven) => Advance::Promote,
+            Some(Verdict::Flawed(flaw)) => Advance::Withdraw(flaw),
+            Some(Verdict::Unknown) => match gate.judge(seen.now, &measured, ready) {
+                None => return Advance::Wait,
+                Some(Ok(())) if has_kept_up && is_reached && measured.lag <= SLACK => Advance::Promote,
+                Some(Ok(())) => Advance::Commit,
+                Some(Err(flaw)) => Advance::Withdraw(flaw),
+            },
         };
-        tracing::info!(epoch = proposed.epoch.0, ?verdict, ?measured, "a rehearsal has ended");
-        match verdict {
-            Verdict::KeptUp => Advance::Promote,
-            Verdict::Fits => Advance::Commit,
-            Verdict::Withdrawn(flaw) => Advance::Withdraw(flaw),
+        tracing::info!(epoch = epoch.0, ?verdict, ?advance, ?measured, "a rehearsal has ended");
+        advance
+    }
+
+    /// Whether the switch that is under way may be withdrawn for what it would do to the output.
+    fn is_judged(&self, seen: Observed) -> bool {
+        needed_overlap(seen) == Overlap::Required && (self.is_by_choice() || !has_lost_none(seen))
+    }
+
+    /// What to send to the nodes that are to probe their links. They do so while they prepare, before a shadow is in the way.
+    pub fn probes_due(&mut self, seen: Observed) -> Vec<(Link, Message)> {
+        let (view, detector) = (seen.view(), seen.membership.detector());
+        let proposed = view
+            .plans
+            .proposed
+            .as_ref()
+            .filter(|_| *view.cluster_version >= ClusterVersion::V30 && self.is_judged(seen));
+        let Some((switching, proposed)) = self.switching.as_mut().zip(proposed) else { return Vec::new() };
+        let due = switching.gate.probes_due(seen.now, &Measurements::new(seen, proposed, &switching.nodes));
+        let probe = |(node, wanted)| {
+            Some((detector.link(node)?, Message::ProbeLink { epoch: proposed.epoch, wanted }))
+        };
+        due.into_iter().filter_map(probe).collect()
+    }
+
+    /// Takes what a node has seen of its link, for the plan of `epoch`.
+    pub fn hear_probe(&mut self, seen: Observed, node: Option<NodeId>, epoch: Epoch, rate: ProbedRate) {
+        let is_proposed = seen.view().plans.proposed.as_ref().is_some_and(|it| it.epoch == epoch);
+        if let Some((switching, node)) = self.switching.as_mut().filter(|_| is_proposed).zip(node) {
+            switching.gate.hear(node, rate);
         }
     }
 

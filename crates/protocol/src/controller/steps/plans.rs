@@ -52,7 +52,7 @@ impl Controller {
 
     /// Returns the plan's epoch.
     pub(super) fn propose(&mut self, approved: Approved) -> Epoch {
-        let Approved { plan, nodes, held, reason } = approved;
+        let Approved { plan, nodes, held, reason, gate } = approved;
         let amendments = &self.view().amendments;
         let revision = amendments.revision() + usize::from(amendments.proposed.is_some());
         let (since, plans) = (self.log.next(), edit!(self, plans));
@@ -68,7 +68,7 @@ impl Controller {
             packed: Default::default(),
         });
         self.log.draft.run.as_mut().expect("plans belong to a run").plans.insert(epoch, plan);
-        self.switcher.begin_preparation(observed!(self), epoch, nodes, reason);
+        self.switcher.begin_preparation(observed!(self), epoch, nodes, reason, gate);
         self.log.draft.refresh();
         if held {
             self.switcher.note_plan_before_stop(observed!(self));
@@ -94,6 +94,9 @@ impl Controller {
             }
             Advance::Withdraw(flaw) => self.call_off(flaw),
             Advance::Drop(why) => self.drop_switch(why),
+        }
+        for (link, probe) in self.switcher.probes_due(observed!(self)) {
+            self.callers.send(link, probe);
         }
     }
 
