@@ -24,7 +24,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
-| [E19](E19-at-70-load-a-plan-that.md) | At 70% load, a plan that the links cannot carry takes over, and stays |  | [test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links](../../checks/finds/audit/test_audit_rehearsal.py) | No fix yet |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames stalls output for 1 s. It may be that program's own gap |  | [test_a_replacement_with_slower_frames](../../checks/finds/switches/test_switches_stalls.py) | No fix yet |
 | [F35](F35-status-hides-a-full-store-advises.md) | `status` hides a full store, advises emptying a sound one, and shows an ended member of etcd as up |  | [test_a_full_store_is_shown_after_the_cluster_has_shrunk](../../checks/finds/operating/test_operating_status.py) | No fix yet |
 | [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks cross it up to twice, so a source falls behind. Third copies stay while a source is away |  | [test_third_copies_are_freed_while_a_source_is_away](../../checks/finds/storage/test_storage_third_copies_beside_a_late_source.py) | No fix yet |
@@ -47,7 +46,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
-| [E18](E18-switch-to-fetched-on-slow-links.md) | A switch to `fetched` on slow links can stall for seconds |  | [test_a_switch_to_fetched_frames_does_not_stall](../../tests/switches/test_slow_links.py) | No fix was tried |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26 |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
@@ -58,6 +56,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [E18](E18-switch-to-fetched-on-slow-links.md) | With rare frames, a switch to `fetched` on slow links stalled for seconds | with its tests | [test_slow_links.py](../../tests/switches/test_slow_links.py) | More plans are refused, and links are probed |
+| [E19](E19-at-70-load-a-plan-that.md) | At 70% load, a plan that the links could not carry took over, and stayed | with its tests | [test_slow_links.py](../../tests/switches/test_slow_links.py) | Links are probed, which needs cluster version 30 |
 | [A82](A82-a-fill-after-a-killed-feed.md) | A fill after a killed `feed` flags acknowledged samples as missing | with its tests | [test_flags_of_a_killed_source.py](../../tests/ingest/test_flags_of_a_killed_source.py) | Flags get an eighth of the record, at most 512 bytes |
 | [A85](A85-a-file-of-another-start.md) | A file whose start differs from the program's gets the program's time | with its tests | [test_contradicting_files.py](../../tests/ingest/test_contradicting_files.py) | A script that feeds several scans to a program with a `start` needs `--relabel` |
 | [A91](A91-a-replacement-misreads-a-running-source.md) | A replacement can misread the VDIF of a running gateway or feed | with its tests | [test_replaced_unpack.py](../../tests/guests/test_replaced_unpack.py) | Until the upgrade is finished the record lacks the packing, so only the sources check |
