@@ -1,9 +1,5 @@
 # A92: Without `integrate`, `solve_gains` zeroes sound gains of three antennas
 
-## Status
-
-Open. The fix that is suggested below is untried.
-
 ## Who found it
 
 An independent test of the fixes of calibration.
@@ -13,12 +9,19 @@ An independent test of the fixes of calibration.
 It is a regression. With three antennas, a second source of a quarter of the calibrator's power, and no `integrate`, 26% of the gains were 0.
 None were with `integrate`, with one source, or in d8f0b98b. `calibrate` always passes `integrate`.
 
-Without it, `_is_detected` takes all that one source does not explain for noise, and three antennas leave that estimate only one degree of freedom.
+Without it, `_is_detected` took all that one source does not explain for noise, and three antennas leave that estimate only one degree of freedom.
 
 ## Fix
 
-Demand `integrate` where there are too few antennas to estimate the noise.
+With under 12 antennas and no `integrate`, the noise is taken to be at most that of 256 spectra. If even that would take a gain away, `solve_gains` asks for `integrate`.
+The estimate is also widened for its few degrees of freedom. Without that, 18 of 200 channels of pure noise got gains with three antennas, and with it none did.
+
+The same test of the solver showed that 200 rounds of power iteration left three antennas up to 30% off, and four 9%, with exact visibilities. Gauss-Newton steps now finish the work.
 
 ## Tests
 
-- [test_a_weaker_source_leaves_three_antennas_their_gains](../../checks/finds/remainders/test_remainders_gains.py)
+[test_calibration.py](../../tests/python/test_calibration.py)
+
+## Cost
+
+A faint source with few antennas needs `integrate`.

@@ -18,6 +18,10 @@ _LEAST_SNR = 3.5
 """Complex noise passes so many times its rms once in 200,000 tries."""
 _LEAST_NOISE = 1e-4
 """The smallest part of an antenna's power that counts as its noise, well above the solver's own error."""
+_MANY_ANTENNAS = 12
+"""With fewer, a second source that passes for noise can hide the first."""
+_FEWEST_SPECTRA = 256
+"""A correlator of few antennas is taken to sum at least so many, unless its caller says otherwise."""
 
 
 def calibrate(
@@ -89,7 +93,8 @@ def solve_gains(visibilities: ArrayLike, response: ArrayLike = 1, *, integrate: 
         response: What perfect antennas would receive from the source, as complex [antennas] or
             [antennas, channels]. The default is a source that reaches all of them in phase.
         integrate: How many spectra were summed, which gives the noise. Without it, all that one source does not
-            explain counts as noise.
+            explain counts as noise. With under 12 antennas that may be a weaker source, so `integrate` is needed
+            if the noise would take a gain away.
     """
     sums = np.asarray(visibilities)
     antennas = int(np.sqrt(2 * sums.shape[1])) if sums.ndim == 3 else 0
@@ -143,10 +148,41 @@ def _source_voltages(matrix: Array, integrate: int | None) -> Array:
     # The source's part of the power cannot pass 1, so a bright source is compared with the rest, the noise.
     source = eigenvalue * np.abs(vector) ** 2
     strength = np.sqrt(source / (1 - source).clip(min=_LEAST_NOISE))
-    strength *= _is_detected(coherence, vector, float(eigenvalue), integrate)
+    works = _is_strong(strength * _is_detected(coherence, vector, float(eigenvalue), integrate))
+    if (
+        integrate is None
+        and np.count_nonzero(vector) < _MANY_ANTENNAS
+        and (works != _is_strong(strength)).any()
+    ):
+        raise ValueError("so few antennas cannot tell noise from a faint source; give `integrate`")
+    voltages = np.where(works, vector * np.sqrt(eigenvalue), 0)
+    if 3 <= np.count_nonzero(works) < _MANY_ANTENNAS:
+        voltages[works] = _refined(coherence[np.ix_(works, works)], voltages[works])
+    return np.asarray(voltages * levels)
+
+
+def _refined(coherence: Array, voltages: Array) -> Array:
+    """Gauss-Newton steps on the amplitudes. Power iteration settles those slowly if one of a few antennas is the best by far."""
+    np.fill_diagonal(coherence, 0)
+    for _ in range(_MAX_ITERATIONS):
+        phases, amplitudes = np.exp(1j * np.angle(coherence @ voltages)), np.abs(voltages)
+        others = amplitudes @ amplitudes - amplitudes**2
+        slope = (phases.conj() * (coherence @ (phases * amplitudes))).real - amplitudes * others
+        curvature = np.outer(amplitudes, amplitudes) + np.diag(others - amplitudes**2)
+        step = np.linalg.lstsq(curvature, slope, rcond=None)[0]
+        # No amplitude may fall by more than half at once, or stand for more than all of its antenna's power.
+        room = np.where(step > 0, (1 - amplitudes).clip(min=0), amplitudes / 2)
+        step *= min(1, (room / np.abs(step).clip(min=_TOLERANCE**2)).min())
+        previous, voltages = voltages, phases * (amplitudes + step)
+        if np.linalg.norm(voltages - previous) < _TOLERANCE:
+            break
+    return voltages
+
+
+def _is_strong(strength: Array) -> Array:
     if np.count_nonzero(strength) < 2:
-        return np.zeros(len(matrix), complex)
-    return np.where(strength < _WEAKEST * np.median(strength[strength > 0]), 0, vector * levels)
+        return np.zeros(len(strength), bool)
+    return np.asarray(strength >= _WEAKEST * np.median(strength[strength > 0]))
 
 
 def _is_detected(coherence: Array, vector: Array, eigenvalue: float, integrate: int | None) -> Array:
@@ -154,7 +190,11 @@ def _is_detected(coherence: Array, vector: Array, eigenvalue: float, integrate: 
     antennas = int(np.count_nonzero(vector))
     if integrate is None:
         residual = coherence - eigenvalue * np.outer(vector, vector.conj())
-        noise = float(np.linalg.norm(residual)) / max(1, antennas * (antennas - 3) + 1) ** 0.5
+        freedom = max(1, antennas * (antennas - 3) + 1)
+        noise = float(np.linalg.norm(residual)) / freedom**0.5
+        if antennas < _MANY_ANTENNAS:
+            # With few degrees of freedom, the residual can be small by chance. This factor makes that rarer than 1 in 1,000.
+            noise = min(noise * 1000 ** (1 / freedom), _FEWEST_SPECTRA**-0.5)
     else:
         noise = integrate**-0.5
     shared = coherence @ vector - coherence.diagonal() * vector

@@ -131,3 +131,42 @@ def test_a_channel_or_most_antennas_with_only_noise_get_no_gain(integrate):
     gains = retune.solve_gains(pairs(100 * matrix[:, *np.tril_indices(12)], np.int32), integrate=integrate)
 
     np.testing.assert_allclose(np.abs(gains.T), 2 * seen[..., 0], rtol=0.2)
+
+
+def visibilities_of_two_sources(antennas, first, second):
+    """256 channels of 2,048 spectra. The sources' amplitudes are in units of each antenna's noise."""
+    rng = np.random.default_rng(0)
+
+    def noise(count):
+        return rng.normal(size=(256, count, 2048, 2)) @ [1, 1j]
+
+    def source():
+        return np.exp(2j * np.pi * rng.random((256, antennas, 1))) * noise(1)
+
+    voltages = 14 * (noise(antennas) + first * source() + second * source())
+    return pairs((voltages @ voltages.conj().swapaxes(1, 2))[:, *np.tril_indices(antennas)], np.int32)
+
+
+@pytest.mark.parametrize("antennas", [3, 4])
+def test_a_weaker_source_leaves_a_few_antennas_their_gains(antennas):
+    assert retune.solve_gains(visibilities_of_two_sources(antennas, 1, 0.5)).all()
+
+
+def test_a_few_antennas_need_integrate_to_tell_noise_from_a_faint_source():
+    faint, noise = visibilities_of_two_sources(3, 0.5, 0.1), visibilities_of_two_sources(3, 0, 0)
+    for channel in noise:
+        with pytest.raises(ValueError, match="give `integrate`"):
+            retune.solve_gains(channel[None])
+    gains = retune.solve_gains(np.concatenate([faint, noise]), integrate=2048)
+    assert gains[:, :256].all() and not gains[:, 256:].any()
+
+
+@pytest.mark.parametrize("antennas", [3, 4])
+def test_the_solver_converges_if_one_of_a_few_antennas_is_the_best_by_far(antennas):
+    seen = np.array([2, 0.3j, 0.35, -0.3])[:antennas]
+    matrix = np.outer(seen, seen.conj()) + np.diag([1] + [20] * (antennas - 1))
+    sums = pairs(1e7 * matrix[None, *np.tril_indices(antennas)], np.int32)
+
+    corrected = retune.solve_gains(sums, integrate=10**8)[:, 0] * seen
+
+    np.testing.assert_allclose(corrected / corrected[0], 1, atol=1e-4)
