@@ -1,7 +1,7 @@
 """Counts the trigger's misses and false alarms on seeded bursts, among steps in gain and outages.
 
-Usage: injections.py FIRST_SEED END_SEED RETUNE...
-The first command runs the cluster, and each of them reads the same scores.
+Usage: injections.py FIRST_SEED END_SEED RETUNE:BLOCK...
+The first command runs the cluster. Each searches the same skies, with that `block` for `boxcar`.
 """
 
 import json
@@ -16,7 +16,7 @@ import numpy as np
 import retune
 
 BLOCK, EVENTS = 256, 12
-KINDS = ["single", "train", "gain", "outage"]
+KINDS = ["single", "train", "gain", "outage", "subband"]
 
 
 @dataclass(frozen=True)
@@ -42,12 +42,12 @@ class Injection:
 ARRAYS = [Array(1, 64, 200), Array(8, 64, 200), Array(16, 256, 512)]
 
 
-def search(array: Array) -> retune.Program:
+def search(array: Array, block: int) -> retune.Program:
     program = retune.Program()
     powers = program.input("powers", f"f32[beam={array.beams}, channel={array.channels}]")
     white = program.stage("whiten", powers, block=BLOCK).delayed(array.trials - 1)
     sums = program.stage("dedisperse", white, trials=array.trials, highest=620e6, lowest=580e6)
-    program.output("scores", program.stage("boxcar", sums.delayed(31), block=BLOCK))
+    program.output("scores", program.stage("boxcar", sums.delayed(31), block=block))
     return program
 
 
@@ -73,6 +73,11 @@ def sky(array: Array, kind: str, seed: int) -> tuple[np.ndarray, list[Injection]
             level, middle = rng.choice([0, 0.75]), at + int(rng.integers(10, 300))
             powers[at:middle] *= level
             powers[middle + rng.choice([0, 10]) : middle + int(rng.integers(300))] *= level
+        elif kind == "subband":
+            part = np.array_split(np.arange(array.channels), parts := rng.choice([2, 4, 8]))[
+                rng.integers(parts)
+            ]
+            powers[at : at + int(rng.integers(10, 600)), :, part] *= rng.choice([0, 0.75, 1.3])
         for end in ends:
             width, snr = round(2 ** rng.uniform(0, 5.3)), 10 * 15 ** rng.random()
             injections.append(Injection(beam, trial, int(end), width, snr))
@@ -90,30 +95,34 @@ def tally(injections: list[Injection], candidates: list[dict]) -> Counter:
     return Counter(bursts=len(injections), missed=len(injections) - found, false=len(candidates) - found)
 
 
-def main(seeds: range, commands: list[str], folder: str) -> None:
+def main(seeds: range, commands: list[tuple[str, ...]], folder: str) -> None:
     def run(command: str, *words: str) -> str:
         return subprocess.run([command, *words], check=True, capture_output=True, text=True).stdout
 
     file, totals = f"{folder}/cluster.toml", defaultdict(Counter)
-    run(commands[0], "up", "--dir", folder, "--nodes=2", "--cores=2", "--memory=1GiB", "--disk=2GiB")
+    run(commands[0][0], "up", "--dir", folder, "--nodes=2", "--cores=2", "--memory=1GiB", "--disk=2GiB")
     try:
-        cluster, names = retune.Cluster(file), [f"reader{it}" for it in range(len(commands))]
+        cluster = retune.Cluster(file)
         for array, kind, seed in (
             (array, kind, seed) for array in ARRAYS for kind in KINDS for seed in seeds
         ):
             powers, injections = sky(array, kind, seed)
-            cluster.submit(search(array), subscriptions=names)
-            cluster.feed("powers", powers, close=True)
-            for command, name in zip(commands, names, strict=True):
-                lines = run(command, "-c", file, "trigger", "--subscription", name).splitlines()
-                totals[array, kind, command].update(tally(injections, [json.loads(it) for it in lines]))
-            cluster.stop()
+            for command, block in commands:
+                cluster.submit(search(array, int(block)))
+                cluster.feed("powers", powers, close=True)
+                candidates = [json.loads(it) for it in run(command, "-c", file, "trigger").splitlines()]
+                totals[array, kind, command, block].update(tally(injections, candidates))
+                cluster.stop()
     finally:
-        run(commands[0], "down", "--dir", folder)
+        run(commands[0][0], "down", "--dir", folder)
     for case, counts in totals.items():
         print(*case, dict(counts))
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        main(range(int(sys.argv[1]), int(sys.argv[2])), sys.argv[3:], f"{scratch}/cluster")
+        main(
+            range(int(sys.argv[1]), int(sys.argv[2])),
+            [tuple(it.rsplit(":", 1)) for it in sys.argv[3:]],
+            f"{scratch}/cluster",
+        )

@@ -96,6 +96,17 @@ def test_an_open_candidate_does_not_stop_a_stream_whose_disks_are_small(site):
     assert "the disks are full" in warnings[-1]
 
 
+def test_an_open_candidate_is_printed_before_full_disks_let_its_scores_go(site):
+    site.submit("frb", nodes=2, disk="64MiB", frame=65_536, integrate=128)
+    trigger = site.start("trigger")
+    # No verdict is final before sample 10,000,000.
+    site.retune(f"{FEED.replace('dm=1.4', 'dm=10')} --until 9000000")
+    trigger.kill()
+    printed, warnings = trigger.communicate()
+    assert "the disks are full" in warnings
+    assert [json.loads(it)["beam"] for it in printed.splitlines()] == [5]
+
+
 def test_what_cannot_work_is_refused(site):
     site.submit("kestrel", nodes=2)
     assert "holds no scores" in site.refusal("trigger beams")

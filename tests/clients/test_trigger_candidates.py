@@ -24,7 +24,7 @@ def test_a_restart_at_every_output_gives_the_candidates_and_dumps_of_an_unbroken
     watcher, seen = cluster.read("scores", subscription="watcher"), 0
     for block, piece in enumerate(np.split(samples, BLOCKS)):
         cluster.feed("antennas", piece)
-        while seen < block:
+        while seen < 8 * block:
             seen += len(next(watcher))
         trigger = Trigger(bed, *options)
         time.sleep(0.5)
@@ -62,12 +62,12 @@ def test_a_guest_with_short_blocks_finds_a_burst_just_after_a_rise_and_one_just_
     assert len(found) == 3 and all(map(is_of, found, bursts)), brief(found)
 
 
-def after_outages(bed, outages, blocks):
+def after_outages(bed, outages, blocks, **settings):
     samples = retune.Sky(SIZES["antennas"], 1, []).samples(blocks * BLOCK + SPECTRUM)
     for start, end, antennas in outages:
         samples[start * SPECTRUM : end * SPECTRUM, :antennas] = 0
     cluster = bed.start(3)
-    cluster.submit(search())
+    cluster.submit(search(**settings))
     cluster.feed("antennas", samples, close=True)
     return brief(Trigger(bed).finish())
 
@@ -79,6 +79,15 @@ OUTAGES = {
 }
 
 
+@pytest.mark.parametrize("beams", [1, 2, 8])
 @pytest.mark.parametrize("case", OUTAGES)
-def test_an_outage_gives_no_candidate(bed, case):
-    assert after_outages(bed, *OUTAGES[case]) == []
+def test_an_outage_gives_no_candidate(bed, case, beams):
+    assert after_outages(bed, *OUTAGES[case], beams=beams) == []
+
+
+def test_a_burst_in_a_clean_block_is_found_after_a_small_rise_in_gain(bed):
+    cluster, late = bed.start(3), burst(spectrum=1700, trial=80, amplitude=1.6)
+    cluster.submit(search())
+    cluster.set_table("gains", np.full((SIZES["antennas"], SIZES["channels"]), 1.1), at=1250 * SPECTRUM)
+    cluster.feed("antennas", retune.Sky(SIZES["antennas"], 1, [late]).samples(12 * BLOCK), close=True)
+    assert [is_of(it, late) and it["snr"] > 15 for it in Trigger(bed).finish()] == [True]

@@ -22,7 +22,7 @@ def searched(bed, *, channels, integrate, between=lambda program, powers: powers
         "whiten", between(program, program.stage("detect", beams, integrate=integrate)), block=256
     )
     sums = program.stage("dedisperse", white.delayed(TRIALS - 1), trials=TRIALS, highest=620e6, lowest=580e6)
-    program.output("scores", program.stage("boxcar", sums.delayed(31), block=256))
+    program.output("scores", program.stage("boxcar", sums.delayed(31), block=32))
 
     lag = np.linspace(620, 580, channels) ** -2.0
     last = END - SWEEP + np.rint(SWEEP * (lag - lag[0]) / np.ptp(lag)).astype(int)

@@ -13,7 +13,7 @@ SIZES = dict(antennas=8, channels=64, beams=8, integrate=16, trials=200)
 SPECTRUM = SIZES["channels"] * SIZES["integrate"]
 """The samples in one token of `detect`."""
 BLOCK = 256 * SPECTRUM
-"""The samples in one token of scores."""
+"""The samples in one block of `whiten`."""
 
 
 def search(**settings):

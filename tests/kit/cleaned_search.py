@@ -6,7 +6,7 @@ detect = "f32[beam=8, channel=64]"
 clean = { kind = "clean.py", from = "detect" }
 whiten = { from = "clean", block = 256, fft_order = true }
 dedisperse = { from = { stream = "whiten", delay = 199 }, trials = 200, highest = 618.92e6, lowest = 580.47e6 }
-boxcar = { from = { stream = "dedisperse", delay = 31 }, block = 256 }
+boxcar = { from = { stream = "dedisperse", delay = 31 }, block = 32 }
 [outputs]
 scores = "boxcar"
 """

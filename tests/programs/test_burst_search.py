@@ -147,7 +147,7 @@ def test_the_program_matches_numpy_on_a_cluster_while_its_mask_and_lag_change(si
     cluster.set_table("mask", mask.astype(np.uint8), at=300 * 1024)
     cluster.set_table("lag", lags[1], at=750 * 1024)
     cluster.feed("antennas", samples, close=True)
-    expected = boxcar(delayed(np.concatenate([before[:750], after[750:]]), 31), 256)
+    expected = boxcar(delayed(np.concatenate([before[:750], after[750:]]), 31), 32)
     np.testing.assert_array_equal(cluster.read("scores").all(), expected)
 
 

@@ -20,7 +20,9 @@ fn main() {
     let (graph, mut rng) = (checked.graph.as_written(), ChaCha8Rng::seed_from_u64(0));
 
     for stages in [&[StageId(4)][..], &[StageId(5), StageId(6)]] {
-        let (first, last, firings) = (&graph[stages[0]], &graph[stages[stages.len() - 1]], 1000..1001);
+        let (first, last) = (&graph[stages[0]], &graph[stages[stages.len() - 1]]);
+        let count = 256u64.div_ceil(last.reads[0].pop);
+        let firings = 1000..1000 + count;
         let tokens =
             stages.iter().rev().fold(firings.clone(), |firings, &id| graph[id].reads[0].items(&firings));
         let (stream, write) = (first.reads[0].stream, &last.writes[0]);
@@ -34,13 +36,13 @@ fn main() {
         let Contents::Generated(table) = &checked.contents[first.tables[0].0] else {
             panic!("a table's file")
         };
-        let mut output = Buffer::zeroed(graph[write.stream].shape.bytes() * write.push as usize);
+        let mut output = Buffer::zeroed(graph[write.stream].shape.bytes() * (count * write.push) as usize);
         let mut state = Buffer::zeroed(first.state.map_or(0, |state| graph[state].shape.bytes()));
 
         for variant in Variant::supported() {
             let recipe = variant.recipe(&Chain { graph, stages, slice: &Slice::default() }).unwrap();
             let (kernel, mut scratch) =
-                (recipe.build(&[Bytes::from(table())]), Buffer::new(recipe.scratch_bytes(1)));
+                (recipe.build(&[Bytes::from(table())]), Buffer::new(recipe.scratch_bytes(count)));
             let seconds = timing::median_seconds(|| {
                 let (reads, writes) = (&[Window::new(name.clone(), &parts)], &mut [&mut output[..]]);
                 let (firings, state, scratch) = (firings.clone(), &mut state[..], &mut scratch[..]);
@@ -51,8 +53,8 @@ fn main() {
                 first.name,
                 last.name,
                 variant.name(),
-                (256 * name.region.0[0].len()) as f64 / seconds,
-                seconds / recipe.seconds()
+                (count * last.reads[0].pop) as f64 * name.region.0[0].len() as f64 / seconds,
+                seconds / recipe.seconds() / count as f64
             );
         }
     }

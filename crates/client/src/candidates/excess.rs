@@ -10,7 +10,7 @@ use super::hit::{Hit, SLACK};
 
 /// A beam has an excess if trial 0 reaches so many standard deviations.
 const MIN_EXCESS: f64 = 4.0;
-/// With fewer beams, that most of them see a brief pulse does not tell it from a burst.
+/// With fewer beams, a brief pulse that most of them see may be a burst's own, so it counts only against a hit with no sweep.
 const MIN_BEAMS: usize = 3;
 /// A beam that sees a brief pulse over so many times better than most has a burst, and the others its sidelobes.
 const MAX_CONTRAST: f64 = 3.0;
@@ -29,11 +29,19 @@ struct Excess {
 impl Excess {
     /// The greatest part of it that a hit can have taken in.
     fn part_in(&self, hit: &Hit) -> f64 {
-        let inside =
-            (self.spectra.end + SLACK).min(hit.end + 1) - (self.spectra.start - SLACK).max(hit.start());
+        if self.length.is_some() && self.snrs.len() < MIN_BEAMS {
+            return 0.0;
+        }
+        let inside = self.spectra.end.min(hit.end + 1) - (self.spectra.start - SLACK).max(hit.start());
         let crossed = self.length.map_or(inside, |length| inside.min(length + hit.width()));
         // A sweep is quickest at the top of the band. The root allows for that in one as wide as an octave.
         (crossed.max(0) as f64 / (hit.trial + 1) as f64).sqrt()
+    }
+
+    /// The most that it gives a boxcar as wide as the hit's.
+    fn snr_for(&self, hit: &Hit) -> f64 {
+        let part = if self.length.is_none() { hit.part_of_lasting_pulse() } else { 1.0 };
+        self.snrs[hit.beam].max(0.0) * part
     }
 }
 
@@ -48,11 +56,10 @@ impl Excesses {
         let most =
             |test: &dyn Fn(&Hit) -> bool| 2 * high.iter().filter(|hit| test(hit)).count() > undispersed.len();
         let is_wide = most(&|hit| hit.width() == SLACK);
-        let is_brief = !is_wide
-            && undispersed.len() >= MIN_BEAMS
-            && high.iter().any(|one| most(&|hit| hit.follows(one, SLACK)));
+        let is_brief = !is_wide && high.iter().any(|one| most(&|hit| hit.follows(one, SLACK)));
         // A mean that is too low stays so to the end of its block, and this output has seen the end of the last.
-        if let Some(last) = self.0.back_mut().filter(|_| !is_wide && !is_brief) {
+        let goes_on = is_wide || (is_brief && undispersed.len() >= MIN_BEAMS);
+        if let Some(last) = self.0.back_mut().filter(|_| !goes_on) {
             last.spectra.end = last.carried_until.unwrap_or(last.spectra.end);
         }
         if is_wide || is_brief {
@@ -60,7 +67,7 @@ impl Excesses {
             widths.sort_unstable();
             let mut snrs = Vec::from_iter(high.iter().map(|hit| hit.snr));
             snrs.sort_by(f64::total_cmp);
-            let greatest = if is_brief { MAX_CONTRAST * snrs[snrs.len() / 2] } else { f64::MAX };
+            let greatest = if is_brief { MAX_CONTRAST * snrs[(snrs.len() - 1) / 2] } else { f64::MAX };
             let is_carried = most(&|hit| hit.end + 1 - hit.width() < spectra.start);
             self.0.push_back(Excess {
                 snrs: undispersed.iter().map(|hit| hit.snr.min(greatest)).collect(),
@@ -75,12 +82,18 @@ impl Excesses {
     pub fn net_snr(&self, hit: &Hit) -> f64 {
         let (mut sum, mut greatest) = (0.0, 0.0f64);
         for excess in &self.0 {
-            let (snr, part) = (excess.snrs[hit.beam].max(0.0), excess.part_in(hit));
+            let (snr, part) = (excess.snr_for(hit), excess.part_in(hit));
             if part > 0.0 {
                 (sum, greatest) = (sum + snr * part, greatest.max(snr));
             }
         }
         hit.snr - greatest.min(sum)
+    }
+
+    /// Whether its sweep is no longer than its pulse, and does no better than noise can over an excess at that time.
+    pub fn is_undispersed(&self, hit: &Hit) -> bool {
+        let mut near = self.0.iter().filter(|it| it.spectra.start <= hit.end && hit.start() < it.spectra.end);
+        hit.trial as i64 <= hit.width() && near.any(|it| hit.snr - it.snrs[hit.beam] < MIN_EXCESS)
     }
 
     /// No sweep that begins before `start` will be asked about again.

@@ -30,6 +30,12 @@ impl Hit {
         BurstSearch::width(self.score) as i64
     }
 
+    /// The most that its boxcar takes of the `snr` of a pulse whose best boxcar is the widest.
+    pub fn part_of_lasting_pulse(&self) -> f64 {
+        // Such a pulse lasts at least that width over √2.
+        ((2 * self.width()) as f64 / SLACK as f64).sqrt().min(1.0)
+    }
+
     /// A total order, so that one of two equal hits wins.
     pub fn beats(&self, other: &Hit) -> bool {
         (self.snr, other.end, other.beam, other.trial) > (other.snr, self.end, self.beam, self.trial)

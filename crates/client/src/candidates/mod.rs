@@ -1,7 +1,9 @@
-//! Turns the scores of a burst search into one candidate for each burst. It does no I/O.
+//! Turns the scores of a burst search into one candidate for each burst.
 
+mod coverage;
 mod excess;
 mod hit;
+mod masks;
 mod sifter;
 
 use std::collections::BTreeSet;
@@ -11,17 +13,35 @@ use std::sync::Arc;
 use retune_formats::{DISPERSION_CONSTANT, Stated, Timing};
 use retune_graph::{Graph, Position, StreamId};
 use retune_stages::chain::{BurstSearch, ChannelNoise};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{Client, Delivery, Error, Result, find_output};
-use hit::Hit;
+use hit::{Hit, SLACK};
+use masks::Masks;
 use sifter::Sifter;
 
 /// In standard deviations.
 pub const DEFAULT_THRESHOLD: f64 = 8.0;
 
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CandidateOptions {
+    /// In standard deviations.
+    pub threshold: f64,
+    /// The rms of one whitened channel, if not what the program implies.
+    pub noise: Option<f64>,
+    /// Whether to accept a `boxcar` whose blocks are so long that one burst can hide another.
+    pub long_blocks: bool,
+}
+
+impl Default for CandidateOptions {
+    fn default() -> CandidateOptions {
+        CandidateOptions { threshold: DEFAULT_THRESHOLD, noise: None, long_blocks: false }
+    }
+}
+
 /// `docs/bursts.md` describes the fields. Those that the program says too little for are `None`.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Candidate {
     pub beam: usize,
     pub trial: usize,
@@ -42,16 +62,13 @@ pub struct CandidateFinder {
     search: BurstSearch,
     stated: Stated,
     sifter: Sifter,
+    masks: Masks,
+    is_noise_given: bool,
 }
 
 impl CandidateFinder {
-    /// `threshold` is in standard deviations. `noise` is the rms of one whitened channel, if not what the program implies.
-    pub async fn new(
-        client: &Client,
-        output: &str,
-        threshold: f64,
-        noise: Option<f64>,
-    ) -> Result<CandidateFinder> {
+    pub async fn new(client: &Client, output: &str, options: CandidateOptions) -> Result<CandidateFinder> {
+        let CandidateOptions { threshold, noise, long_blocks } = options;
         if !noise.into_iter().chain([threshold]).all(|it| it > 0.0 && it.is_finite()) {
             return Err(Error::Invalid("the threshold and the noise must be numbers above zero".into()));
         }
@@ -62,6 +79,15 @@ impl CandidateFinder {
                 "`{output}` holds no scores: those come from a `boxcar` that reads a `dedisperse`"
             ))
         })?;
+        if search.block > BurstSearch::MAX_WIDTH && !long_blocks {
+            return Err(Error::Invalid(format!(
+                "`{}` keeps one score of each trial for {} spectra, so a burst can hide another; \
+                 give it `block = {}`, or accept such misses with --long-blocks",
+                graph[scores].name,
+                search.block,
+                BurstSearch::MAX_WIDTH
+            )));
+        }
         let stated = client.statements()?.of_output(output)?;
         let noise = match (ChannelNoise::of(&graph, search.spectra), noise) {
             (Ok(implied), rms) => ChannelNoise { rms: rms.unwrap_or(implied.rms), ..implied },
@@ -75,22 +101,47 @@ impl CandidateFinder {
             }
         };
         let sifter = Sifter::new(search, search.snr_scale(noise), threshold);
-        Ok(CandidateFinder { graph, scores, search, stated, sifter })
+        let (masks, is_noise_given) = (Masks::new(client, search.spectra).await?, options.noise.is_some());
+        Ok(CandidateFinder { graph, scores, search, stated, sifter, masks, is_noise_given })
     }
 
     /// Takes the next whole tokens of scores, and returns the candidates that no later ones can improve.
-    pub fn push(&mut self, delivery: &Delivery) -> Vec<Candidate> {
+    pub async fn push(&mut self, delivery: &Delivery) -> Result<Vec<Candidate>> {
         let (tokens, mut found) = (delivery.bytes.chunks(self.graph[self.scores].shape.bytes()), vec![]);
         for (output, token) in (delivery.first..).zip(tokens) {
+            self.follow_masks(self.search.spectrum(output + 1, 0)).await?;
             let hits = self.sifter.push(output, token);
             found.extend(hits.into_iter().map(|hit| self.describe(hit)));
         }
-        found
+        Ok(found)
+    }
+
+    /// Tells the sifter of the masks that take effect before this spectrum.
+    async fn follow_masks(&mut self, end: i64) -> Result<()> {
+        for (from, parts) in self.masks.changes_before(end).await? {
+            match parts {
+                Some(parts) => self.sifter.mask(from, &parts),
+                None if self.is_noise_given => {}
+                None => {
+                    return Err(Error::Invalid(format!(
+                        "what a mask leaves of the noise cannot be worked out from the program; \
+                         give the rms of one channel of `{}` with --noise",
+                        self.graph[self.search.spectra].name
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The candidates that it has yet to return, should the stream end here.
     pub fn pending(&self) -> Vec<Candidate> {
         self.sifter.pending().into_iter().map(|hit| self.describe(hit)).collect()
+    }
+
+    /// Whether the scores have gone so far past a pending candidate that it is a peak, and not the flank of one.
+    pub fn has_peaked(&self, candidate: &Candidate) -> bool {
+        candidate.time + 2 * SLACK < self.search.spectrum(self.sifter.next_output(), 0)
     }
 
     /// The input from here on makes the samples of the candidates that are yet to come, and the scores that decide them.

@@ -6,12 +6,14 @@
 
 use retune_stages::chain::{BurstSearch, SnrScale};
 
+use super::coverage::Coverage;
 use super::excess::Excesses;
 use super::hit::{Hit, SLACK};
 
 pub(super) struct Sifter {
     search: BurstSearch,
     scale: SnrScale,
+    coverage: Coverage,
     threshold: f64,
     /// Each beam's local maxima, for as long as a verdict may depend on them.
     hits: Vec<Vec<Hit>>,
@@ -32,7 +34,23 @@ struct Unseen {
 impl Sifter {
     pub fn new(search: BurstSearch, scale: SnrScale, threshold: f64) -> Sifter {
         let (hits, excesses) = (vec![vec![]; search.beams], Excesses::default());
-        Sifter { search, scale, threshold, hits, open: vec![], excesses, unseen: None, next_output: 0 }
+        let coverage = Coverage::new(search.parts_of_sweep());
+        Sifter {
+            search,
+            scale,
+            coverage,
+            threshold,
+            hits,
+            open: vec![],
+            excesses,
+            unseen: None,
+            next_output: 0,
+        }
+    }
+
+    /// From this spectrum on, masks leave so much of each channel.
+    pub fn mask(&mut self, from: i64, parts: &[f64]) {
+        self.coverage.change(from, parts);
     }
 
     pub fn next_output(&self) -> u64 {
@@ -43,14 +61,19 @@ impl Sifter {
     pub fn push(&mut self, output: u64, token: &[u8]) -> Vec<Hit> {
         let Sifter { search, scale, threshold, .. } = *self;
         let fields: &[[[u8; 4]; 2]] = token.as_chunks().0.as_chunks().0;
+        let spectra = search.spectrum(output, 0)..search.spectrum(output + 1, 0);
+        let field = |beam: usize, trial: usize| fields[beam * search.trials + trial].map(i32::from_le_bytes);
         let hit = |beam: usize, trial: usize| {
-            let [score, time] = fields[beam * search.trials + trial].map(i32::from_le_bytes);
-            let hit = Hit { score, snr: scale.snr(score), beam, trial, end: search.spectrum(output, time) };
+            let [score, time] = field(beam, trial);
+            let hit = Hit { score, snr: 0.0, beam, trial, end: search.spectrum(output, time) };
             // Before the stream there are zeros, which are above the mean of the noise.
-            if hit.start() < hit.width() { Hit { snr: scale.snr_among_zeros(score), ..hit } } else { hit }
+            let snr = if hit.start() < hit.width() { SnrScale::snr_among_zeros } else { SnrScale::snr };
+            Hit { snr: snr(&scale, score, self.coverage.of(&hit)), ..hit }
         };
         let hits_in = |beam| (0..search.trials).map(move |trial| hit(beam, trial));
-        let spectra = search.spectrum(output, 0)..search.spectrum(output + 1, 0);
+        // What a hit reaches if masks are ignored. It spares nearly all scores the count of their terms.
+        let least = threshold
+            * self.coverage.least_in(spectra.start - search.trials as i64 - SLACK..spectra.end).sqrt();
         if output != self.next_output {
             let first = |beam| hits_in(beam).filter(|it| it.end < spectra.start + SLACK);
             let snrs = (0..search.beams).map(|beam| first(beam).map(|it| it.snr).fold(0.0, f64::max));
@@ -58,7 +81,9 @@ impl Sifter {
         }
         self.excesses.record(spectra, &Vec::from_iter((0..search.beams).map(|beam| hit(beam, 0))));
         for beam in 0..search.beams {
-            let maxima = local_maxima(hits_in(beam).filter(|it| it.snr >= threshold).collect());
+            let high = (0..search.trials).filter(|&trial| scale.snr(field(beam, trial)[0], 1.0) >= least);
+            let maxima =
+                local_maxima(high.map(|trial| hit(beam, trial)).filter(|it| it.snr >= threshold).collect());
             self.open.extend(&maxima);
             self.hits[beam].extend(maxima);
         }
@@ -95,6 +120,7 @@ impl Sifter {
         let needed = self.first_needed();
         self.hits.iter_mut().for_each(|hits| hits.retain(|hit| hit.end >= needed));
         self.excesses.forget_before(needed - self.search.trials as i64);
+        self.coverage.forget_before(needed);
         bursts
     }
 
@@ -103,6 +129,7 @@ impl Sifter {
             let unseen = self.unseen.as_ref().filter(|it| hit.start() - SLACK < it.end && it.end <= hit.end);
             hit.snr - unseen.map_or(0.0, |it| it.snrs[hit.beam]) >= self.threshold
                 && self.is_peak(hit)
+                && !self.excesses.is_undispersed(hit)
                 && !self.causes(hit).any(|cause| self.is_peak(cause))
         });
         hits.sort_by_key(|hit| (hit.end, hit.beam));
@@ -111,8 +138,11 @@ impl Sifter {
 
     fn is_peak(&self, hit: &Hit) -> bool {
         let margin = self.excesses.net_snr(hit) - self.threshold;
-        margin >= 0.0
-            && self.causes(hit).all(|cause| self.excesses.net_snr(cause) * cause.overlap(hit) <= margin)
+        let leak = |cause: &Hit| {
+            let part = if cause.width() == SLACK { hit.part_of_lasting_pulse() } else { 1.0 };
+            self.excesses.net_snr(cause) * cause.overlap(hit) * part
+        };
+        margin >= 0.0 && self.causes(hit).all(|cause| leak(cause) <= margin)
     }
 
     /// The stronger hits that may have caused it, from its own beam on, where one is likeliest.

@@ -23,7 +23,7 @@ mod unpack;
 pub use baseline::baseline;
 pub use beamform::beamform;
 pub(crate) use burst::AssumedChannels;
-pub use burst::{BurstSearch, ChannelNoise, SnrScale, boxcar, dedisperse, whiten};
+pub use burst::{BurstSearch, ChannelNoise, SnrScale, boxcar, dedisperse, unmasked_parts, whiten, whiteners};
 pub use channelize::channelize;
 pub use correct::correct;
 pub use correlate::correlate;

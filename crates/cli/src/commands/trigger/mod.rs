@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use retune_client::{
-    CandidateFinder, Client, Consumer, ConsumerOptions, DEFAULT_SUBSCRIPTION, DEFAULT_THRESHOLD, Error,
-    Failure,
+    CandidateFinder, CandidateOptions, Client, Consumer, ConsumerOptions, DEFAULT_SUBSCRIPTION,
+    DEFAULT_THRESHOLD, Error, Failure,
 };
 use tokio::time::timeout;
 
@@ -35,6 +35,9 @@ pub struct Trigger {
     /// The rms of one whitened channel [default: what the program's integration implies]
     #[arg(long, value_name = "RMS")]
     noise: Option<f64>,
+    /// Accept a `boxcar` whose block is over 32 spectra, although a burst can then hide another
+    #[arg(long)]
+    long_blocks: bool,
     /// Save the voltages of each candidate's sweep in this folder
     // Keeps what a burst can be localised from. Off because one dump of the whole array is up to 70 GB. Turn it on
     // where there is room for that. See journal/burst-search.md.
@@ -51,7 +54,9 @@ pub struct Trigger {
 impl Trigger {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
         cluster.with_run(async |client| {
-            let finder = CandidateFinder::new(&client, &self.output, self.threshold, self.noise).await;
+            let Trigger { threshold, noise, long_blocks, .. } = self;
+            let options = CandidateOptions { threshold, noise, long_blocks };
+            let finder = CandidateFinder::new(&client, &self.output, options).await;
             let (finder, mut dumper) = (finder.into_diagnostic()?, None);
             if let Some(folder) = &self.dump {
                 dumper =
@@ -74,7 +79,7 @@ async fn search(
 ) -> Result<()> {
     let end = loop {
         let (found, is_stalled) = match timeout(STALL, consumer.next()).await {
-            Ok(Ok(Some(scores))) => (finder.push(&scores), false),
+            Ok(Ok(Some(scores))) => (finder.push(&scores).await.into_diagnostic()?, false),
             Ok(Ok(None)) => break Ok(()),
             Ok(Err(
                 end @ Error::Failed(
@@ -95,7 +100,7 @@ async fn search(
         let needed = reporter.first_needed().min(finder.first_needed());
         let held = hold.first_affordable(needed, consumer.position(), is_stalled);
         if held > needed {
-            reporter.save_early(|| finder.pending(), held).await;
+            reporter.report_early(&finder, held).await?;
         }
         consumer.confirm(hold.outputs_before(held, consumer.position()));
         // So that a restart repeats few of them.

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Report, Result, WrapErr, ensure};
-use retune_client::Candidate;
+use retune_client::{Candidate, CandidateFinder};
 use retune_graph::Position;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
@@ -27,17 +27,22 @@ pub(super) struct Reporter {
     dumper: Option<Dumper>,
     /// Candidates with a file missing. Each stays only for as long as the nodes hold its samples.
     unsaved: Vec<Candidate>,
+    /// Candidates that were printed while they were pending, and still are.
+    early: Vec<Candidate>,
     retry_at: Instant,
     lost_dumps: usize,
 }
 
 impl Reporter {
     pub fn new(dumper: Option<Dumper>) -> Reporter {
-        Reporter { dumper, unsaved: vec![], retry_at: Instant::now(), lost_dumps: 0 }
+        Reporter { dumper, unsaved: vec![], early: vec![], retry_at: Instant::now(), lost_dumps: 0 }
     }
 
     /// Dumps a candidate and prints it. A dump that fails must not stop the search.
     pub async fn report(&mut self, candidate: Candidate) -> Result<()> {
+        if self.early.contains(&candidate) {
+            return Ok(());
+        }
         let (line, errors) = self.save(&candidate).await;
         for error in &errors {
             note!("warning: cannot dump samples {:?}: {error:#}", candidate.samples);
@@ -49,12 +54,20 @@ impl Reporter {
         Ok(())
     }
 
-    /// Dumps the likely candidates that begin before `held`. If one becomes certain, [`Self::report`] finds its files.
-    pub async fn save_early(&self, pending: impl FnOnce() -> Vec<Candidate>, held: Position) {
-        let Some(dumper) = &self.dumper else { return };
-        for candidate in pending().iter().filter(|it| it.samples.start < held.0) {
-            dumper.save(candidate).await;
+    /// Reports the pending candidates that begin before `held`, since a new trigger could not find them again.
+    /// One that may still grow is only dumped. If it becomes certain, [`Self::report`] finds its files.
+    pub async fn report_early(&mut self, finder: &CandidateFinder, held: Position) -> Result<()> {
+        let pending = finder.pending();
+        self.early.retain(|it| pending.contains(it));
+        for candidate in pending.into_iter().filter(|it| it.samples.start < held.0) {
+            if !finder.has_peaked(&candidate) {
+                self.save(&candidate).await;
+            } else if !self.early.contains(&candidate) {
+                self.report(candidate.clone()).await?;
+                self.early.push(candidate);
+            }
         }
+        Ok(())
     }
 
     pub fn is_retry_due(&self) -> bool {

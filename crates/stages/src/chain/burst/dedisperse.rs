@@ -63,12 +63,17 @@ fn outer_channels(band: DeclaredBand, channels: usize) -> Option<[f64; 2]> {
     (a.min(b) > 0.0).then_some([a.max(b), a.min(b)])
 }
 
-fn dispersion_law([highest, lowest]: [f64; 2], channels: usize) -> Vec<u8> {
+fn dispersion_law(band: [f64; 2], channels: usize) -> Vec<u8> {
+    let lags = parts_of_sweep(band, channels).into_iter().map(|part| (part * FULL_LAG).round() as i32);
+    lags.flat_map(i32::to_le_bytes).collect()
+}
+
+/// The part of a sweep that has passed when it reaches each channel.
+pub(super) fn parts_of_sweep([highest, lowest]: [f64; 2], channels: usize) -> Vec<f64> {
     let delay = |frequency: f64| (highest / frequency) * (highest / frequency) - 1.0;
     let frequency = |channel| highest + (lowest - highest) * channel as f64 / (channels - 1) as f64;
-    // A lone channel gives NaN, which the cast turns into 0.
-    let lag = |channel| (delay(frequency(channel)) / delay(lowest) * FULL_LAG).round() as i32;
-    (0..channels).flat_map(|channel| lag(channel).to_le_bytes()).collect()
+    // A lone channel gives NaN, which `max` turns into 0.
+    (0..channels).map(|channel| (delay(frequency(channel)) / delay(lowest)).max(0.0)).collect()
 }
 
 #[derive(Clone, Copy, Debug)]

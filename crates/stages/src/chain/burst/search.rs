@@ -5,7 +5,7 @@ use std::iter::successors;
 use retune_graph::{Graph, Stage, StreamId};
 
 use super::boxcar::{Boxcar, HISTORY, SCALES, WIDTH_CODES};
-use super::dedisperse::Dedisperse;
+use super::dedisperse::{Dedisperse, parts_of_sweep};
 use super::noise::ChannelNoise;
 use super::whiten::Whiten;
 use crate::chain::kernels::downcast;
@@ -46,6 +46,14 @@ impl BurstSearch {
         self.origin + output as i64 * self.block as i64 + i64::from(time)
     }
 
+    /// The part of a sweep that has passed when it reaches each channel. Without a band, it is taken to be straight.
+    pub fn parts_of_sweep(&self) -> Vec<f64> {
+        match self.band {
+            Some(band) => parts_of_sweep(band, self.channels),
+            None => (0..self.channels).map(|it| it as f64 / (self.channels - 1).max(1) as f64).collect(),
+        }
+    }
+
     pub fn snr_scale(&self, noise: ChannelNoise) -> SnrScale {
         SnrScale(std::array::from_fn(|code| {
             let (mean, deviation) = noise.of_sum(self.channels, 1 << code);
@@ -65,16 +73,16 @@ impl BurstSearch {
 pub struct SnrScale([(f64, f64); SCALES.len()]);
 
 impl SnrScale {
-    /// A score in standard deviations of the noise.
+    /// A score in standard deviations of the noise, if this part of its terms is not masked.
     #[inline]
-    pub fn snr(&self, score: i32) -> f64 {
+    pub fn snr(&self, score: i32, part: f64) -> f64 {
         let (mean, deviation) = self.0[score.rem_euclid(WIDTH_CODES) as usize];
-        (f64::from(score) - mean) / deviation
+        if part > 0.0 { (f64::from(score) - mean * part) / (deviation * part.sqrt()) } else { 0.0 }
     }
 
-    /// The least that it can be, if some of the terms are zeros and not noise.
-    pub fn snr_among_zeros(&self, score: i32) -> f64 {
-        self.snr(score) - self.snr(score.rem_euclid(WIDTH_CODES)).max(0.0)
+    /// The least that it can be, if more of the terms are zeros and not noise.
+    pub fn snr_among_zeros(&self, score: i32, part: f64) -> f64 {
+        self.snr(score, part) - self.snr(score.rem_euclid(WIDTH_CODES), part).max(0.0)
     }
 }
 

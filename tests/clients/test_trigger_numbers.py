@@ -1,0 +1,176 @@
+"""A candidate's `snr`, `dm` and time against NumPy, through masks and the stages around `whiten`."""
+
+import time
+
+import numpy as np
+import pytest
+from burst_kit import Trigger, brief
+from testbed import require
+
+import retune
+
+BEAMS, CHANNELS, TRIALS, RATE = 3, 256, 400, 1000
+FREQUENCIES = np.linspace(620e6, 580e6, CHANNELS)
+ALL = np.ones(CHANNELS, bool)
+WITH_A_RATE = f"""parameters = {{ sample_rate = {RATE} }}
+inputs = {{ powers = "f32[beam={BEAMS}, channel={CHANNELS}]" }}
+stages = {{ fed = {{ kind = "copy", from = "powers" }} }}
+outputs = {{ scores = "fed" }}
+"""
+
+
+def unchanged(program, stream):
+    return stream
+
+
+def search(bed, before=unchanged, after=unchanged, band=FREQUENCIES, delays=(TRIALS - 1, 31), block=32):
+    (bed.folder / "start.toml").write_text(WITH_A_RATE)
+    program = retune.Program.load(bed.folder / "start.toml")
+    powers = program.stream("fed")
+    white = after(program, program.stage("whiten", before(program, powers), block=256))
+    sums = program.stage(
+        "dedisperse", white.delayed(delays[0]), trials=TRIALS, highest=band[0], lowest=band[-1]
+    )
+    program.output("scores", program.stage("boxcar", sums.delayed(delays[1]), block=block), overwrite=True)
+    return program
+
+
+def delay(dm, frequency):
+    """In tokens of the input, after the bottom of the band."""
+    return 4.148808e15 * dm * (frequency**-2.0 - FREQUENCIES[-1] ** -2.0) * RATE
+
+
+def sweep(end, dm, width):
+    last = end + np.rint(delay(dm, FREQUENCIES)).astype(int)
+    return last - np.arange(width)[:, None], 1, np.arange(CHANNELS)
+
+
+def sky(bursts, length=4096):
+    """Sums of 64 powers. Each burst is its sweep and its `snr` in the whole band."""
+    powers = np.random.default_rng(0).gamma(64, 1 / 64, (length, BEAMS, CHANNELS))
+    for where, snr in bursts:
+        powers[where] += snr / np.sqrt(64 * where[0].size)
+    return powers
+
+
+def matched_filter(powers, where, is_used):
+    excess = powers[where][np.broadcast_to(is_used, where[0].shape)] - 1
+    return excess.sum() * 8 / np.sqrt(excess.size)
+
+
+def fed(bed, program, powers, masks=()):
+    cluster = bed.start(3, memory="1GiB", disk="2GiB")
+    cluster.submit(program)
+    for at, is_used in masks:
+        cluster.set_table("whiten.mask", (~is_used).astype(np.uint8), at=at)
+    cluster.feed("powers", powers, close=True)
+
+
+def pairs_of_channels(program, stream):
+    pairs = program.stage("reshape", stream, axes=[f"beam={BEAMS}", f"channel={CHANNELS // 2}", "fine=2"])
+    return program.stage("sum", pairs, axis="fine")
+
+
+def pairs_of_spectra(program, stream):
+    return program.stage("sum", stream, over=2)
+
+
+def upper_half(program, stream):
+    halves = program.stage("reshape", stream, axes=[f"beam={BEAMS}", "half=2", f"channel={CHANNELS // 2}"])
+    return program.stage("select", halves, axis="half", index=0)
+
+
+def as_bytes(stages):
+    return lambda program, stream: program.stage("cast", stages(program, stream), type="i8")
+
+
+PAIRED = FREQUENCIES.reshape(-1, 2).mean(axis=1)
+CHAINS = {
+    "plain": ({}, ALL),
+    "short delays": ({"delays": (7, 3)}, ALL),
+    "odd blocks": ({"block": 13}, ALL),
+    "channels summed before": ({"before": pairs_of_channels, "band": PAIRED}, ALL),
+    "channels summed after": ({"after": as_bytes(pairs_of_channels), "band": PAIRED}, ALL),
+    "spectra summed before": ({"before": pairs_of_spectra}, ALL),
+    "spectra summed after": ({"after": as_bytes(pairs_of_spectra)}, ALL),
+    "delayed before": ({"before": lambda it, stream: it.stage("copy", stream.delayed(100, 1))}, ALL),
+    "half picked after": ({"after": upper_half, "band": FREQUENCIES[:128]}, np.arange(CHANNELS) < 128),
+}
+
+
+@pytest.mark.parametrize("masked", [0, 90])
+@pytest.mark.parametrize("chain", CHAINS)
+def test_a_burst_has_its_snr_dm_and_time(bed, chain, masked):
+    (options, is_picked), is_used = CHAINS[chain], np.arange(CHANNELS) >= masked
+    where = sweep(end=2401, dm=200, width=8)
+    powers = sky([(where, 40)])
+    fed(bed, search(bed, **options), powers, [(0, is_used[:: 2 if chain == "channels summed before" else 1])])
+    (found,) = Trigger(bed).finish()
+    assert found["snr"] == pytest.approx(matched_filter(powers, where, is_used & is_picked), rel=0.15)
+    assert found["dm"] == pytest.approx(200, rel=0.02)
+    assert found["sample"] == pytest.approx(2398 + delay(200, options.get("band", FREQUENCIES)[-1]), abs=2.5)
+    assert (
+        found["samples"]["start"] <= where[0].min() and where[0][:, is_picked].max() < found["samples"]["end"]
+    )
+
+
+def test_a_faint_burst_is_found_with_half_of_the_channels_masked(bed):
+    where, is_used = sweep(end=1400, dm=100, width=8), np.arange(CHANNELS) % 2 == 0
+    fed(bed, search(bed), sky([(where, 11 * np.sqrt(2))]), [(0, is_used)])
+    assert [it["snr"] for it in Trigger(bed).finish()] == [pytest.approx(11, rel=0.25)]
+
+
+def test_masks_that_change_within_sweeps_give_true_numbers_through_restarts(bed):
+    channel = np.arange(CHANNELS)
+    masks = {0: channel % 8 == 0, 1024: ALL, 2048: channel < 40, 3072: ~ALL, 3584: channel % 4 == 0}
+    sweeps = [sweep(end, dm=200, width=4) for end in (800, 1150, 1800, 2200, 2900, 3750, 4700)]
+    powers, is_used = sky([(it, 60) for it in sweeps], 5120), np.zeros((5120, CHANNELS), bool)
+    cluster, printed = bed.start(3, memory="1GiB", disk="2GiB"), []
+    cluster.submit(search(bed))
+    for at, mask in masks.items():
+        cluster.set_table("whiten.mask", (~mask).astype(np.uint8), at=at)
+        is_used[at:] = mask
+    for piece in np.split(powers, 20):
+        cluster.feed("powers", piece)
+        trigger = Trigger(bed)
+        time.sleep(0.6)
+        printed += trigger.kill()
+    require(printed, "the triggers to get on between the kills")
+    cluster.source("powers").close()
+    printed += Trigger(bed).finish()
+    found = [it for index, it in enumerate(printed) if it not in printed[:index]]
+    expected = [matched_filter(powers, it, is_used[it[0], it[2]]) for it in sweeps]
+    assert [it["snr"] for it in found] == pytest.approx(expected, rel=0.15), brief(found)
+
+
+def test_noise_is_asked_for_once_a_mask_leaves_the_beams_unequal(bed):
+    def folded(program, stream):
+        return program.stage("reshape", stream, axes=[f"beam={2 * BEAMS}", f"channel={CHANNELS // 2}"])
+
+    fed(bed, search(bed, after=folded), sky([]), [(1024, np.arange(CHANNELS) >= 90)])
+    trigger = Trigger(bed)
+    assert trigger.finish(status=1) == [] and "--noise" in trigger.warnings()
+    assert Trigger(bed, "--noise", "6").finish() == []
+
+
+TRAINS = {
+    "soon after a brighter one": [(1134, 8, 100), (1261, 4, 60)],
+    "bright": [(1000 + 150 * n, 8, 60 + 10 * n) for n in range(6)],
+    "faint": [(1000 + 150 * n, 2, 16 + n) for n in range(6)],
+    "close": [(1000 + 45 * n, 4, 50 + 5 * n) for n in range(6)],
+}
+
+
+@pytest.mark.parametrize("train", TRAINS.values(), ids=TRAINS)
+def test_each_burst_of_a_train_has_its_own_time_and_trial(bed, train):
+    dm = -300 / delay(1, FREQUENCIES[0])
+    fed(bed, search(bed), sky([(sweep(end, dm, width), snr) for end, width, snr in train]))
+    found = [(it["time"], it["trial"]) for it in Trigger(bed).finish()]
+    assert found == [pytest.approx((end, 300), abs=4) for end, _, _ in train]
+
+
+def test_blocks_that_can_hide_a_burst_are_refused_unless_they_are_accepted(bed):
+    fed(bed, search(bed, block=256), sky([(sweep(end=1400, dm=100, width=8), 40)]))
+    trigger = Trigger(bed)
+    assert trigger.finish(status=1) == [] and "long-blocks" in trigger.warnings()
+    assert [it["time"] for it in Trigger(bed, "--long-blocks").finish()] == [1400]
