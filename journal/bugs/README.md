@@ -13,12 +13,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A87](A87-the-time-of-day-misplaces-a-playback.md) | The time of day puts a playback a wrap from its place |  | [test_a_recent_recording_is_played_into_its_place](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A88](A88-a-wrap-is-guessed-without-a-start.md) | With no noted time and no usable `start`, a timestamp's wrap is guessed |  | [test_an_origin_that_lies_ahead_is_not_taken_for_a_past_one_without_a_start](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
-| [A92](A92-sound-gains-of-three-antennas-are-zeroed.md) | Without `integrate`, `solve_gains` zeroes sound gains of three antennas |  | [test_a_weaker_source_leaves_three_antennas_their_gains](../../checks/finds/remainders/test_remainders_gains.py) | No fix yet |
-| [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain |  | [test_science_after_a_rise.py](../../checks/finds/science/test_science_after_a_rise.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_its_origin_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
-| [A83](A83-a-brief-return-with-few-beams.md) | With one or two beams, a brief return from an outage gives a candidate |  | [test_a_brief_return_gives_no_candidate_with_few_beams](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
-| [A84](A84-masked-channels-lower-snr.md) | Masked channels lower `snr`, so bursts are missed |  | [test_a_burst_has_its_snr_with_half_of_the_channels_masked](../../checks/finds/remainders/test_remainders_bursts.py) | No fix yet |
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
@@ -56,6 +52,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A83](A83-a-brief-return-with-few-beams.md) | With one or two beams, a brief return from an outage gives a candidate | with its tests | [test_trigger_candidates.py](../../tests/clients/test_trigger_candidates.py) | A search of one beam misses a real pulse with next to no sweep |
+| [A84](A84-masked-channels-lower-snr.md) | Masked channels lower `snr`, so bursts are missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | The trigger judges scores only once it has heard that the masks are final there |
+| [A92](A92-sound-gains-of-three-antennas-are-zeroed.md) | Without `integrate`, `solve_gains` zeroes sound gains of three antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A faint source with few antennas needs `integrate` |
+| [B61](B61-bursts-are-missed-after-a-restart.md) | Bursts are missed after a restart, a bright burst or a small rise in gain | with its tests | [test_trigger_candidates.py](../../tests/clients/test_trigger_candidates.py) | There are eight times as many scores, which is 39 MB/s for the whole array |
 | [E18](E18-switch-to-fetched-on-slow-links.md) | With rare frames, a switch to `fetched` on slow links stalled for seconds | with its tests | [test_slow_links.py](../../tests/switches/test_slow_links.py) | More plans are refused, and links are probed |
 | [E19](E19-at-70-load-a-plan-that.md) | At 70% load, a plan that the links could not carry took over, and stayed | with its tests | [test_slow_links.py](../../tests/switches/test_slow_links.py) | Links are probed, which needs cluster version 30 |
 | [A82](A82-a-fill-after-a-killed-feed.md) | A fill after a killed `feed` flags acknowledged samples as missing | with its tests | [test_flags_of_a_killed_source.py](../../tests/ingest/test_flags_of_a_killed_source.py) | Flags get an eighth of the record, at most 512 bytes |
