@@ -195,13 +195,26 @@ def test_an_older_best_effort_guest_does_not_stand_in_for_a_failed_heir(bed):
     assert_a_mend_gets_all(bed, FAILS_AT)
 
 
-@pytest.mark.parametrize("pause_at", [0, 3000])
-def test_all_the_input_of_the_failed_firing_is_kept(bed, pause_at):
+def start_wide_scan(bed, at):
+    """Its firings take 2,048 tokens each, and the one that begins at 2,048 fails."""
     cluster = bed.start(3)
     cluster.submit(program(bed), keep=0)
     text = FRAGILE.replace('Read(i32["lane"])', 'Read(i32["lane"], pop=2048)')
     (bed.folder / "wide.py").write_text(text.replace("assert x[0,", f"assert x[{FAILS_AT - 2048},"))
-    cluster.replace(program(bed, "wide.py:fragile"), "scan2", at=0)
+    cluster.replace(program(bed, "wide.py:fragile"), "scan2", at=at)
+    return cluster
+
+
+def test_a_mend_can_start_where_the_failed_firing_did(bed):
+    cluster = start_wide_scan(bed, at=0)
+    cluster.feed("x", DATA)
+    with pytest.raises(retune.StageFault):
+        cluster.read("scan2.out", subscription="early").all()
+    assert_a_mend_gets_all(bed, 2048)
+
+
+def test_a_dump_gets_the_failed_firing_although_the_floor_had_entered_it(bed):
+    cluster, pause_at = start_wide_scan(bed, at=0), 3000
     reader, source = Reader(cluster, "scan2.out"), cluster.source("x")
     source.send(DATA[:pause_at])
     source.flush()

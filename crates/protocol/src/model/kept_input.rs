@@ -27,12 +27,6 @@ impl KeptInput {
         })
     }
 
-    /// The input stays on the disks from here. That is before `from` if the floor had entered the failed firing's input.
-    pub(crate) fn stored_from(self, graph: &Graph) -> Position {
-        let output = &graph.outputs[self.output];
-        if self.from <= end(output) { next_turn(graph, output) } else { self.from }
-    }
-
     /// Says what is kept, and what the operator can do about it.
     pub fn describe(self, graph: &Graph) -> String {
         let (from, output) = (self.from.0, &graph.outputs[self.output].name);

@@ -12,7 +12,7 @@ const fn ms(millis: u64) -> Duration {
 }
 
 /// A replacement every four seconds, and no other switch.
-fn night(seed: u64, scans: u64) -> Scenario {
+pub fn night(seed: u64, scans: u64) -> Scenario {
     let mut scenario = Scenario::without_faults(seed, Some(5), true);
     scenario.programs.truncate(1);
     let workload = &mut scenario.programs[0];

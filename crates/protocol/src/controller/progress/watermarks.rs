@@ -364,9 +364,8 @@ fn move_limit(seen: Observed, run: &ResolvedRun, needs: &StorageNeeds, marks: &m
     // Input that is only kept for its own sake gives way to what the floor needs.
     let least_limit = run.least_limit(marks.floor);
     let fits_from = marks.ingested.0.saturating_sub(fits / 2).max(least_limit.saturating_sub(fits));
-    let kept_from = wanted_from.max(fits_from) / graph.frame;
-    let unused = KeptInput::all(view, graph).map(|kept| kept.stored_from(graph).0 / graph.frame);
-    let needed_from = unused.fold(first_frame_needed(graph, marks.floor), u64::min);
+    let (kept_from, needed_from) =
+        (wanted_from.max(fits_from) / graph.frame, first_frame_needed(graph, marks.floor));
     // Further copies of later frames can take the room that those sums leave.
     if marks.first_frame < needed_from
         && marks.ingested.0 < least_limit
