@@ -13,3 +13,8 @@ The leader puts the fence in the view, waits until every live node reports that 
 If the input has passed the fence, the attempt is repeated with twice the lead.
 
 The view's released encoding has no room for a new field. So the fence travels as a last entry of the amendments' log, which is taken off on reading and counts as no revision.
+
+## The simulator's checks
+
+[Its scenes](../crates/sim/tests/main/fences.rs) have a burst after a rest, a slow commit, and a replacement that fails.
+With every end taken for clear, a reader passed its end in 6 of 192 seeds. With no input kept, 25 of 48 seeds freed input that had no output.

@@ -258,3 +258,22 @@ def test_a_best_effort_guest_that_failed_long_ago_does_not_hold_a_pause_between_
     Reader(cluster, "next.out")
     cluster.feed("x", DATA[12 * FRAME :])
     assert eventually(lambda: floor(bed) == len(DATA), 20)
+
+
+def test_a_run_does_not_forget_the_scan_for_which_input_is_kept(bed):
+    cluster, path = bed.start(3), bed.folder / "stepping.toml"
+    stage = 'from = "x"\nkind = "scramble"\npop = [4096]\npush = [1]\nwrites = ["u8"]'
+    path.write_text(
+        f'frame = {FRAME}\n[inputs]\nx = "i32[lane=4]"\n[stages.y]\n{stage}\n[outputs]\nout = "y"\n'
+    )
+    cluster.submit(retune.Program.load(path))
+    cluster.replace(program(bed, "fragile.py:fragile"), "scan2", at=10 * FRAME)
+    for index in range(8):
+        cluster.add(program(bed), f"g{index}", at=index * FRAME, best_effort=True)
+        cluster.remove(f"g{index}", at=(index + 1) * FRAME, discard_unread=True)
+    cluster.replace(program(bed), "scan3", at=10**9)
+    scan, _ = Reader(cluster, "scan2.out"), Reader(cluster)
+    cluster.feed("x", DATA)
+    require(scan.call.ends_within(30) and isinstance(scan.call.error, retune.StageFault), "the fault")
+    require(eventually(lambda: "is left out" in bed.run("why").stdout, 40), "guests to be retired")
+    assert not eventually(lambda: floor(bed) > 4096, 30)

@@ -6,6 +6,7 @@ use retune_graph::{Graph, Joined, Position, Program, Writer};
 
 use crate::controller::observed::Observed;
 use crate::limits::{MAX_AMENDMENTS_BYTES, MAX_RETIRED_GUESTS};
+use crate::model::kept_input::KeptInput;
 use crate::model::view::{Amendments, GuestEntry, TableEntry, View};
 use crate::wire::bounds::encoded_bytes;
 
@@ -26,14 +27,16 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
     }
     let oldest = view.plans.log.iter().min_by_key(|entry| entry.revision)?;
     let (graph, oldest_graph) = (&run.graph, &run.plans.get(&oldest.epoch)?.graph);
-    let (mut count, mut share, mut read, mut forgotten) = (0, 0.0, BTreeSet::new(), Vec::new());
+    // Only the record of a guest's fault shows that input is kept for it.
+    let failed = KeptInput::all(view, graph).filter_map(|kept| graph.outputs[kept.output].life.guest);
+    let (mut count, mut share, mut needed, mut forgotten) = (0, 0.0, BTreeSet::from_iter(failed), Vec::new());
     for (guest, entry) in graph.guests.iter().rev().zip(view.amendments.guests().rev()) {
         if has_retired(oldest_graph, guest) {
             count += 1;
             share += guest.expense.share().max(encoded_bytes(entry) as f64 / MAX_AMENDMENTS_BYTES as f64);
             let is_surplus = count > MAX_RETIRED_GUESTS || share > RETIRED_SHARE;
             if is_surplus
-                && !read.contains(&guest.id)
+                && !needed.contains(&guest.id)
                 && is_history_saved(view, guest)
                 && !labels_another(view, graph, guest)
             {
@@ -41,7 +44,7 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
                 continue;
             }
         }
-        read.extend(graph.guests_read_by(guest));
+        needed.extend(graph.guests_read_by(guest));
     }
     (!forgotten.is_empty()).then(|| Compaction {
         amendments: view.amendments.compacted(graph, &forgotten, oldest.revision, view.marks.floor),
