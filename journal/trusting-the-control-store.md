@@ -20,6 +20,19 @@ A copy that cannot be written does not stop commits, or the mirror would double 
 A checksum inside each record would be unreadable to d8f0b98b, and would miss a lost record. So one key beside the records seals them all.
 A record with a later revision than the seal shows that an earlier release has committed since. Then two members must agree, if there are three.
 
+## Members that disagree
+
+Each member judges a transaction's condition by its own database, so a damaged head splits them for good.
+
+| option | verdict |
+|---|---|
+| Read every commit back from a majority | It adds a round trip to each. If the condition is a value that is never reused, damage can only make a member refuse. So only the election needs a second member's word. |
+| Remove the damaged member, and let it rejoin | It takes away a vote, and cannot be done while another member is down. That one then copies the damage when it returns. |
+| **Repair it in place, from the leader's memory** | Chosen. A transaction whose condition is the damaged head applies only there. That member's revisions stay behind, so it is compacted by its own count. |
+
+A controller of d8f0b98b compares revisions, so have a member whose head was repaired rejoin before going back to that release.
+Nothing scrubs while no controller leads. If all sound members rejoin in that time, no copy fits its seal, and no controller leads.
+
 ## A bounded history of terms
 
 | option | verdict |

@@ -1,20 +1,29 @@
 //! Records in etcd, and an election that uses no leases.
 //!
 //! One key, the *head*, names the leader. Every write replaces the head, on condition that it is still the
-//! one that the writer last saw, so its revision is the version of the whole store. A leader with nothing
-//! to commit writes the head alone, and a rival that sees it stand still takes over by the same swap.
+//! one that the writer last saw. No value is used twice, so it identifies the version of the whole store. A leader
+//! with nothing to commit writes the head alone, and a rival that sees it stand still takes over by the same swap.
 //! Clocks decide only when that is tried, never whether it is safe.
 //!
 //! A new leader believes a member's records only if they fit their [`Seal`]. Earlier releases write no seal, and
 //! what they left is believed if two members agree on it, or if fewer than three are known.
+//!
+//! Each member judges a swap by its own copy of the head. If that is damaged, it misses every commit, and a swap from
+//! the damaged value succeeds there alone. So an election counts only once two members show the new head. From then on
+//! one member's word is enough, since damage can make it refuse a swap, but not accept one.
+//!
+//! The leader *scrubs* the members: it reads all their copies every few seconds, and repairs them from its memory.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Code;
 
 use super::etcd_client::{EtcdAccess, EtcdClient};
+use super::etcd_copies::{Layout, MemberCopy};
 use super::etcd_messages::{KeyValue, Keys, Operation, Transaction, Unchanged};
 use super::etcd_patches::Bases;
 use super::etcd_seal::Seal;
@@ -26,50 +35,64 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(2);
 /// Long enough for etcd to elect a leader of its own.
 const RESIGN_AFTER: Duration = Duration::from_secs(5);
-const COMPACT_EVERY: Duration = Duration::from_secs(5);
+/// Longer than a member may take to answer.
+const SCRUB_EVERY: Duration = Duration::from_secs(5);
+/// How long an election that can do with one member's word waits for another's.
+const SECOND_OPINION_WAIT: Duration = Duration::from_millis(300);
 /// Ends the heads of releases that write seals.
 const SEALS: &str = " seals";
 
-/// One member's copy of the records.
-struct Loaded {
-    member: String,
-    stored: Records,
-    /// `None` if an earlier release made the last commit.
-    fits_seal: Option<bool>,
-}
-
 pub struct Etcd {
+    access: EtcdAccess,
     client: EtcdClient,
-    head: String,
-    records: String,
-    seal_key: String,
+    layout: Layout,
     controller: String,
-    /// The head's, as we last saw it.
-    revision: i64,
+    /// As we last saw it.
+    head: KeyValue,
     bases: Bases,
     seal: Seal,
     written_at: Instant,
-    compacted_at: Instant,
+    scrub: Scrub,
+}
+
+/// One reading of all members, which goes on beside the commits.
+struct Scrub {
+    copies: JoinSet<Option<MemberCopy>>,
+    /// Each head since it began, with the checksum of the records. A sound copy shows one of these pairs.
+    versions: Vec<(Bytes, String)>,
+    /// The revision of each of those heads, on the member that reported the swap.
+    revisions: BTreeSet<i64>,
+    next_at: Instant,
+}
+
+impl Scrub {
+    fn new(copies: JoinSet<Option<MemberCopy>>, lasts: Duration) -> Scrub {
+        Scrub { copies, versions: Vec::new(), revisions: BTreeSet::new(), next_at: Instant::now() + lasts }
+    }
+
+    fn expect(&mut self, head: &KeyValue, seal: &Seal) {
+        self.versions.push((head.value.clone(), seal.text()));
+        self.revisions.insert(head.mod_revision);
+    }
 }
 
 impl Etcd {
     pub fn new(access: &EtcdAccess, cluster: &str, controller: String) -> Result<Etcd, StoreError> {
         Ok(Etcd {
+            access: access.clone(),
             client: EtcdClient::new(access)?,
-            head: format!("retune/{cluster}/head"),
-            records: format!("retune/{cluster}/records"),
-            seal_key: format!("retune/{cluster}/records0seal"),
+            layout: Layout::of(cluster),
             controller,
-            revision: 0,
+            head: KeyValue::default(),
             bases: Bases::default(),
             seal: Seal::default(),
             written_at: Instant::now(),
-            compacted_at: Instant::now(),
+            scrub: Scrub::new(JoinSet::new(), Duration::ZERO),
         })
     }
 
     async fn read_head(&mut self) -> Option<KeyValue> {
-        let found = self.client.read(Keys::one(&self.head)).await.ok()?;
+        let found = self.client.read(Keys::one(&self.layout.head)).await.ok()?;
         Some(found.entries.into_iter().next().unwrap_or_default())
     }
 
@@ -87,8 +110,9 @@ impl Etcd {
             match &head {
                 Some(head) if !head.value.ends_with(SEALS.as_bytes()) => {
                     if old_release_since.elapsed() >= TAKE_OVER_AFTER {
-                        if self.load().await.is_some_and(|it| it.fits_seal.is_some()) {
-                            return self.revision = head.mod_revision;
+                        let found = self.client.read(self.layout.all()).await;
+                        if found.is_ok_and(|it| self.layout.parse(it).fits_seal.is_some()) {
+                            return self.head = head.clone();
                         }
                         old_release_since = Instant::now();
                     }
@@ -97,14 +121,16 @@ impl Etcd {
             }
             match head {
                 Some(head) if head.value.is_empty() || head.value.starts_with(ours.as_bytes()) => {
-                    return self.revision = head.mod_revision;
+                    return self.head = head;
                 }
-                Some(head) if head.mod_revision == self.revision => {
+                Some(head)
+                    if head.mod_revision == self.head.mod_revision && head.value == self.head.value =>
+                {
                     if still_since.elapsed() >= TAKE_OVER_AFTER {
                         return;
                     }
                 }
-                Some(head) => (self.revision, still_since) = (head.mod_revision, Instant::now()),
+                Some(head) => (self.head, still_since) = (head, Instant::now()),
                 None => still_since = Instant::now(),
             }
             sleep(LOOK_EVERY).await;
@@ -114,11 +140,11 @@ impl Etcd {
     /// Applies `operations` exactly once, or is deposed.
     async fn swap(&mut self, mut operations: Vec<Operation>) -> Result<(), Ousted> {
         let head = Bytes::from(format!("{} {:016x}{SEALS}", self.controller, rand::random::<u64>()));
-        operations.push(Operation::put(self.head.clone(), head.clone()));
-        let conditions = vec![Unchanged::since(&self.head, self.revision)];
+        operations.push(Operation::put(self.layout.head.clone(), head.clone()));
+        let conditions = vec![Unchanged::since(&self.layout.head, &self.head)];
         let transaction = Transaction { conditions, operations };
         let resign_at = Instant::now() + RESIGN_AFTER;
-        self.revision = loop {
+        let mod_revision = loop {
             match self.client.transact(transaction.clone()).await {
                 Ok(outcome) if outcome.succeeded => break outcome.header.revision,
                 // What got in first may have been an earlier try of this very write.
@@ -140,65 +166,89 @@ impl Etcd {
                 return Err(Ousted::Deposed);
             }
         };
+        self.head = KeyValue { mod_revision, value: head, ..KeyValue::default() };
+        self.scrub.expect(&self.head, &self.seal);
         self.written_at = Instant::now();
         Ok(())
     }
 
-    /// What the member in use holds.
-    async fn load(&mut self) -> Option<Loaded> {
-        // One read, for one revision. The seal's key comes just after those of the records.
-        let keys = Keys { key: format!("{}/", self.records), end: format!("{}\0", self.seal_key) };
-        let (seal, records): (Vec<_>, Vec<_>) =
-            self.client.read(keys).await.ok()?.entries.into_iter().partition(|it| it.key == self.seal_key);
-        let seal = seal.first().filter(|seal| records.iter().all(|it| it.mod_revision <= seal.mod_revision));
-        let name = |key: &str| key.strip_prefix(&format!("{}/", self.records)).unwrap_or(key).to_owned();
-        let stored: Records = records.into_iter().map(|it| (name(&it.key), it.value.into())).collect();
-        let fits_seal = seal.map(|seal| seal.value == Seal::of(&stored).text());
-        Some(Loaded { member: self.client.member(), stored, fits_seal })
-    }
-
-    /// Reads members in turn until one is sound, and writes again what the others had wrong.
+    /// The records, if the members bear out the swap that elected us, and one of them is sound.
     async fn load_sound(&mut self) -> Option<Records> {
-        let mut copies: Vec<Loaded> = Vec::new();
-        let members = self.client.member_count();
-        for _ in 0..members {
-            let Some(copy) = self.load().await else { continue };
-            let has_a_twin = || copies.iter().any(|it| it.member != copy.member && it.stored == copy.stored);
-            if copy.fits_seal.unwrap_or_else(|| members < 3 || has_a_twin()) {
-                for damaged in copies.iter().filter(|it| it.stored != copy.stored) {
-                    self.repair(damaged, &copy.stored).await.ok()?;
+        let members = self.client.members().await.ok()?;
+        let has_few =
+            self.access.address_count() < 3 || members.iter().filter(|it| !it.is_learner).count() < 2;
+        let mut reads = self.layout.read_copies(&self.access, &members);
+        let (mut copies, mut is_disputed) = (Vec::<MemberCopy>::new(), false);
+        loop {
+            let one_will_do =
+                has_few && !is_disputed && matches!(&copies[..], [it] if it.fits_seal != Some(false));
+            let patience = if one_will_do { SECOND_OPINION_WAIT } else { SCRUB_EVERY };
+            let Ok(Some(read)) = timeout(patience, reads.join_next()).await else {
+                if one_will_do {
+                    return copies.pop().map(|it| it.stored);
                 }
-                return Some(copy.stored);
+                break;
+            };
+            match read.expect("reading a member panicked") {
+                Some(copy) if copy.head.value != self.head.value => is_disputed = true,
+                Some(copy) if copies.iter().all(|it| it.member != copy.member) => copies.push(copy),
+                _ => {}
             }
-            if copy.fits_seal == Some(false) {
-                tracing::error!(member = copy.member, "a member of etcd has damaged records");
+            let has_a_twin =
+                |copy: &MemberCopy| copies.iter().filter(|it| it.checksum == copy.checksum).count() > 1;
+            let sound = copies.iter().position(|it| it.fits_seal.unwrap_or_else(|| has_a_twin(it)));
+            if let Some(sound) = sound.filter(|_| copies.len() > 1) {
+                return Some(copies.swap_remove(sound).stored);
             }
-            copies.push(copy);
-            self.client.use_next_member();
         }
-        if !copies.is_empty() {
+        self.client.use_next_member();
+        if is_disputed || copies.len() < 2 && !has_few {
+            tracing::error!("cannot lead: no two members of etcd confirm the election");
+        } else {
             tracing::error!("cannot lead: no member of etcd that answers has records that can be verified");
-            // A rival may reach other members.
-            sleep(STAND_ASIDE).await;
         }
+        // A rival may reach other members.
+        sleep(STAND_ASIDE).await;
         None
     }
 
-    async fn repair(&mut self, damaged: &Loaded, sound: &Records) -> Result<(), Ousted> {
-        for (key, value) in sound.iter().filter(|record| !damaged.stored.contains(record)) {
-            self.write(
-                vec![Operation::put(format!("{}/{key}", self.records), value.clone().into())],
-                Seal::of(sound).text(),
-            )
-            .await?;
-            tracing::warn!(member = damaged.member, key, "wrote a damaged record of etcd again");
+    /// A swap must have succeeded since `copy` was read. That shows that a strange head in it is not a rival's.
+    async fn repair(&mut self, copy: &MemberCopy) -> Result<(), Ousted> {
+        let member = format!("{:x}", copy.member);
+        match self.scrub.versions.iter().find(|(head, _)| *head == copy.head.value) {
+            Some((_, checksum)) if *checksum == copy.checksum && copy.fits_seal != Some(false) => {
+                return Ok(());
+            }
+            Some(_) => tracing::error!(member, "a member of etcd has damaged records; writing them again"),
+            None => {
+                tracing::error!(member, "a member of etcd has a damaged head; writing what it has missed");
+                // Only that member applies this. The seal keeps its old records from being believed.
+                let conditions = vec![Unchanged::since(&self.layout.head, &copy.head)];
+                let head = Operation::put(self.layout.head.clone(), self.head.value.clone());
+                let operations = vec![head, self.put_seal()];
+                // If it fails, the next scrub finds the same.
+                let _ = self.client.transact(Transaction { conditions, operations }).await;
+            }
         }
-        Ok(())
+        // One at a time, since etcd limits the size of a transaction.
+        for (name, value) in self.seal.missing_from(&copy.stored) {
+            self.write(vec![Operation::put(self.layout.record(&name), value)]).await?;
+        }
+        for (key, (name, _)) in copy.keys.iter().zip(&copy.stored) {
+            if !self.seal.has(name) {
+                self.write(vec![Operation::delete(key)]).await?;
+            }
+        }
+        self.write(Vec::new()).await
+    }
+
+    fn put_seal(&self) -> Operation {
+        Operation::put(self.layout.seal.clone(), self.seal.text().into())
     }
 
     /// Changes records, and with them the seal.
-    async fn write(&mut self, mut operations: Vec<Operation>, seal: String) -> Result<(), Ousted> {
-        operations.push(Operation::put(self.seal_key.clone(), seal.into()));
+    async fn write(&mut self, mut operations: Vec<Operation>) -> Result<(), Ousted> {
+        operations.push(self.put_seal());
         self.swap(operations).await
     }
 }
@@ -208,6 +258,7 @@ impl Backend for Etcd {
 
     async fn campaign(&mut self) -> Result<Records, StoreError> {
         loop {
+            self.scrub = Scrub::new(JoinSet::new(), Duration::ZERO);
             self.await_vacancy().await;
             if self.swap(Vec::new()).await.is_ok()
                 && let Some(stored) = self.load_sound().await
@@ -221,28 +272,39 @@ impl Backend for Etcd {
     }
 
     async fn commit(&mut self, changes: Records) -> Result<(), Ousted> {
-        let operations = self.bases.encode(changes).into_iter().map(|(key, value)| {
-            self.seal.set(&key, value.as_deref());
-            let key = format!("{}/{key}", self.records);
+        let operations = self.bases.encode(changes).into_iter().map(|(name, value)| {
+            let value = value.as_deref().map(Bytes::copy_from_slice);
+            self.seal.set(&name, value.clone());
             match value {
-                Some(value) => Operation::put(key, value.into()),
-                None => Operation::delete(&key),
+                Some(value) => Operation::put(self.layout.record(&name), value),
+                None => Operation::delete(self.layout.record(&name)),
             }
         });
         let operations = operations.collect();
-        self.write(operations, self.seal.text()).await
+        self.write(operations).await
     }
 
     async fn renewal_due(&self) {
-        sleep_until((self.written_at + RENEW_EVERY).min(self.compacted_at + COMPACT_EVERY)).await;
+        sleep_until((self.written_at + RENEW_EVERY).min(self.scrub.next_at)).await;
     }
 
     async fn renew(&mut self) -> Result<(), Ousted> {
+        let reads = std::iter::from_fn(|| self.scrub.copies.try_join_next());
+        let copies = Vec::from_iter(reads.filter_map(|read| read.expect("reading a member panicked")));
         self.swap(Vec::new()).await?;
-        // etcd keeps every old value until told otherwise. If this fails, the next time covers it.
-        if self.compacted_at.elapsed() >= COMPACT_EVERY {
-            self.compacted_at = Instant::now();
-            let _ = self.client.compact(self.revision).await;
+        for copy in &copies {
+            self.repair(copy).await?;
+            // A member that has ever missed a swap counts its revisions differently.
+            if !self.scrub.revisions.contains(&copy.head.mod_revision) {
+                self.client.compact(copy.head.mod_revision).await;
+            }
+        }
+        if Instant::now() >= self.scrub.next_at {
+            // etcd keeps every old value until told otherwise.
+            self.client.compact(self.head.mod_revision).await;
+            let members = self.client.members().await.unwrap_or_default();
+            self.scrub = Scrub::new(self.layout.read_copies(&self.access, &members), SCRUB_EVERY);
+            self.scrub.expect(&self.head, &self.seal);
         }
         Ok(())
     }

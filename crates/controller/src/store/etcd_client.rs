@@ -1,13 +1,14 @@
 //! Calls to etcd. Each has a time limit, and after any failure the next goes to another member on a fresh
 //! connection, so a dead or frozen member costs one time limit.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use prost::Message;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
-use tonic::{Request, Status};
+use tonic::{Code, Request, Status};
 
 use super::StoreError;
 use super::etcd_messages::{
@@ -15,12 +16,37 @@ use super::etcd_messages::{
 };
 
 const TIME_LIMIT: Duration = Duration::from_secs(1);
+const MAX_TIME_LIMIT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 pub struct EtcdAccess {
     /// Each member's `host:port` or URL.
     pub members: Vec<String>,
     pub tls: Option<EtcdTls>,
+}
+
+impl EtcdAccess {
+    pub(super) fn only(&self, url: &str) -> EtcdAccess {
+        EtcdAccess { members: vec![url.into()], tls: self.tls.clone() }
+    }
+
+    /// An address that is listed with and without TLS counts once.
+    pub(super) fn address_count(&self) -> usize {
+        BTreeSet::from_iter(self.members.iter().map(|url| without_scheme(url))).len()
+    }
+
+    /// Our addresses, and any others that `members` advertise, unless those would do without our TLS.
+    pub(super) fn urls_with(&self, members: &[Member]) -> BTreeSet<String> {
+        let is_new = |url: &str| self.members.iter().all(|ours| without_scheme(ours) != without_scheme(url));
+        let advertised = members.iter().flat_map(|member| &member.client_urls);
+        let usable =
+            advertised.filter(|url| is_new(url) && (self.tls.is_none() || url.starts_with("https://")));
+        usable.chain(&self.members).cloned().collect()
+    }
+}
+
+pub fn without_scheme(url: &str) -> &str {
+    url.split_once("://").map_or(url, |(_, address)| address)
 }
 
 /// All in PEM.
@@ -51,15 +77,6 @@ impl EtcdClient {
         Ok(EtcdClient { members, channel: None, failures_in_a_row: 0 })
     }
 
-    pub fn member_count(&self) -> usize {
-        self.members.len()
-    }
-
-    /// The URL of the member in use.
-    pub fn member(&self) -> String {
-        self.members[0].uri().to_string()
-    }
-
     pub fn use_next_member(&mut self) {
         self.channel = None;
         self.members.rotate_left(1);
@@ -69,12 +86,21 @@ impl EtcdClient {
         self.call("/etcdserverpb.KV/Range", keys).await
     }
 
+    /// For a read that holds up nothing else. A failure is not logged.
+    pub async fn read_patiently(&mut self, keys: Keys) -> Result<Found, Status> {
+        self.attempt_within(MAX_TIME_LIMIT, "/etcdserverpb.KV/Range", keys).await
+    }
+
     pub async fn transact(&mut self, transaction: Transaction) -> Result<Outcome, Status> {
         self.call("/etcdserverpb.KV/Txn", transaction).await
     }
 
-    pub async fn compact(&mut self, revision: i64) -> Result<(), Status> {
-        self.call("/etcdserverpb.KV/Compact", Compaction { revision }).await
+    /// If this fails, the next time covers it.
+    pub async fn compact(&mut self, revision: i64) {
+        let answer: Result<(), _> = self.attempt("/etcdserverpb.KV/Compact", Compaction { revision }).await;
+        if answer.is_err_and(|status| status.code() != Code::OutOfRange) {
+            self.use_next_member();
+        }
     }
 
     pub async fn members(&mut self) -> Result<Vec<Member>, Status> {
@@ -128,6 +154,21 @@ impl EtcdClient {
         A: Message + 'static,
         B: Message + Default + 'static,
     {
+        // If every member has failed several times they may all be merely slow.
+        let rounds = self.failures_in_a_row / (4 * self.members.len());
+        self.attempt_within(MAX_TIME_LIMIT.min(TIME_LIMIT * (1 + rounds as u32)), method, request).await
+    }
+
+    async fn attempt_within<A, B>(
+        &mut self,
+        limit: Duration,
+        method: &'static str,
+        request: A,
+    ) -> Result<B, Status>
+    where
+        A: Message + 'static,
+        B: Message + Default + 'static,
+    {
         let channel = self.channel.get_or_insert_with(|| self.members[0].connect_lazy());
         let mut grpc = Grpc::new(channel.clone()).max_decoding_message_size(usize::MAX);
         let call = async {
@@ -135,9 +176,7 @@ impl EtcdClient {
             let path = PathAndQuery::from_static(method);
             grpc.unary(Request::new(request), path, tonic_prost::ProstCodec::default()).await
         };
-        // If every member has failed several times they may all be merely slow.
-        let rounds = (self.failures_in_a_row / (4 * self.members.len())).min(3);
-        let answer = tokio::time::timeout(TIME_LIMIT * (1 + rounds as u32), call).await;
+        let answer = tokio::time::timeout(limit, call).await;
         answer.map_err(|_| Status::deadline_exceeded("no answer in time"))?.map(tonic::Response::into_inner)
     }
 }

@@ -3,7 +3,7 @@
 //! Under its old identity such a member would vote as if it had never promised anything, or panic when the leader
 //! refers to entries that it has lost. So it is removed, added again as a learner, and promoted once it has caught up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use super::StoreError;
-use super::etcd_client::{EtcdAccess, EtcdClient};
+use super::etcd_client::{EtcdAccess, EtcdClient, without_scheme};
 use super::etcd_messages::{Keys, Member, Operation, Transaction};
 
 /// etcd allows a change of members only after the voters have been in touch for some seconds.
@@ -83,7 +83,7 @@ impl EtcdMembers {
     /// Whether the members that run have a leader. Only then does one of them answer a read.
     pub async fn has_majority(&self) -> bool {
         let probes = self.access.members.iter().map(|url| {
-            let access = EtcdAccess { members: vec![url.clone()], tls: self.access.tls.clone() };
+            let access = self.access.only(url);
             async move { EtcdClient::new(&access).ok()?.probe_leader().await.ok() }
         });
         probes.collect::<JoinSet<_>>().join_all().await.iter().any(Option::is_some)
@@ -108,7 +108,7 @@ impl EtcdMembers {
 
     /// Whether somebody has removed the member that `data_dir` belongs to, other than by [`Self::readmit`].
     pub async fn was_dropped(&mut self, peer_urls: &str, data_dir: &Path) -> Result<bool, RejoinError> {
-        let mark = self.retry(async |client| client.read(Keys::one(&mark_of(peer_urls))).await).await?;
+        let mark = self.retry(async |client| client.read(Keys::one(mark_of(peer_urls))).await).await?;
         let is_listed = self.retry(async |client| find(client, peer_urls).await).await?.is_some();
         Ok(!is_listed && mark.entries.is_empty() && data_dir.join("member").exists())
     }
@@ -153,7 +153,7 @@ impl EtcdMembers {
             _ => client.add_learner(peer_urls.split(',').map(String::from).collect()).await,
         })
         .await?;
-        self.apply(Operation::delete(&mark_of(peer_urls))).await
+        self.apply(Operation::delete(mark_of(peer_urls))).await
     }
 
     /// Gives a learner its vote, which etcd refuses until the learner has caught up.
@@ -185,10 +185,8 @@ impl EtcdMembers {
     /// Asks at the addresses that we were given and at those that members advertise. Either may be incomplete.
     /// Returns the member that answers at each.
     async fn answering(&self, members: &[Member]) -> BTreeMap<String, u64> {
-        let urls = members.iter().flat_map(|member| &member.client_urls).chain(&self.access.members);
-        let probes = urls.collect::<BTreeSet<_>>().into_iter().map(|url| {
-            let access = EtcdAccess { members: vec![url.clone()], tls: self.access.tls.clone() };
-            let url = url.clone();
+        let probes = self.access.urls_with(members).into_iter().map(|url| {
+            let access = self.access.only(&url);
             async move { Some((url, EtcdClient::new(&access).ok()?.member_id().await.ok()?)) }
         });
         probes.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
@@ -253,8 +251,4 @@ async fn find(client: &mut EtcdClient, peer_urls: &str) -> Result<Option<Member>
 
 fn is_at(member: &Member, peer_urls: &str) -> bool {
     peer_urls.split(',').any(|url| member.has_peer_url(url))
-}
-
-fn without_scheme(url: &str) -> &str {
-    url.split_once("://").map_or(url, |(_, address)| address)
 }

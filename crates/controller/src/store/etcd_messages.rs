@@ -13,8 +13,8 @@ pub struct Header {
 
 #[derive(Clone, Message)]
 pub struct KeyValue {
-    #[prost(string, tag = "1")]
-    pub key: String,
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
     #[prost(int64, tag = "3")]
     pub mod_revision: i64,
     #[prost(bytes = "bytes", tag = "5")]
@@ -24,14 +24,16 @@ pub struct KeyValue {
 /// One key, or all from `key` up to `end`.
 #[derive(Clone, Message)]
 pub struct Keys {
-    #[prost(string, tag = "1")]
-    pub key: String,
+    #[prost(bytes = "vec", tag = "1")]
+    pub key: Vec<u8>,
     #[prost(string, tag = "2")]
     pub end: String,
 }
 
 #[derive(Clone, Message)]
 pub struct Found {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(message, repeated, tag = "2")]
     pub entries: Vec<KeyValue>,
 }
@@ -52,7 +54,7 @@ pub struct Operation {
     delete: Option<Keys>,
 }
 
-/// Holds if `key` was last changed at `mod_revision`, which is zero for a key that does not exist.
+/// Holds if `key` has `value`, or else was last changed at `mod_revision`, which is zero for a key that does not exist.
 #[derive(Clone, Message)]
 pub struct Unchanged {
     #[prost(int32, tag = "2")]
@@ -61,6 +63,8 @@ pub struct Unchanged {
     key: String,
     #[prost(int64, optional, tag = "6")]
     mod_revision: Option<i64>,
+    #[prost(bytes = "bytes", optional, tag = "7")]
+    value: Option<Bytes>,
 }
 
 #[derive(Clone, Message)]
@@ -139,8 +143,8 @@ impl Member {
 }
 
 impl Keys {
-    pub fn one(key: &str) -> Keys {
-        Keys { key: key.into(), end: String::new() }
+    pub fn one(key: impl AsRef<[u8]>) -> Keys {
+        Keys { key: key.as_ref().into(), end: String::new() }
     }
 }
 
@@ -149,14 +153,22 @@ impl Operation {
         Operation { put: Some(Put { key, value }), delete: None }
     }
 
-    pub fn delete(key: &str) -> Operation {
+    pub fn delete(key: impl AsRef<[u8]>) -> Operation {
         Operation { put: None, delete: Some(Keys::one(key)) }
     }
 }
 
 impl Unchanged {
-    pub fn since(key: &str, mod_revision: i64) -> Unchanged {
+    /// Goes by the value that was `seen`, if there was one. Damage can make members disagree on revisions for good.
+    pub fn since(key: &str, seen: &KeyValue) -> Unchanged {
         const MOD_REVISION: i32 = 2;
-        Unchanged { target: MOD_REVISION, key: key.into(), mod_revision: Some(mod_revision) }
+        const VALUE: i32 = 3;
+        let key = key.into();
+        match seen.value.is_empty() {
+            true => {
+                Unchanged { target: MOD_REVISION, key, mod_revision: Some(seen.mod_revision), value: None }
+            }
+            false => Unchanged { target: VALUE, key, mod_revision: None, value: Some(seen.value.clone()) },
+        }
     }
 }

@@ -9,6 +9,7 @@ mod embedded;
 mod embedded_file;
 mod etcd;
 mod etcd_client;
+mod etcd_copies;
 mod etcd_members;
 mod etcd_messages;
 mod etcd_patches;

@@ -64,6 +64,35 @@ impl Members {
         Store::etcd(EtcdAccess { members: self.addresses.clone(), tls: self.tls.clone() }, "test", controller)
     }
 
+    /// Flips the lowest bit of the byte that `locate` picks after each `text` in a member's database.
+    fn flip(&self, member: usize, text: &[u8], locate: impl Fn(&[u8]) -> usize) {
+        // A defragmentation has etcd store all that it has applied.
+        self.ask(member, &["get", "anything"]);
+        self.ask(member, &["defrag"]);
+        let path = self.dir.path().join(format!("{member}/member/snap/db"));
+        let (bytes, file) =
+            (std::fs::read(&path).unwrap(), std::fs::File::options().write(true).open(path).unwrap());
+        let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(text)));
+        assert!(!places.is_empty());
+        for at in places.into_iter().map(|at| at + locate(&bytes[at..])) {
+            file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+        }
+    }
+
+    fn ask(&self, member: usize, words: &[&str]) -> Vec<u8> {
+        let flags = ["--command-timeout=60s", "--dial-timeout=60s", "--endpoints", &self.addresses[member]];
+        Command::new("etcdctl").args(flags).args(words).output().unwrap().stdout
+    }
+
+    fn await_equal_records(&self) {
+        let (began, records) =
+            (Instant::now(), |member| self.ask(member, &["get", "--prefix", "retune/test/rec"]));
+        while records(0).is_empty() || records(0) != records(1) || records(1) != records(2) {
+            assert!(began.elapsed() < Duration::from_secs(60), "the members still differ");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
     fn signal(&self, member: usize, signal: Signal) {
         kill(Pid::from_raw(self.processes[member].id() as i32), signal).unwrap();
     }
@@ -203,6 +232,56 @@ async fn a_flipped_bit_in_one_member_is_not_believed_and_is_repaired() {
     assert_eq!(elected(&mut members.store("only")).await, put("a", VALUE));
     let damaged = EtcdAccess { members: members.addresses[..1].into(), tls: None };
     assert_eq!(elected(&mut Store::etcd(damaged, "test", "only")).await, put("a", VALUE));
+}
+
+async fn commits_reach_all_members_despite_a_damaged_head(member: usize, locate: fn(&[u8]) -> usize) {
+    let members = Members::start(3);
+    let mut first = members.store("only");
+    elected(&mut first).await;
+    first.commit(put("a", "old"));
+    assert!(matches!(next(&mut first).await, StoreEvent::Committed));
+    drop(first);
+    members.flip(member, b"retune/test/head\x10", locate);
+
+    let mut second = members.store("only");
+    assert_eq!(elected(&mut second).await, put("a", "old"));
+    second.commit(put("a", "new"));
+    assert!(matches!(next(&mut second).await, StoreEvent::Committed));
+    members.await_equal_records();
+    drop(second);
+    members.signal(1 - member, Signal::SIGKILL);
+    assert_eq!(elected(&mut members.store("only")).await, put("a", "new"));
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_revision_of_one_members_head_loses_no_commit() {
+    for member in [0, 1] {
+        // The key is followed by the revision of its creation, and by that of its last change. Each has a tag.
+        commits_reach_all_members_despite_a_damaged_head(member, |_| "retune/test/head".len() + 3).await;
+    }
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_value_of_one_members_head_loses_no_commit() {
+    for member in [0, 1] {
+        let in_the_nonce = |bytes: &[u8]| bytes.windows(5).position(|it| it == b"only ").unwrap() + 8;
+        commits_reach_all_members_despite_a_damaged_head(member, in_the_nonce).await;
+    }
+}
+
+#[tokio::test]
+async fn the_leader_repairs_every_member_without_an_election() {
+    let members = Members::start(3);
+    let mut store = members.store("only");
+    elected(&mut store).await;
+    store.commit(put("a key", "a value"));
+    assert!(matches!(next(&mut store).await, StoreEvent::Committed));
+    members.flip(0, b"a value", |_| 0);
+    members.await_equal_records();
+    members.flip(2, b"a key", |_| 0);
+    members.await_equal_records();
+    drop(store);
+    assert_eq!(elected(&mut members.store("only")).await, put("a key", "a value"));
 }
 
 #[tokio::test]
