@@ -8,14 +8,16 @@ An independent test of clients' records, at d8f0b98b. Another, at 213cd142, saw 
 
 With `controller0` empty, or one `feed` old, the nodes held all 40,960 acknowledged tokens and refused the controller. Its file was the only copy of the view. Nothing checked that the open file still had its name.
 
+An independent test of the first fix, at 4987c335, found that a hung disk under the mirror stopped every commit, and that rot in a copy went unnoticed until the next start.
+
 ## Fix
 
-`controller --mirror` commits to a second folder. `up` and the Slurm script give it one. A start verifies both files, and takes the one whose history continues the other's. After each commit, and every second, the controller checks that each file still has its name. It writes a lost copy anew, and `status` names one that it cannot write. [The design](../trusting-the-control-store.md) has the other options.
+`controller --mirror` commits to a second folder. `up` and the Slurm script give it one. A start verifies both files, and takes the one whose history continues the other's. After each commit, and every second, the controller checks that each file still has its name. Every 10 s it verifies both against its memory. I/O runs on other threads, so a hung copy is left behind. It writes a lost or damaged copy anew, and `status` names one that it cannot write. [The design](../trusting-the-control-store.md) has the other options.
 
 ## Tests
 
-[test_mirrored_store.py](../../tests/control/test_mirrored_store.py), [mirror.rs](../../crates/controller/tests/main/mirror.rs), [test_slurm_script.py](../../tests/operating/test_slurm_script.py)
+[test_mirrored_store.py](../../tests/control/test_mirrored_store.py), [embedded.rs](../../crates/controller/src/store/embedded.rs), [mirror.rs](../../crates/controller/tests/main/mirror.rs), [test_slurm_script.py](../../tests/operating/test_slurm_script.py)
 
 ## Cost
 
-A commit syncs two files, one after the other. A copy with no mirror is synced twice, since redb otherwise takes damage for a torn write and undoes the last commit. Speed was not measured.
+A commit syncs two files, one after the other. A copy with no mirror is synced twice, since redb otherwise takes damage for a torn write and undoes the last commit. A disk that hangs holds up one commit for 3 s, or a start for 10 s. Commits then have one copy, which `status` says. Speed was not measured.

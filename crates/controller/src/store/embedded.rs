@@ -2,78 +2,49 @@
 //!
 //! A commit is reported once every working copy has it. A start takes the copy whose history continues those of all
 //! the others. A copy that is old, damaged or deleted is written anew. The store fails when it has no copy left.
+//! A copy whose disk hangs is left behind while another works, and catches up once its disk answers.
 
-use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use retune_protocol::status::{StoreMember, StoreMemberState};
 use retune_protocol::view::{View, check_format};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep_until};
 
-use super::embedded_file::{FILE_NAME, StoreFile};
+use super::embedded_file::{RecordMap, StoreFile};
+use super::embedded_replica::{PATIENCE, Replica};
 use super::{Backend, Ousted, Records, StoreError};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-
-type RecordMap = BTreeMap<String, Vec<u8>>;
+const SCRUB_EVERY: Duration = Duration::from_secs(10);
+/// How long a start waits for one copy once it has read another. The late one may be the newer.
+const OPEN_PATIENCE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Embedded {
     /// Written in this order. So the first, which is all that earlier releases open, is not left behind by a crash.
     replicas: Vec<Replica>,
     /// All that is committed.
-    records: RecordMap,
+    records: Arc<RecordMap>,
     checked_at: Instant,
+    scrubbed_at: Instant,
     /// The copies that cannot be repaired, for `status`.
     failed: watch::Sender<Vec<StoreMember>>,
 }
 
-struct Replica {
-    dir: PathBuf,
-    /// Only while it has every commit.
-    file: Option<StoreFile>,
-    /// Why it has no file.
-    failure: Option<redb::Error>,
-}
-
-impl Replica {
-    fn fail(&mut self, reason: redb::Error) {
-        if self.failure.is_none() {
-            tracing::error!(dir = %self.dir.display(), %reason, "a copy of the control store has failed");
-        }
-        (self.file, self.failure) = (None, Some(reason));
-    }
-
-    fn attempt(&mut self, work: impl FnOnce(&StoreFile) -> Result<(), redb::Error>) {
-        if let Some(Err(reason)) = self.file.as_ref().map(work) {
-            self.fail(reason);
-        }
-    }
-
-    fn is_in_use(&self) -> bool {
-        matches!(self.failure, Some(redb::Error::DatabaseAlreadyOpen))
-    }
-
-    fn lacks_room(&self) -> bool {
-        let kinds = [ErrorKind::StorageFull, ErrorKind::QuotaExceeded];
-        matches!(&self.failure, Some(redb::Error::Io(error)) if kinds.contains(&error.kind()))
-    }
-
-    fn take_error(&mut self) -> Option<StoreError> {
-        let path = self.dir.join(FILE_NAME);
-        self.failure.take().map(|reason| match reason {
-            redb::Error::DatabaseAlreadyOpen => StoreError::InUse(path),
-            reason => StoreError::Embedded { path, reason },
-        })
-    }
-}
-
 impl Embedded {
     pub fn new(dirs: Vec<PathBuf>, failed: watch::Sender<Vec<StoreMember>>) -> Embedded {
-        let replicas = dirs.into_iter().map(|dir| Replica { dir, file: None, failure: None }).collect();
-        Embedded { replicas, records: RecordMap::new(), checked_at: Instant::now(), failed }
+        let replicas = dirs.into_iter().map(Replica::new).collect();
+        Embedded {
+            replicas,
+            records: Arc::default(),
+            checked_at: Instant::now(),
+            scrubbed_at: Instant::now(),
+            failed,
+        }
     }
 
     /// Gives the first failure among the replicas that `counts`.
@@ -82,43 +53,95 @@ impl Embedded {
     }
 
     fn has_a_copy(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.file.is_some())
+        self.copy_count() > 0
     }
 
-    /// Holds a commit for as long as a full disk keeps it from every copy.
-    async fn wait_for_room(&mut self) {
-        while !self.has_a_copy() && self.replicas.iter().any(Replica::lacks_room) {
-            sleep(CHECK_EVERY).await;
-            for replica in self.replicas.iter_mut().filter(|it| it.lacks_room()) {
-                let opened = StoreFile::open(&replica.dir);
-                // The file was not locked meanwhile, so another controller may have committed to it.
-                let ours = Records::from_iter(self.records.clone());
-                let written = opened.and_then(|(file, found)| match continues(&ours, &found) {
-                    true => file.write(&self.records, true).map(|()| file),
-                    false => Err(redb::Error::DatabaseAlreadyOpen),
-                });
-                match written {
-                    Ok(file) => (replica.file, replica.failure) = (Some(file), None),
-                    Err(reason) => replica.fail(reason),
-                }
+    fn copy_count(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.file.is_some()).count()
+    }
+
+    /// What each copy holds. One that cannot be read in time counts as empty.
+    async fn open(&mut self) -> Vec<Records> {
+        let mut readings = Vec::new();
+        for replica in &mut self.replicas {
+            let ((report, reading), dir) = (oneshot::channel(), replica.dir.clone());
+            readings.push(reading);
+            replica.start(move || {
+                std::fs::create_dir_all(&dir)?;
+                let (file, found) = StoreFile::open(&dir)?;
+                report
+                    .send(found)
+                    .map(|()| file)
+                    .map_err(|_| std::io::Error::from(ErrorKind::TimedOut).into())
+            });
+            // In turn, so that of two controllers that start together, one gets both locks.
+            replica.finish(OPEN_PATIENCE).await;
+            if replica.is_in_use() {
+                break;
+            }
+        }
+        let mut copies = vec![Records::new(); self.replicas.len()];
+        loop {
+            for (copy, reading) in copies.iter_mut().zip(&mut readings) {
+                copy.extend(reading.try_recv().unwrap_or_default());
+            }
+            if copies.iter().any(|it| !it.is_empty()) || !self.replicas.iter().any(Replica::is_busy) {
+                break;
+            }
+            self.finish_jobs(POLL_INTERVAL).await;
+        }
+        // A job that has not reported by now fails, so no file is used whose records were not compared.
+        for (copy, reading) in copies.iter_mut().zip(&mut readings) {
+            reading.close();
+            copy.extend(reading.try_recv().unwrap_or_default());
+        }
+        self.replicas.iter_mut().for_each(Replica::note_commit);
+        copies
+    }
+
+    async fn finish_jobs(&mut self, patience: Duration) {
+        for replica in &mut self.replicas {
+            replica.finish(patience).await;
+        }
+    }
+
+    /// Starts to bring each idle copy up to date that is not.
+    fn start_repairs(&mut self) {
+        let has_a_copy = self.has_a_copy();
+        for replica in self.replicas.iter_mut().filter(|it| it.file.is_none() && !it.is_busy()) {
+            let (dir, records) = (replica.dir.clone(), self.records.clone());
+            match replica.stale.take() {
+                // No record is ever deleted, so this replaces all that it has.
+                Some(file) => replica.start(move || file.write(&*records, true).map(|()| file)),
+                None if has_a_copy => replica.start(move || write_anew(&dir, &records)),
+                None if replica.lacks_room() => replica.start(move || write_again(&dir, &records)),
+                None => {}
             }
         }
     }
 
-    fn repair(&mut self) -> Result<(), StoreError> {
-        // The last copy is never set aside: if its successor could not be written, the next start would find nothing.
-        let may_replace = self.has_a_copy();
-        let is_due =
-            |it: &&mut Replica| it.file.is_none() && (may_replace || !it.dir.join(FILE_NAME).exists());
-        for replica in self.replicas.iter_mut().filter(is_due) {
-            match write_anew(&replica.dir, &self.records) {
-                Ok(file) => {
-                    tracing::warn!(dir = %replica.dir.display(), "wrote a copy of the control store anew");
-                    (replica.file, replica.failure) = (Some(file), None);
-                }
-                Err(reason) => replica.fail(reason),
-            }
+    /// Waits for as long as full or hung disks keep the records from every copy.
+    async fn await_a_copy(&mut self) {
+        let may_recover = |it: &Replica| it.is_busy() || it.stale.is_some() || it.lacks_room();
+        while !self.has_a_copy() && self.replicas.iter().any(may_recover) {
+            self.start_repairs();
+            self.finish_jobs(POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns once one copy has every commit, and leaves the repair of any other under way.
+    async fn repair(&mut self, patience: Duration) -> Result<(), StoreError> {
+        self.finish_jobs(Duration::ZERO).await;
+        self.await_a_copy().await;
+        if !self.has_a_copy() {
+            for replica in self.replicas.iter_mut().filter(|it| it.is_lost()) {
+                let (dir, records) = (replica.dir.clone(), self.records.clone());
+                replica.start(move || write_anew(&dir, &records));
+            }
+            self.await_a_copy().await;
+        }
+        self.start_repairs();
+        self.finish_jobs(patience).await;
         let failed = self.replicas.iter().filter(|it| it.file.is_none()).map(|Replica { dir, .. }| {
             let name = std::path::absolute(dir).as_ref().unwrap_or(dir).display().to_string();
             StoreMember { name, state: StoreMemberState::Down }
@@ -137,38 +160,35 @@ fn continues(newer: &Records, older: &Records) -> bool {
         || view(newer).zip(view(older)).is_some_and(|(newer, older)| newer.continues(&older))
 }
 
+/// Tries again, after a pause, to write a copy whose disk was full.
+fn write_again(dir: &Path, records: &RecordMap) -> Result<StoreFile, redb::Error> {
+    std::thread::sleep(CHECK_EVERY);
+    let (file, found) = StoreFile::open(dir)?;
+    // The file was not locked meanwhile, so another controller may have committed to it.
+    match continues(&Records::from_iter(records.clone()), &found) {
+        true => file.write(records, true).map(|()| file),
+        false => Err(redb::Error::DatabaseAlreadyOpen),
+    }
+}
+
 /// Makes no parent of `dir`, so that a cluster whose whole folder is deleted stays deleted.
 fn write_anew(dir: &Path, records: &RecordMap) -> Result<StoreFile, redb::Error> {
     if !dir.exists() {
         std::fs::create_dir(dir)?;
     }
-    let file = match StoreFile::open(dir) {
-        Ok((file, found)) if found.is_empty() => file,
-        Err(reason @ redb::Error::DatabaseAlreadyOpen) => return Err(reason),
+    match StoreFile::open(dir) {
+        Ok((file, found)) if found.is_empty() => file.write(records, true).map(|()| file),
+        Err(reason @ redb::Error::DatabaseAlreadyOpen) => Err(reason),
         // After a failed sync nobody knows what a file holds, even if it reads well.
-        other => {
-            drop(other);
-            StoreFile::set_aside(dir)?;
-            StoreFile::open(dir)?.0
-        }
-    };
-    file.write(records, true).map(|()| file)
+        _ => StoreFile::replace(dir, records),
+    }
 }
 
 impl Backend for Embedded {
     const HAS_RIVALS: bool = false;
 
     async fn campaign(&mut self) -> Result<Records, StoreError> {
-        let mut copies = Vec::new();
-        for replica in &mut self.replicas {
-            let made = std::fs::create_dir_all(&replica.dir).map_err(redb::Error::from);
-            let mut records = Records::new();
-            match made.and_then(|()| StoreFile::open(&replica.dir)) {
-                Ok((file, found)) => (replica.file, records) = (Some(file), found),
-                Err(reason) => replica.fail(reason),
-            }
-            copies.push(records);
-        }
+        let copies = self.open().await;
         // A copy that cannot be read may be the only one that has anything.
         let is_blank = copies.iter().all(Vec::is_empty);
         self.first_error(|replica| is_blank || replica.is_in_use())?;
@@ -176,25 +196,31 @@ impl Backend for Embedded {
         let Some(newest) = copies.iter().find(|it| copies.iter().all(|other| continues(it, other))) else {
             return Err(StoreError::Diverged(self.replicas.iter().map(|it| it.dir.clone()).collect()));
         };
-        self.records = newest.iter().cloned().collect();
+        self.records = Arc::new(newest.iter().cloned().collect());
         for (replica, records) in self.replicas.iter_mut().zip(&copies) {
             if replica.file.is_some() && records != newest {
                 tracing::warn!(dir = %replica.dir.display(), "updating an old or empty copy of the control store");
                 // No record is ever deleted, so this replaces all that it has.
-                replica.attempt(|file| file.write(&self.records, true));
+                let records = self.records.clone();
+                replica.attempt(move |file| file.write(&*records, true)).await;
             }
         }
-        self.repair().map(|()| newest.clone())
+        self.repair(PATIENCE).await.map(|()| newest.clone())
     }
 
     async fn commit(&mut self, changes: Records) -> Result<(), Ousted> {
-        let is_alone = self.replicas.iter().filter(|replica| replica.file.is_some()).count() < 2;
+        let is_alone = self.copy_count() < 2;
+        Arc::make_mut(&mut self.records).extend(changes.iter().cloned());
+        let changes = Arc::new(RecordMap::from_iter(changes));
         for replica in &mut self.replicas {
-            replica.attempt(|file| file.write(changes.iter().map(|(key, value)| (key, value)), is_alone));
+            let changes = changes.clone();
+            replica.note_commit();
+            replica.attempt(move |file| file.write(&*changes, is_alone)).await;
         }
-        self.records.extend(changes);
-        self.wait_for_room().await;
-        if self.has_a_copy() { Ok(()) } else { self.repair().map_err(Ousted::Failed) }
+        if self.copy_count() >= if is_alone { 1 } else { 2 } {
+            return Ok(());
+        }
+        self.repair(Duration::ZERO).await.map_err(Ousted::Failed)
     }
 
     async fn renewal_due(&self) {
@@ -202,9 +228,47 @@ impl Backend for Embedded {
     }
 
     async fn renew(&mut self) -> Result<(), Ousted> {
-        self.replicas.iter_mut().for_each(|replica| replica.attempt(StoreFile::check_name));
-        let repaired = self.repair();
+        for replica in &mut self.replicas {
+            replica.attempt(|file| file.check_name()).await;
+        }
+        if self.scrubbed_at.elapsed() >= SCRUB_EVERY {
+            for replica in &mut self.replicas {
+                let records = self.records.clone();
+                replica.attempt(move |file| file.scrub(&records)).await;
+            }
+            self.scrubbed_at = Instant::now();
+        }
+        // Commits wait for a repair that starts now, or it might never catch up. They do not wait twice for one job.
+        self.finish_jobs(Duration::ZERO).await;
+        let patience = if self.replicas.iter().any(Replica::is_busy) { Duration::ZERO } else { PATIENCE };
+        let repaired = self.repair(patience).await;
         self.checked_at = Instant::now();
         repaired.map_err(Ousted::Failed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_whose_io_hangs_holds_up_no_commit_and_is_named_until_it_has_caught_up() {
+        for hung in 0..2 {
+            let (root, (report, failed)) = (tempfile::tempdir().unwrap(), watch::channel(Vec::new()));
+            let dirs = ["dir", "mirror"].map(|name| root.path().join(name));
+            let mut store = Embedded::new(dirs.to_vec(), report);
+            store.campaign().await.unwrap();
+            let (thaw, frozen) = std::sync::mpsc::channel();
+            store.replicas[hung].attempt(move |_| frozen.recv().unwrap()).await;
+            let records = vec![("a".to_owned(), vec![1])];
+            assert!(store.commit(records.clone()).await.is_ok() && store.renew().await.is_ok());
+            assert_eq!(failed.borrow()[0].name, dirs[hung].display().to_string());
+            thaw.send(Ok(())).unwrap();
+            while !failed.borrow().is_empty() {
+                assert!(store.renew().await.is_ok());
+            }
+            drop(store);
+            assert_eq!(StoreFile::open(&dirs[hung]).unwrap().1, records);
+        }
     }
 }

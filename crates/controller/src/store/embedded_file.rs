@@ -1,6 +1,8 @@
 //! One copy of the embedded store: a redb file, locked while it is open.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
@@ -11,8 +13,11 @@ use super::Records;
 
 pub const FILE_NAME: &str = "control.redb";
 const SET_ASIDE_NAME: &str = "control.redb.set-aside";
+const SUCCESSOR_NAME: &str = "control.redb.new";
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const CACHE_BYTES: usize = 8 << 20;
+
+pub type RecordMap = BTreeMap<String, Vec<u8>>;
 
 pub struct StoreFile {
     path: PathBuf,
@@ -24,8 +29,12 @@ pub struct StoreFile {
 impl StoreFile {
     /// Opens or creates the file in `dir`, verifies its checksums, and reads it.
     pub fn open(dir: &Path) -> Result<(StoreFile, Records), redb::Error> {
+        StoreFile::open_named(dir, FILE_NAME)
+    }
+
+    fn open_named(dir: &Path, name: &str) -> Result<(StoreFile, Records), redb::Error> {
         let open = || {
-            let path = dir.join(FILE_NAME);
+            let path = dir.join(name);
             let mut database = Database::builder().set_cache_size(CACHE_BYTES).create(&path)?;
             let identity = identity(&fs::metadata(&path)?);
             // By itself, redb verifies a file only after a crash.
@@ -41,9 +50,28 @@ impl StoreFile {
         catch_unwind(open).unwrap_or_else(|_| Err(redb::Error::Corrupted("it cannot be parsed".into())))
     }
 
-    /// Renames the file in `dir`, so that a new one can take its place.
-    pub fn set_aside(dir: &Path) -> std::io::Result<()> {
-        fs::rename(dir.join(FILE_NAME), dir.join(SET_ASIDE_NAME))
+    /// Sets the file in `dir` aside, but only once a new one with `records` is ready to take its place.
+    pub fn replace(dir: &Path, records: &RecordMap) -> Result<StoreFile, redb::Error> {
+        let (path, aside) = (dir.join(FILE_NAME), dir.join(SET_ASIDE_NAME));
+        let _ = fs::remove_file(dir.join(SUCCESSOR_NAME));
+        let successor = StoreFile::open_named(dir, SUCCESSOR_NAME)?.0;
+        successor.write(records, true)?;
+        let _ = fs::remove_file(&aside);
+        // With a link, no crash finds the folder without a store.
+        fs::hard_link(&path, &aside).or_else(|_| fs::rename(&path, &aside))?;
+        fs::rename(&successor.path, &path)?;
+        File::open(dir)?.sync_all()?;
+        Ok(StoreFile { path, ..successor })
+    }
+
+    /// Reads the file again, past redb's cache, and fails unless it holds exactly `records`.
+    pub fn scrub(&mut self, records: &RecordMap) -> Result<(), redb::Error> {
+        match self.database.check_integrity().map_err(redb::Error::from).and_then(|_| self.read()) {
+            Ok(found) if found.iter().map(|(key, value)| (key, value)).eq(records) => Ok(()),
+            Ok(_) => Err(redb::Error::Corrupted("it does not hold what was committed".into())),
+            Err(error) if is_lack_of_room(&error) => Err(error),
+            Err(error) => Err(redb::Error::Corrupted(error.to_string())),
+        }
     }
 
     /// Fails if the file was deleted or replaced. Writes to it would still succeed, and be lost with the process.
@@ -82,6 +110,10 @@ impl StoreFile {
         });
         records.collect()
     }
+}
+
+pub fn is_lack_of_room(error: &redb::Error) -> bool {
+    matches!(error, redb::Error::Io(error) if [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&error.kind()))
 }
 
 fn identity(metadata: &fs::Metadata) -> (u64, u64) {

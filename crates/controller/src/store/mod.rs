@@ -7,6 +7,7 @@
 
 mod embedded;
 mod embedded_file;
+mod embedded_replica;
 mod etcd;
 mod etcd_client;
 mod etcd_copies;

@@ -77,3 +77,26 @@ async fn damage_after_a_crash_does_not_undo_the_last_commit_of_a_lone_copy() {
     flip_a_bit(&crashed);
     assert!(matches!(open(&crashed, None).await, Err(StoreError::Embedded { .. })));
 }
+
+#[tokio::test]
+async fn a_copy_that_rots_under_an_idle_store_is_written_anew_even_if_it_is_alone() {
+    let root = tempfile::tempdir().unwrap();
+    let [dir, mirror, alone] = ["dir", "mirror", "alone"].map(|name| root.path().join(name));
+    let mut stores = [open(&dir, Some(&mirror)).await.unwrap().0, open(&alone, None).await.unwrap().0];
+    for (store, victim) in stores.iter_mut().zip([&mirror, &alone]) {
+        commit(store, put("a", VALUE)).await;
+        flip_a_bit(victim);
+    }
+    let began = std::time::Instant::now();
+    for victim in [mirror, alone] {
+        loop {
+            let copy = tempfile::tempdir().unwrap();
+            fs::copy(victim.join("control.redb"), copy.path().join("control.redb")).unwrap();
+            if open(copy.path(), None).await.is_ok_and(|(_, records)| records == put("a", VALUE)) {
+                break;
+            }
+            assert!(began.elapsed() < Duration::from_secs(60), "{victim:?} is still damaged");
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+}
