@@ -5,6 +5,7 @@ use std::time::Duration;
 use retune_array_clock::{LeaderTime, Reading, State, Vote};
 
 use crate::early::Stamp;
+use crate::wraps::Bearings;
 use crate::{Reply, Report, Settings};
 
 /// The rate of the clock if the program states none. It outruns any digitiser, so all timestamps are believed.
@@ -35,8 +36,6 @@ pub(crate) struct Clock {
     /// Zeros go by the lower bound and early packets by the upper, so that a slow controller costs no samples.
     min_offset: f64,
     max_offset: f64,
-    /// When position zero was sampled, in seconds, if the time of day says so. It only ever chooses among wraps.
-    anchor: Option<f64>,
     leader: Option<Leader>,
     /// The last exchange in which our votes were counted.
     last: Option<Exchange>,
@@ -69,7 +68,6 @@ impl Clock {
             state: State::Unstarted,
             min_offset: offset,
             max_offset: offset,
-            anchor: None,
             leader: None,
             last: None,
         }
@@ -90,22 +88,15 @@ impl Clock {
         self.last.filter(is_fresh).map(|it| (it.front, it.answered_at))
     }
 
-    pub fn set_anchor(&mut self, seconds: f64) {
-        self.anchor = Some(seconds);
-    }
-
-    /// Where the time of day puts the digitisers, while the clock is unset. It is negative before the origin.
-    pub fn anchored_position(&self, now: Duration) -> Option<i64> {
-        let anchor = self.anchor.filter(|_| !self.is_set())?;
-        Some(((now.as_secs_f64() - anchor) * self.settings.sample_rate?) as i64)
-    }
-
-    /// Where the digitisers are thought to be, and whether they may well be much further on.
-    pub fn expectation(&self, now: Duration, placed: u64) -> (u64, bool) {
-        match self.settings.sample_rate {
-            Some(_) => (self.position(now), !self.is_set()),
-            None => (self.last.map_or(0, |it| it.front).max(self.front(now).map_or(placed, |it| it.0)), true),
+    /// Where the digitisers are thought to be, for a gateway that has placed and released samples up to these positions.
+    pub fn bearings(&self, now: Duration, placed: u64, floor: u64) -> Bearings {
+        let front = self.last.map_or(0, |it| it.front).max(floor);
+        if self.settings.sample_rate.is_none() {
+            let expected = front.max(self.front(now).map_or(placed, |it| it.0));
+            return Bearings { stream: expected, clock: None, expected };
         }
+        let expected = self.position(now).max(floor);
+        Bearings { stream: front.max(placed), clock: self.is_set().then_some(expected), expected }
     }
 
     /// `heap_end` is the position at which the packet's heap ends.

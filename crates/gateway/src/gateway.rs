@@ -12,9 +12,10 @@ use crate::ending::Ending;
 use crate::mark::Mark;
 use crate::takeover::{Observation, Takeover};
 use crate::window::Window;
+use crate::wraps::{Anchor, Wraps};
 use crate::{
     Arrivals, Cause, Closed, Counts, Misfit, Piece, Progress, Reply, Report, Salvaged, Settings, Summary,
-    Supply,
+    Supply, origin,
 };
 
 /// How long a standby that is told to stop stays for the cluster to get its samples, which the active gateway may lack.
@@ -56,6 +57,9 @@ pub struct Gateway {
     settings: Settings,
     window: Window,
     clock: Clock,
+    wraps: Wraps,
+    /// Whether the origin is only a default, which no heap has borne out yet.
+    is_origin_untried: bool,
     /// The position that the array has passed. Holes become zeros when it is due.
     mark: Mark,
     /// The position that the controller says is acknowledged. A standby releases it only when it is due, which gives
@@ -81,6 +85,8 @@ impl Gateway {
         Gateway {
             window: Window::new(settings.clone(), first),
             clock: Clock::new(settings.clone(), first),
+            wraps: Wraps::new(settings.clone()),
+            is_origin_untried: false,
             mark: Mark::new(settings.wait, first),
             stored: Mark::new(2 * settings.tolerance(), first),
             adopted: 0,
@@ -98,17 +104,8 @@ impl Gateway {
     pub fn handle_piece(&mut self, piece: Piece) -> Result<usize, Misfit> {
         let Piece { arrival, offset, .. } = piece;
         let settings = &self.settings;
-        let (expected, may_be_further) = self.clock.expectation(arrival, self.window.placed());
-        let expected = expected.max(self.window.floor());
-        // A time of day that lies before stored samples is wrong.
-        let floor = self.window.floor();
-        let anchored = self.clock.anchored_position(arrival).filter(|&it| floor == 0 || it >= floor as i64);
-        let max_ahead = if may_be_further && anchored.is_none() { settings.longest_gap } else { 0 };
-        let near = anchored.map_or(expected.into(), i128::from).saturating_mul(settings.step.into());
-        let timestamp = piece.timestamp.resolve(
-            near.saturating_add(settings.origin.into()).clamp(0, u64::MAX.into()) as u64,
-            max_ahead.saturating_mul(settings.step),
-        )?;
+        let bearings = self.clock.bearings(arrival, self.window.placed(), self.window.floor());
+        let (timestamp, expected) = (self.wraps.resolve(&piece, bearings)?, bearings.expected);
         let span = piece.locate(settings, timestamp, expected).inspect_err(|_| {
             // A sender of this observation may end it, even if it sends for another slice of a multicast group.
             let position = timestamp.checked_sub(settings.origin).map(|it| it / settings.step);
@@ -116,6 +113,15 @@ impl Gateway {
                 self.ending.hear_samples(arrival, piece.sender);
             }
         })?;
+        if self.is_origin_untried {
+            origin::check_default(
+                settings,
+                &piece,
+                timestamp,
+                self.wraps.age(arrival).filter(|_| bearings.stream == 0),
+            )?;
+            self.is_origin_untried = false;
+        }
         if span.bytes.len() < piece.bytes.len() {
             let bytes = Bytes::copy_from_slice(&piece.bytes[..piece.bytes.len() - span.bytes.len()]);
             self.window.push_salvage(Salvaged {
@@ -143,10 +149,14 @@ impl Gateway {
         Ok(span.lane)
     }
 
-    /// Takes the time at which position zero was sampled, in seconds. It need only be right to within half a wrap of
-    /// the timestamp.
-    pub fn handle_anchor(&mut self, seconds: f64) {
-        self.clock.set_anchor(seconds);
+    /// Takes what is known of the senders' pace, which only ever chooses among the wraps of a timestamp.
+    pub fn handle_anchor(&mut self, anchor: Anchor) {
+        self.wraps.set_anchor(anchor);
+    }
+
+    /// Notes that nobody has stated the origin of this empty slice. Heaps are refused until one bears it out.
+    pub fn handle_default_origin(&mut self) {
+        self.is_origin_untried = true;
     }
 
     /// How many seconds ago position zero was sampled, if the array clock is set and the controller answers.

@@ -31,6 +31,7 @@ mod frames;
 mod gateway;
 mod link;
 mod mark;
+mod origin;
 mod piece;
 mod ranges;
 mod salvage;
@@ -39,6 +40,7 @@ mod stops;
 mod takeover;
 mod tiling;
 mod window;
+mod wraps;
 
 pub use retune_array_clock::{REPORT_INTERVAL, Reply, Report};
 
@@ -51,3 +53,4 @@ pub use self::salvage::{Cause, Counts, Salvaged};
 pub use self::settings::Settings;
 pub use self::takeover::{Progress, SILENCE_TIMEOUT};
 pub use self::tiling::{Corner, Order, TiledAxis, Tiling};
+pub use self::wraps::Anchor;

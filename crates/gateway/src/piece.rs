@@ -49,6 +49,16 @@ pub enum Misfit {
         "timestamp {timestamp} may have wrapped at {bits} bits, so send its descriptor or check the clock"
     )]
     MayHaveWrapped { timestamp: u64, bits: u8 },
+    #[error(
+        "nothing tells in which wrap of {bits} bits timestamp {timestamp} lies, so give --origin-time for live senders, or else --playback"
+    )]
+    UnknownWrap { timestamp: u64, bits: u8 },
+    #[error("timestamp {timestamp} lies in a wrap before that of the origin")]
+    BeforeZero { timestamp: u64 },
+    #[error(
+        "timestamp {timestamp} does not seem to count from sample 0, so give --origin, even if that is 0"
+    )]
+    NoOrigin { timestamp: u64 },
 }
 
 /// Consecutive bytes of one lane, which begin at byte `start` of it.
@@ -57,35 +67,6 @@ pub(crate) struct Span<'a> {
     pub lane: usize,
     pub start: u64,
     pub bytes: &'a [u8],
-}
-
-impl Timestamp {
-    /// Fewer bits than this are taken for a short way to write a small number.
-    const MIN_WRAPPING_BITS: u8 = 32;
-
-    /// The whole count. It fails if that depends on a width that is not known.
-    pub(crate) fn resolve(self, expected: u64, max_ahead: u64) -> Result<u64, Misfit> {
-        let count = self.unwrap_near(expected, max_ahead);
-        let widths = (Self::MIN_WRAPPING_BITS..self.bits).step_by(8);
-        let mut widths = widths.filter(|&bits| self.may_be_narrower && self.value >> bits == 0);
-        match widths.find(|&bits| Timestamp { bits, ..self }.unwrap_near(expected, max_ahead) != count) {
-            Some(bits) => Err(Misfit::MayHaveWrapped { timestamp: self.value, bits }),
-            None => Ok(count),
-        }
-    }
-
-    /// The number with these low bits that is nearest to `expected`, as in serial number arithmetic (RFC 1982).
-    /// One that is up to `max_ahead` beyond it is preferred, as long as that leaves some room for latecomers.
-    fn unwrap_near(self, expected: u64, max_ahead: u64) -> u64 {
-        if !(Self::MIN_WRAPPING_BITS..64).contains(&self.bits) {
-            return self.value;
-        }
-        let period = 1u64 << self.bits;
-        let ahead = self.value.wrapping_sub(expected) % period;
-        let is_ahead = ahead <= max_ahead.clamp(period / 2, period - period / 16);
-        let earlier = expected.checked_sub(period - ahead).filter(|_| !is_ahead);
-        earlier.unwrap_or(expected.saturating_add(ahead))
-    }
 }
 
 impl<'a> Piece<'a> {

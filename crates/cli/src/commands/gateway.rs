@@ -51,6 +51,13 @@ pub struct Gateway {
     /// The timestamp of sample 0 [default: what an earlier gateway of this slice had, or else 0, or for VDIF `start`]
     #[arg(long, value_name = "TIMESTAMP")]
     origin: Option<u64>,
+    /// When live senders reach --origin, to within half a wrap of their timestamps, such as 2027-01-04T10:00:00Z
+    // This and --playback settle a wrap that the gateway has refused to guess. See journal/wraps-of-timestamps.md.
+    #[arg(long, value_name = "TIME")]
+    origin_time: Option<jiff::Timestamp>,
+    /// The senders go on within half a wrap of where the stream stands, whatever the time of day
+    #[arg(long, conflicts_with = "origin_time")]
+    playback: bool,
     /// Take other --antenna-ids, --stations or --threads than the slice had. The refusal to do so states the code
     // Lets a run go on after a digitiser is replaced. It names the old ids, so that it allows no later slip if it
     // stays in a script. See journal/bugs/A58-options-that-change-in-a-run.md.
@@ -131,6 +138,8 @@ impl Gateway {
                 layout: self.layout.layout(shape)?,
                 host: self.host,
                 origin: self.origin,
+                origin_time: self.origin_time.map(|it| it.as_duration().as_secs_f64()),
+                is_playback: self.playback,
                 replaced_ids: self.replace_ids,
                 has_own_senders: self.own_senders,
                 wait: self.wait,

@@ -6,8 +6,10 @@
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use retune_formats::Stated;
+use retune_gateway::Anchor;
 use retune_protocol::view::ClusterVersion;
 
+use super::GatewayOptions;
 use super::post::Post;
 use super::shared::Shared;
 use crate::record::Record;
@@ -26,14 +28,28 @@ pub(super) struct AnchorKeeper<'a> {
     due: Instant,
 }
 
-/// The Unix time of sample 0, if it is known, for a gateway that takes samples from position `first` on.
-pub(super) fn anchor(post: &Post, stated: &Stated, first: u64) -> Option<f64> {
-    noted(post).or_else(|| {
-        let start = stated.start?.as_duration().as_secs_f64();
-        // A recording that is played to a gateway has a start that says nothing of the present.
-        let furthest = first.saturating_add(post.settings.longest_gap) as f64;
-        ((unix_now() - start) * stated.sample_rate? <= furthest).then_some(start)
-    })
+/// For a gateway that takes samples from position `first` on, and whose time counts from the Unix time `epoch`.
+pub(super) fn anchor(
+    post: &Post,
+    stated: &Stated,
+    options: &GatewayOptions,
+    first: u64,
+    epoch: Duration,
+) -> Anchor {
+    let epoch = epoch.as_secs_f64();
+    if options.is_playback {
+        Anchor::Playback
+    } else if let Some(time) = options.origin_time {
+        Anchor::Stated(time - epoch)
+    } else if let Some(seconds) = noted(post) {
+        Anchor::IfLive(seconds - epoch)
+    } else if let Some((start, rate)) = stated.start.zip(stated.sample_rate) {
+        let (start, furthest) =
+            (start.as_duration().as_secs_f64() - epoch, first.saturating_add(post.settings.longest_gap));
+        if -start * rate <= furthest as f64 { Anchor::IfLive(start) } else { Anchor::LongAgo(start) }
+    } else {
+        Anchor::Unknown
+    }
 }
 
 /// The slice's own note, or else that of another slice.

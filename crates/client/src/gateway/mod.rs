@@ -134,6 +134,7 @@ impl Gateway {
             placement: Placement::new(&coverage, &options, &layout, &stated),
             senders: Senders::default(),
             packing,
+            is_unused: false,
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),
@@ -150,8 +151,10 @@ impl Gateway {
         let shared =
             Arc::new(Shared::new(post.settings.clone(), first, decoder, salvager, shared_token, epoch));
         programs::tell_programs(&post, &shared);
-        if let Some(anchor) = anchor::anchor(&post, &stated, first) {
-            shared.change(|machine, _| machine.handle_anchor(anchor - unix_epoch.as_secs_f64()));
+        let anchor = anchor::anchor(&post, &stated, &options, first, unix_epoch);
+        shared.change(|machine, _| machine.handle_anchor(anchor));
+        if post.senders.is_origin_guessed && first == 0 {
+            shared.change(|machine, _| machine.handle_default_origin());
         }
         if let Some(inlets) = &inlets {
             post.activate(inlets, &shared);
@@ -204,7 +207,8 @@ async fn choose_role(post: &mut Post, reporter: &Reporter) -> Result<(Role, Opti
     loop {
         let (progress, is_alone) = reporter.probe().await?;
         // Before any source is opened, so that a mistake does not cost a running gateway its place.
-        post.senders = post.placement.choose(&post.client.view())?;
+        post.is_unused = is_alone && progress.is_none_or(|it| it.acknowledged == 0);
+        post.senders = post.placement.choose(&post.client.view(), post.is_unused)?;
         post.settings.origin = post.senders.origin;
         let has_predecessor = post.check_record()?;
         // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.

@@ -28,6 +28,10 @@ pub struct GatewayOptions {
     /// The timestamp of sample zero. If not given, what an earlier gateway of this slice had. Failing that it is
     /// zero, or for VDIF the program's `start`.
     pub origin: Option<u64>,
+    /// The Unix time at which live senders reach the origin, to within half a wrap of their timestamps.
+    pub origin_time: Option<f64>,
+    /// Whether the senders go on within half a wrap of where the stream stands, whatever the time.
+    pub is_playback: bool,
     /// The code of the slice's earlier ids, if the layout's are meant to replace them. A refusal states it.
     pub replaced_ids: Option<u32>,
     /// Whether the slice may have other ids, another layout or another clock than the input's other slices.
@@ -128,6 +132,8 @@ pub(super) fn settings(
         format!(
             "a flag must stand for whole heaps, so make `every` of `{flags}`, now {stretch}, a multiple of {alignment}"
         )
+    } else if options.origin_time.is_some() && sample_rate.is_none() {
+        "--origin-time needs a program with the parameter `sample_rate`".into()
     } else {
         let &GatewayOptions { wait, longest_gap, buffer_bytes, close, .. } = options;
         let (tiling, step) = (coverage.tiling(layout)?, layout.step);

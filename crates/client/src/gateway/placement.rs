@@ -42,7 +42,7 @@ impl Placement {
     }
 
     /// What a gateway that starts now is to record. It has been compared with all other slices, but not with its own.
-    pub fn choose(&self, view: &View) -> Result<Senders> {
+    pub fn choose(&self, view: &View, is_unused: bool) -> Result<Senders> {
         let ([slice, _], (layout, fitted)) = (self.coverage.slice_ids(), &self.layout);
         let noted = slice.record(view).gateway;
         let origin = self.origin.or(noted.map(|it| it.origin)).or(self.usual_origin).ok_or_else(|| {
@@ -62,7 +62,7 @@ impl Placement {
                 && layout.step.is_none()
                 && noted.is_none_or(|it| it.is_step_guessed),
         };
-        if noted.is_none() {
+        if binding(noted, origin, is_unused).is_none() {
             self.check_beside(ours, view)?.iter().for_each(|doubt| tracing::warn!("{doubt}"));
         }
         Ok(ours)
@@ -104,28 +104,29 @@ impl Placement {
         let refuse = |why| Err(Error::Invalid(why));
         for (range, theirs) in slice.neighbours(view).filter_map(|(range, it)| Some((range, it.gateway?))) {
             let Senders { origin, step, .. } = theirs;
-            if origin != ours.origin {
-                if self.origin.is_none() {
-                    return refuse(format!(
-                        "another slice of this input began at timestamp {origin}, so give --origin"
-                    ));
-                }
-                doubts.insert(format!(
-                    "another slice of this input has the origin {origin}, which is right only if its senders count from another time"
+            let (has_other_origin, has_other_step) = (origin != ours.origin, step != ours.step);
+            if has_other_origin && self.origin.is_none() {
+                return refuse(format!(
+                    "another slice of this input began at timestamp {origin}, so give --origin"
                 ));
             }
-            if step != ours.step {
-                let cause =
-                    format!("the timestamps of another slice of this input rise by {step} with each token");
-                if ours.is_step_guessed {
-                    return refuse(format!("{cause}, so give --timestamp-step"));
-                }
-                doubts.insert(format!("{cause}, which is right only if its senders count at another rate"));
+            if has_other_step && ours.is_step_guessed {
+                return refuse(format!(
+                    "the timestamps of another slice of this input rise by {step} with each token, so give --timestamp-step"
+                ));
+            }
+            // One number that differs may be a slip. Two that are stated for both slices describe another counter.
+            if has_other_origin && has_other_step {
+                doubts.insert(format!(
+                    "another slice of this input has the origin {origin} and the step {step}, which is right only if its senders have another counter"
+                ));
             }
             let shares_antennas = overlap(&range.first(), &slice.range.first()).is_some();
             let slips = [
-                (origin != ours.origin && theirs.is_origin_guessed, "no --origin, and took 0"),
-                (step != ours.step && theirs.is_step_guessed, "no --timestamp-step, and took another"),
+                (has_other_origin && theirs.is_origin_guessed, "no --origin, and took 0"),
+                (has_other_step && theirs.is_step_guessed, "no --timestamp-step, and took another"),
+                (has_other_origin && !has_other_step, &format!("--origin {origin}")),
+                (has_other_step && !has_other_origin, &format!("--timestamp-step {step}")),
                 (theirs.ids != self.ids_code(range), "other --antenna-ids, --stations or --threads"),
                 (
                     shares_antennas && theirs.layout.is_some() && theirs.layout != ours.layout,
@@ -141,6 +142,11 @@ impl Placement {
         }
         Ok(doubts)
     }
+}
+
+/// What an earlier gateway has `noted`, unless `origin` corrects the default origin of a slice that is unused.
+pub(super) fn binding(noted: Option<Senders>, origin: u64, is_unused: bool) -> Option<Senders> {
+    noted.filter(|it| !(is_unused && it.is_origin_guessed && it.origin != origin))
 }
 
 /// A digest that is never 0. Records store it, so the way in which it is made must not change.

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::Role;
 use super::coverage::Coverage;
-use super::placement::Placement;
+use super::placement::{Placement, binding};
 use crate::record::{Record, Senders};
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
 
@@ -28,6 +28,8 @@ pub(super) struct Post {
     /// What it puts in its slice's record.
     pub senders: Senders,
     pub packing: Option<Packed>,
+    /// Whether the slice had no samples and no other gateway when this one started.
+    pub is_unused: bool,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,
@@ -48,7 +50,8 @@ impl Post {
     pub fn check_record(&self) -> Result<bool> {
         let (view, [samples, flags]) = (self.client.view(), self.coverage.slice_ids());
         let record = samples.record(&view);
-        self.placement.check_after(self.senders, record.gateway)?;
+        self.placement
+            .check_after(self.senders, binding(record.gateway, self.senders.origin, self.is_unused))?;
         samples.check_flags(&flags, &view, &self.graph)?;
         self.entered_in(&record).note(*view.cluster_version)?;
         Ok(record.gateway.is_some())
@@ -64,13 +67,15 @@ impl Post {
     /// start at once, one sees the other.
     async fn claim(&self, source: &mut Source) -> Result<()> {
         let (earlier, [samples, flags]) = (source.record().clone(), self.coverage.slice_ids());
-        self.placement.check_after(self.senders, earlier.gateway)?;
+        let is_unused = self.is_unused && source.position() == 0 && source.strays().is_empty();
+        let noted = binding(earlier.gateway, self.senders.origin, is_unused);
+        self.placement.check_after(self.senders, noted)?;
         let (record, version) = (self.entered_in(&earlier), *source.view().cluster_version);
         if record.note(version)? != earlier.note(version)? {
             source.keep(record).await?;
         }
         let view = source.view();
-        if earlier.gateway.is_none()
+        if noted.is_none()
             && let Err(error) = self.placement.check_beside(self.senders, &view).and(samples.check_flags(
                 &flags,
                 &view,

@@ -11,3 +11,4 @@ mod slice;
 mod staged;
 mod stops;
 mod world;
+mod wraps;

@@ -1,9 +1,8 @@
-"""Samples that a gateway stores a whole wrap of the timestamp from their place, and flags as real."""
+"""A timestamp's wrap is not guessed, whether the senders are live or a playback."""
 
 import datetime
 import time
 
-import pytest
 from gateway_kit import Array, Plain, audit, await_flags, start, stop, to
 from testbed import eventually, require
 
@@ -32,9 +31,30 @@ def early_start(bed, seconds):
     assert_in_place(bed, telescope, gateway, telescope.rate)
 
 
-@pytest.mark.open_bug("A88")
-def test_an_origin_that_lies_ahead_is_not_taken_for_a_past_one_without_a_start(bed):
-    early_start(bed, 6)
+def refused(bed, telescope, seconds):
+    """Returns senders that began at that second of the stream, once a gateway has refused them."""
+    gateway = start(bed, "refusing", telescope)
+    array = Array(bed, telescope, to(gateway), first=seconds * telescope.rate)
+    require(eventually(lambda: gateway.counts.get("packets", 0) > 1600, 30), "8 s of packets to be heard")
+    counts = stop(gateway)
+    assert counts["real_samples"] == 0 and counts["salvaged"] == counts["misfit"] > 1600
+    assert "--origin-time" in counts["last_misfit"] and "--playback" in counts["last_misfit"]
+    return array
+
+
+def test_live_senders_without_a_start_are_refused_until_their_time_is_given(bed):
+    telescope = counter(1 << 19, "unknown").submit(bed)
+    array = refused(bed, telescope, -6)
+    began = datetime.datetime.now(datetime.UTC) - datetime.timedelta(seconds=array.sent / telescope.rate + 9)
+    array.send_to(gateway := start(bed, "gateway", telescope, "--origin-time", began.strftime("%FT%TZ")))
+    assert_in_place(bed, telescope, gateway, array.sent + telescope.rate)
+
+
+def test_a_playback_that_skips_its_beginning_is_refused_until_it_is_declared(bed):
+    telescope = counter(1 << 17, "unknown").submit(bed)
+    array = refused(bed, telescope, 4)
+    array.send_to(gateway := start(bed, "gateway", telescope, "--playback"))
+    assert_in_place(bed, telescope, gateway, array.sent + telescope.rate)
 
 
 def test_control_an_origin_that_lies_just_ahead_without_a_start(bed):
@@ -50,7 +70,6 @@ def playback(bed, age):
     assert_in_place(bed, telescope, gateway, telescope.rate)
 
 
-@pytest.mark.open_bug("A87")
 def test_a_recent_recording_is_played_into_its_place(bed):
     playback(bed, 30)
 
@@ -69,7 +88,6 @@ def rehearsal(bed, seconds):
     assert counts["real_samples"] > 0, f"nothing is stored, and {counts['late']} packets count as late"
 
 
-@pytest.mark.open_bug("A87")
 def test_a_start_in_the_future_keeps_no_samples_out(bed):
     rehearsal(bed, 3600)
 
@@ -95,10 +113,20 @@ def resume(bed, step):
     assert_in_place(bed, telescope, second, end + telescope.rate)
 
 
-@pytest.mark.open_bug("A87")
 def test_a_playback_goes_on_in_its_place_after_a_pause_of_over_half_a_wrap(bed):
     resume(bed, 1 << 20)
 
 
 def test_control_a_playback_goes_on_after_a_small_part_of_a_wrap(bed):
     resume(bed, 1 << 14)
+
+
+def test_a_playback_goes_on_in_its_place_although_the_array_clock_has_run_on(bed):
+    """A wrap takes 20 s."""
+    telescope = counter(1 << 20, "unknown").submit(bed)
+    gateway, end = start(bed, "gateway", telescope), 2 * telescope.rate
+    Array(bed, telescope, lambda position, _: [gateway] * (position < end))
+    await_flags(bed, telescope, end)
+    time.sleep(11)
+    Array(bed, telescope, to(gateway), first=end)
+    assert_in_place(bed, telescope, gateway, end + telescope.rate)
