@@ -72,3 +72,11 @@ def test_an_option_that_the_first_slice_lacked_is_not_passed_over(bed, option):
     Gateway(bed, "first", "--slice=antenna=0")
     assert "would misplace" in refusal(bed, "--slice=antenna=1", option)
     assert starts(bed, "--slice=antenna=1", option, "--own-senders")
+
+
+def test_a_forgotten_heap_antennas_is_refused_in_a_standby_and_in_another_slice(bed):
+    bed.start(2).submit(copying(bed, "ci8[antenna=4]", 4))
+    Gateway(bed, "first", "--slice=antenna=0..2", "--heap-antennas=2")
+    assert "--heap-antennas" in refusal(bed, "--slice=antenna=0..2")
+    assert "--heap-antennas" in refusal(bed, "--slice=antenna=2..4")
+    assert starts(bed, "--slice=antenna=2..4", "--heap=antenna=2")

@@ -1,7 +1,7 @@
 """Samples that a gateway misplaces, and flags as real, because its `--origin` is missing."""
 
 import pytest
-from gateway_kit import Array, Plain, audit, await_flags, start, start_or_refusal, stop, to
+from gateway_kit import Array, Plain, audit, await_flags, start_or_refusal, stop, to
 
 ORIGIN = 5 * Plain.heap
 

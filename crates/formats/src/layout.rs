@@ -106,8 +106,8 @@ impl Field {
 }
 
 impl Layout {
-    /// What decides where a packet's samples go, apart from the ids and the step. Runs store a digest of this text, so
-    /// it must not change.
+    /// What decides where a packet's samples go, apart from the ids, the step and the heap's shape. Runs store a digest
+    /// of this text, so it must not change.
     pub fn placement(&self) -> String {
         let fields = self.place.iter().map(|(axis, Field { item, shift, bits, first })| {
             format!(" {axis}={item}/{shift}/{}/{first}", bits.unwrap_or(u64::BITS))

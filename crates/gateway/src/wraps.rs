@@ -42,6 +42,8 @@ pub(crate) struct Bearings {
 /// An unbroken series of one lane's timestamps. It is judged once, at its start: in time it would pass every place.
 #[derive(Clone, Copy)]
 struct Series {
+    /// That of its timestamps, which a descriptor can change.
+    period: i128,
     first: (Duration, i128),
     last: (Duration, i128),
     /// Where the stream stood when it was refused. It is judged again once other senders have moved that.
@@ -123,7 +125,10 @@ impl Wraps {
             _ => {}
         }
         let lane = self.settings.tiling.lane_at(piece.corner).ok();
-        let series = lane.and_then(|it| self.lanes[it]).map(|it| (it, self.extrapolate(it, arrival)));
+        let series = lane
+            .and_then(|it| self.lanes[it])
+            .filter(|it| it.period == period)
+            .map(|it| (it, self.extrapolate(it, arrival)));
         let is_near = |count| (candidates.nearest(count) - count).abs() <= self.margin(period / 16);
         let unbroken = series.filter(|&(it, reached)| match it.refused_at {
             Some(stream) => stream == bearings.stream && (is_near(it.last.1) || is_near(reached)),
@@ -141,7 +146,7 @@ impl Wraps {
             let (last, refused_at) =
                 ((arrival, count.unwrap_or(resumed)), count.is_none().then_some(bearings.stream));
             let first = unbroken.filter(|it| it.0.refused_at.is_none()).map_or(last, |it| it.0.first);
-            self.lanes[lane] = Some(Series { first, last, refused_at });
+            self.lanes[lane] = Some(Series { period, first, last, refused_at });
         }
         count
     }

@@ -96,10 +96,9 @@ impl Gateway {
             (Coverage::new(&graph, input, &options.flags, options.slice.clone())?, client.statements()?);
         let ([samples, _], token) = (coverage.inputs, coverage.grid.token().clone());
         let stated = statements.of_present(samples);
-        let layout = options
-            .layout
-            .fit(&token, &statements.expected(samples, statements.present()))
-            .map_err(|error| Error::Invalid(error.to_string()))?;
+        let expected = statements.expected(samples, statements.present());
+        let layout =
+            options.layout.fit(&token, &expected).map_err(|error| Error::Invalid(error.to_string()))?;
         let (packing, present) =
             (options.layout.packing(&token), graph.input_before(samples, statements.present()));
         packing.map_or(Ok(()), |it| check_packing(&graph, samples, it, present..u64::MAX))?;
@@ -131,7 +130,7 @@ impl Gateway {
             client,
             names: [input.into(), options.flags.clone()],
             graph,
-            placement: Placement::new(&coverage, &options, &layout, &stated),
+            placement: Placement::new(&coverage, &options, &layout, &stated, &expected),
             senders: Senders::default(),
             packing,
             is_unused: false,

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use retune_formats::Stated;
 use retune_formats::layout::{Fitted, Layout, Packets};
+use retune_formats::{Expected, Stated};
 use retune_graph::{Rectangle, overlap};
 use retune_protocol::view::View;
 
@@ -16,6 +16,8 @@ use crate::{Error, Result};
 pub(super) struct Placement {
     coverage: Coverage,
     layout: (Layout, Fitted),
+    /// The digest of the layout that a gateway has if it is given none, nor the shape of a heap.
+    usual_layout: Option<u32>,
     /// The origin that the operator gave, and the one that holds if nobody has given any.
     origin: Option<u64>,
     usual_origin: Option<u64>,
@@ -26,8 +28,16 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    pub fn new(coverage: &Coverage, options: &GatewayOptions, fitted: &Fitted, stated: &Stated) -> Placement {
+    pub fn new(
+        coverage: &Coverage,
+        options: &GatewayOptions,
+        fitted: &Fitted,
+        stated: &Stated,
+        expected: &Expected,
+    ) -> Placement {
+        let plain = Layout::load("plain").expect("it is a preset");
         Placement {
+            usual_layout: plain.fit(coverage.grid.token(), expected).ok().map(|it| layout_code(&plain, &it)),
             coverage: coverage.clone(),
             layout: (options.layout.clone(), fitted.clone()),
             origin: options.origin,
@@ -54,7 +64,7 @@ impl Placement {
             origin,
             step: fitted.step,
             ids: self.ids_code(&slice.range),
-            layout: Some(code(layout.placement().as_bytes())),
+            layout: Some(layout_code(layout, fitted)),
             is_origin_guessed: self.is_spead
                 && self.origin.is_none()
                 && noted.is_none_or(|it| it.is_origin_guessed),
@@ -90,7 +100,7 @@ impl Placement {
             layout.filter(|&it| Some(it) != ours.layout && Some(it) != self.replaced_ids)
         {
             format!(
-                "this slice's last gateway had a --layout that places samples otherwise; give the same, or add --replace-ids {layout} if the senders have really changed"
+                "this slice's last gateway had a --layout, --heap or --heap-antennas that places samples otherwise; give the same, or add --replace-ids {layout} if the senders have really changed"
             )
         } else {
             return Ok(());
@@ -122,6 +132,8 @@ impl Placement {
                 ));
             }
             let shares_antennas = overlap(&range.first(), &slice.range.first()).is_some();
+            // Other antennas may have other digitisers, but a default beside a stated layout is likely a slip.
+            let must_agree = shares_antennas || [ours.layout, theirs.layout].contains(&self.usual_layout);
             let slips = [
                 (has_other_origin && theirs.is_origin_guessed, "no --origin, and took 0"),
                 (has_other_step && theirs.is_step_guessed, "no --timestamp-step, and took another"),
@@ -129,8 +141,8 @@ impl Placement {
                 (has_other_step && !has_other_origin, &format!("--timestamp-step {step}")),
                 (theirs.ids != self.ids_code(range), "other --antenna-ids, --stations or --threads"),
                 (
-                    shares_antennas && theirs.layout.is_some() && theirs.layout != ours.layout,
-                    "another --layout",
+                    must_agree && theirs.layout.is_some() && theirs.layout != ours.layout,
+                    "another --layout, --heap or --heap-antennas",
                 ),
             ];
             if let Some((_, slip)) = slips.into_iter().find(|it| it.0 && !self.has_own_senders) {
@@ -147,6 +159,11 @@ impl Placement {
 /// What an earlier gateway has `noted`, unless `origin` corrects the default origin of a slice that is unused.
 pub(super) fn binding(noted: Option<Senders>, origin: u64, is_unused: bool) -> Option<Senders> {
     noted.filter(|it| !(is_unused && it.is_origin_guessed && it.origin != origin))
+}
+
+fn layout_code(layout: &Layout, fitted: &Fitted) -> u32 {
+    let heap = fitted.heap.iter().map(|len| format!(" {len}"));
+    code((layout.placement() + &String::from_iter(heap)).as_bytes())
 }
 
 /// A digest that is never 0. Records store it, so the way in which it is made must not change.

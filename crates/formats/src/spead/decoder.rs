@@ -206,27 +206,26 @@ impl Decoder {
         datagram: &[u8],
         handler: &mut impl Handler,
     ) {
-        // A heap of no stated size could never be known to be whole, but only its first packet need state that.
-        let stands_alone = || {
-            packet.heap_bytes.is_none()
-                && packet.has(self.options.layout.timestamp_item())
-                && self.samples.get(arrival.sender, packet.heap_number).is_none()
-        };
-        if !self.options.joins_heaps || packet.may_be_whole() || stands_alone() {
+        if !self.options.joins_heaps || packet.is_whole() {
             return self.decode(arrival, packet, &[(arrival, datagram)], handler);
         }
         if let Some(older) = self.samples.remove_contradicted(arrival, packet, datagram) {
             self.abandon(&older, handler);
         }
-        let heap = self.samples.add(arrival, packet, datagram).filter(|it| it.joined().is_whole()).cloned();
-        if let Some(heap) = heap {
+        let heap = self.samples.add(arrival, packet, datagram);
+        let is_unsized = heap.is_some_and(|it| it.joined().heap_bytes.is_none());
+        if let Some(heap) = heap.filter(|it| it.joined().is_whole()).cloned() {
             self.decode(arrival, &heap.joined(), &Vec::from_iter(heap.datagrams()), handler);
+        } else if is_unsized && (packet.offset == 0 || packet.has(self.options.layout.timestamp_item())) {
+            // No packet may ever state the size, so one that can be placed by itself does not wait for the others.
+            self.samples.note_decoded(arrival, packet);
+            self.decode(arrival, packet, &[(arrival, datagram)], handler);
         }
     }
 
     /// Decodes each packet of a heap by itself, unless the heap was decoded whole.
     fn abandon(&mut self, heap: &Heap, handler: &mut impl Handler) {
-        for (arrival, datagram) in heap.datagrams().filter(|_| !heap.joined().is_whole()) {
+        for (arrival, datagram) in heap.undecoded().filter(|_| !heap.joined().is_whole()) {
             let packet = Packet::parse(datagram).expect("it has been parsed before");
             self.decode(arrival, &packet, &[(arrival, datagram)], handler);
         }

@@ -29,6 +29,8 @@ pub(super) struct Heap {
     prefix: Vec<u8>,
     /// By where their payloads begin and end.
     datagrams: BTreeMap<(usize, usize), Datagram>,
+    /// The keys of those that have been decoded by themselves.
+    decoded: BTreeSet<(usize, usize)>,
     last_arrival: Duration,
     bytes: usize,
 }
@@ -65,6 +67,13 @@ impl Joiner {
         Some(heap)
     }
 
+    /// Notes that a packet which has been added is also decoded by itself.
+    pub fn note_decoded(&mut self, arrival: Arrival, packet: &Packet) {
+        if let Some(heap) = self.heaps.get_mut(&(arrival.sender, packet.heap_number)) {
+            heap.decoded.insert((packet.offset, packet.end()));
+        }
+    }
+
     /// What has arrived of a heap.
     pub fn get(&self, sender: SocketAddr, heap_number: u64) -> Option<Packet<'_>> {
         self.heaps.get(&(sender, heap_number)).map(Heap::joined)
@@ -95,6 +104,7 @@ impl Heap {
             words: Vec::new(),
             prefix: Vec::new(),
             datagrams: BTreeMap::new(),
+            decoded: BTreeSet::new(),
             last_arrival: Duration::ZERO,
             bytes: 0,
         }
@@ -107,6 +117,10 @@ impl Heap {
 
     pub fn datagrams(&self) -> impl Iterator<Item = (Arrival, &[u8])> {
         self.datagrams.values().map(|(arrival, bytes)| (*arrival, &bytes[..]))
+    }
+
+    pub fn undecoded(&self) -> impl Iterator<Item = (Arrival, &[u8])> {
+        self.datagrams.keys().zip(self.datagrams()).filter(|it| !self.decoded.contains(it.0)).map(|it| it.1)
     }
 
     fn may_own(&self, packet: &Packet, datagram: &[u8]) -> bool {

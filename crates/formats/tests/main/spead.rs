@@ -199,6 +199,19 @@ fn joining_takes_a_heap_whose_size_only_its_first_packet_states() {
 }
 
 #[test]
+fn joining_takes_a_heap_whose_size_only_its_last_packet_states() {
+    for rotation in 0..4 {
+        let mut sent = Heap { states_size: false, ..Heap::new(1, 0, 0) }.packets(32, false);
+        sent[3] = Heap::new(1, 0, 0).packets(32, false).remove(3);
+        sent.rotate_left(rotation);
+        let found = decode(DecoderOptions { joins_heaps: true, ..options() }, sent);
+        // A first packet that comes before the size is passed on at once, and again with the rest.
+        let heaps = if rotation == 0 { 1.25 } else { 1.0 };
+        assert_eq!((found.exact_heaps(), found.refusals), (heaps, vec![]));
+    }
+}
+
+#[test]
 fn joining_keeps_apart_two_heaps_of_one_number_that_overlap_or_have_a_pause_between_them() {
     let [old, new] = [0, 9].map(|it| Heap::new(5, it * HEAP, 0).packets(64, false));
     let joining = DecoderOptions { joins_heaps: true, ..options() };
