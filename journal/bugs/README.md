@@ -10,8 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A87](A87-the-time-of-day-misplaces-a-playback.md) | The time of day puts a playback a wrap from its place |  | [test_a_recent_recording_is_played_into_its_place](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
-| [A88](A88-a-wrap-is-guessed-without-a-start.md) | With no noted time and no usable `start`, a timestamp's wrap is guessed |  | [test_an_origin_that_lies_ahead_is_not_taken_for_a_past_one_without_a_start](../../checks/finds/remainders/test_remainders_wraps.py) | No fix yet |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_its_origin_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
@@ -52,6 +50,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A87](A87-the-time-of-day-misplaces-a-playback.md) | The time of day puts a playback a wrap from its place | with its tests | [test_playbacks.py](../../tests/gateway/test_playbacks.py) | After an outage of over half a wrap, live senders are refused if the time is over 2 s off, or if their first heap happens to look like the stream's very next |
+| [A88](A88-a-wrap-is-guessed-without-a-start.md) | With no noted time and no usable `start`, a timestamp's wrap is guessed | with its tests | [test_playbacks.py](../../tests/gateway/test_playbacks.py) | If a wrap is shorter than twice `--longest-gap`, a gateway that starts late needs a true `start` or one of the two flags |
 | [A83](A83-a-brief-return-with-few-beams.md) | With one or two beams, a brief return from an outage gives a candidate | with its tests | [test_trigger_candidates.py](../../tests/clients/test_trigger_candidates.py) | A search of one beam misses a real pulse with next to no sweep |
 | [A84](A84-masked-channels-lower-snr.md) | Masked channels lower `snr`, so bursts are missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | The trigger judges scores only once it has heard that the masks are final there |
 | [A92](A92-sound-gains-of-three-antennas-are-zeroed.md) | Without `integrate`, `solve_gains` zeroes sound gains of three antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A faint source with few antennas needs `integrate` |
