@@ -10,4 +10,4 @@ These rules were weighed, and only the last was built.
 | **A succession** | Chosen. |
 
 The main program of an input stays so until its outputs of that input end. A guest for which they ended, as `Graph::handover` has it, takes over at its own start.
-Failing that, the oldest guest that goes on takes over at their end, or else the next to begin. Retirement changes none of this.
+Failing that, the oldest guest that goes on takes over at their end, or else the next to begin. Retirement changes none of this. Forgetting would, so a compaction stores the takeovers that the floor has passed.

@@ -12,6 +12,9 @@ Files of LowCBF, MeerKAT and KPSR hold heaps of many samples for each channel. T
 
 Their voltages, and those of Boreas, LFAASP and MidCBF, are refused unless `ORDER` and `INNER_T` describe the heaps. No list is complete, so a `RESOLUTION` of several samples with no `ORDER` is refused too. Heaps of which a header gives no sign cannot be seen.
 
+An independent test at 4987c335 found two more cases, which [test_hidden_layouts.py](../../tests/formats/test_hidden_layouts.py) shows. `INNER_T` with no `ORDER` is now refused.
+Two short VDIF frames that made up one length passed for a real frame, so a frame with another's header in its payload now counts as missing. That is one more pass over each frame, whose time was not measured.
+
 ## Tests
 
 [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py)

@@ -15,6 +15,9 @@ A replacement with state had only a best-effort reader, and was evicted under a 
 
 An independent test of this fix found a regression. If the old program ended exactly where its heir began, an older best-effort guest became the main program, and stopped the array. The heir now wins that tie.
 
+An independent test at 4987c335 found that a monitor became the main program once the run forgot the scans around its start, since the succession was worked out from the remaining guests.
+From cluster version 30 on, a compaction stores the past takeovers. [test_inherited_frequency.py](../../tests/guests/test_inherited_frequency.py) shows it.
+
 ## Tests
 
 [test_last_program.py](../../tests/guests/test_last_program.py)

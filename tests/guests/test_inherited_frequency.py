@@ -41,7 +41,7 @@ def submitted(bed):
     shell = Shell.of_cluster(bed)
     (bed.folder / "host.toml").write_text(RECEIVER)
     (bed.folder / "guest.toml").write_text(RECEIVER.replace("frequency = 1400e6, ", ""))
-    shell.does("submit host.toml")
+    shell.does("submit host.toml --keep 600")
     return shell
 
 
@@ -79,3 +79,21 @@ def test_a_guest_that_happens_to_start_just_before_a_handover_does_not_take_over
     for first, megahertz in [(8190, 1400), (8192, 800), (12000, 800)]:
         shell.does(f"dump --from {first} --to {first + 2} -o {first}.dada")
         assert float(read_dada(bed.folder / f"{first}.dada")[0]["FREQ"]) == megahertz
+
+
+@pytest.mark.parametrize("verb", ["replace", "add"])
+def test_a_monitor_does_not_become_the_main_program_when_scans_are_forgotten(bed, verb):
+    shell, outputs = submitted(bed), ["spectra"]
+    for scan in range(1, 13):
+        shell.does(f"{verb} host.toml --name s{scan} -D frequency={800 + scan}e6 --at {scan * 8192}")
+        if verb == "add":
+            shell.does(f"remove {outputs[-1]} --at {scan * 8192}")
+        outputs.append(f"s{scan}.spectra")
+    shell.does(f"add guest.toml --best-effort --at {2 * 8192 + 1024}")
+    readers, first = [Reader(bed.cluster, name) for name in outputs], 1 << 17
+    bed.keep_feeding(voltages(1024, 1, 2), 50, "x")
+    require(eventually(lambda: "s1." not in shell.does("status"), 90), "a scan to be forgotten")
+    assert readers[-1].tokens
+    shell.does(f"dump --from {first} --to {first + 2} -o x.dada")
+    assert float(read_dada(bed.folder / "x.dada")[0]["FREQ"]) == 812
+    assert bed.cluster.labels("guest.spectra").frequencies[0] == 802e6

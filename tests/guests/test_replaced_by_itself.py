@@ -6,6 +6,7 @@ import tomllib
 import numpy as np
 import pytest
 from array_site import ROOT
+from files_kit import dada
 
 import retune
 
@@ -28,6 +29,21 @@ def answer(site, line, file=None):
     return child.returncode, said, written
 
 
+def gateway_answer(site, input, layout):
+    """What it says until it listens or has refused."""
+    child = site.start(f"gateway {input} --listen 127.0.0.1:0 {layout}")
+    has_listened = any("listening" in line for line in child.stdout)
+    child.kill()
+    return has_listened or re.sub(r"[\s│|]+", "", child.communicate()[1]).replace("scan2.", "")
+
+
+def labels(cluster, output):
+    try:
+        return repr(cluster.labels(output))
+    except (ValueError, retune.ClusterError) as error:
+        return str(error).replace("scan2.", "")
+
+
 def observe(site, path, replace_at):
     """Runs the program, and returns the answers that must not depend on a replacement, and then its outputs."""
     known = tomllib.loads(path.read_text()).get("parameters", {})
@@ -40,6 +56,16 @@ def observe(site, path, replace_at):
     prefix, answers = "" if replace_at is None else "scan2.", {}
     if prefix:
         assert "note" not in site.retune(f"replace {words} --name scan2 --at {replace_at}")
+    first, tokens = next(iter(inputs.items()))
+    for keys in dict(FREQ=5), dict(FREQ=777, TSAMP=3):
+        (site.folder / "other.dada").write_bytes(dada(tokens, NANT=SIZES["antennas"], **keys))
+        answers["feed", str(keys)] = answer(site, f"feed {first} --from other.dada --at 1")
+    answers["add"] = answer(site, f"add {words} --name beside --best-effort --at {AT}")
+    for name in program.outputs:
+        answers["labels", "beside", name] = labels(cluster, f"beside.{name}")
+    for name, token in program.tables.items() if not replace_at else []:
+        site.save("table.npy", np.zeros(token.shape, token.dtype))
+        answers["set", name] = answer(site, f"set {prefix}{name}=table.npy --at {3 * AT}")
     for name, tokens in inputs.items():
         site.save(f"{name}.npy", tokens)
         answers["feed", name] = answer(site, f"feed {name} --from {name}.npy --close")
@@ -53,7 +79,11 @@ def observe(site, path, replace_at):
             assert old.tobytes() == unbroken[name][: len(old)].tobytes()
             assert cluster.read(prefix + name).all().tobytes() == afresh[name].tobytes()
     else:
+        site.retune(f"tables --save history{replace_at}")
+        replay = f"reference {words} --history history{replace_at} {'--guest scan2' * bool(prefix)}"
+        replay += "".join(f" --input {name}={name}.npy" for name in inputs)
         for name in program.outputs:
+            answers["labels", name] = labels(cluster, prefix + name)
             answers["trigger", name] = answer(site, f"trigger {prefix}{name} --threshold 3 --subscription t")
             for kind in "npy", "fil", "dada":
                 read = (
@@ -61,7 +91,16 @@ def observe(site, path, replace_at):
                 )
                 answers["read", name, kind] = answer(site, read, f"made{'0' * (kind != 'npy')}.{kind}")
             assert answers["read", name, "npy"][0] == 0
+            site.retune(f"{replay} --output {name}=again.npy --force")
+            assert site.load("again.npy").tobytes() == cluster.read(prefix + name).all().tobytes()
     site.retune("stop --discard-unread")
+    if "arrived" in inputs:
+        site.retune(f"submit {words}")
+        if prefix:
+            site.retune(f"replace {words} --name scan2 --at {replace_at}")
+        for layout in "vdif --stations 0", "meerkat-digitiser", "meerkat-fengine", None:
+            answers["gateway", layout] = gateway_answer(site, first, f"--layout {layout}" if layout else "")
+        site.retune("stop --discard-unread")
     return answers
 
 

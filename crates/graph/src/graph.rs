@@ -44,6 +44,8 @@ pub struct Graph {
     pub expense: Expense,
     /// In the order in which they joined.
     pub guests: Vec<Joined>,
+    /// Those that no longer follow from the outputs, since guests have been forgotten.
+    pub past_takeovers: Vec<crate::Takeover>,
 }
 
 /// An input or output of the program.

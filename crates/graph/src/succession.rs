@@ -6,7 +6,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, Graph, Numbered, Position, StageId, StreamId, Turn};
 
@@ -19,6 +21,14 @@ pub struct MainProgram {
     pub from: Position,
     /// Where the last of its outputs of this input ends. That may be after the next program has taken over, or before.
     pub end: Option<Position>,
+}
+
+/// Where a guest became the main program of some inputs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    inputs: Range<usize>,
+    pub guest: u64,
+    from: Position,
 }
 
 /// One program's outputs that depend on an input. There is at least one.
@@ -74,6 +84,24 @@ impl Graph {
         needed
     }
 
+    /// The takeovers before a position, in order for each input.
+    pub fn takeovers_before(&self, end: Position) -> Vec<Takeover> {
+        let past = |input| {
+            let mains = self.succession(input).into_iter().filter(|main| main.from < end);
+            (input, Vec::from_iter(mains.filter_map(|main| Some((main.guest?, main.from)))))
+        };
+        let (all, mut takeovers) = (Vec::from_iter((0..self.inputs.len()).map(past)), Vec::new());
+        for alike in all.chunk_by(|a, b| a.1 == b.1) {
+            let (first, mains) = &alike[0];
+            takeovers.extend(mains.iter().map(|&(guest, from)| Takeover {
+                inputs: *first..first + alike.len(),
+                guest,
+                from,
+            }));
+        }
+        takeovers
+    }
+
     fn succession(&self, input: usize) -> Vec<MainProgram> {
         let depends = self.depending_on(self.inputs[input].stream);
         let outputs = Vec::from_iter(self.outputs.iter().filter(|output| depends[output.stream.0]));
@@ -85,6 +113,15 @@ impl Graph {
             .map(|it| waiting.remove(it));
         let end = present.map_or(Some(Position(0)), Outputs::end);
         let mut mains = vec![MainProgram { guest: None, from: Position(0), end }];
+        for &Takeover { guest, from, .. } in
+            self.past_takeovers.iter().filter(|it| it.inputs.contains(&input))
+        {
+            let Some(place) = waiting.iter().position(|it| it.0[0].life.guest == Some(guest)) else {
+                continue;
+            };
+            let end = present.insert(waiting.remove(place)).end();
+            mains.push(MainProgram { guest: Some(guest), from, end });
+        }
         while let Some(&MainProgram { from: since, end: Some(end), .. }) = mains.last() {
             // An heir takes over at its own start, although the old outputs need later input for their last tokens.
             let heir = present.and_then(|old| self.heir(old, since..=end, &waiting));

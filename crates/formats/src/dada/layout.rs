@@ -113,6 +113,9 @@ fn check_no_heaps(header: &Header, shape: &Shape) -> Result<(), Problem> {
     {
         return Err(header.refuse("INSTRUMENT", &format!("it packs samples in heaps, so {advice}")));
     }
+    if header.text("ORDER").is_none() && header.text("INNER_T").is_some_and(|it| it != "1") {
+        return Err(header.refuse("INNER_T", &format!("the samples are in heaps, so {advice}")));
+    }
     let has_several = |bytes: usize| bytes > shape.bytes() && bytes.is_multiple_of(shape.bytes());
     let resolution = header.text("RESOLUTION").and_then(|it| it.parse().ok());
     if header.text("ORDER").is_none() && resolution.is_some_and(has_several) {

@@ -58,6 +58,19 @@ pub(super) struct Index {
     broken_runs: usize,
 }
 
+/// Whether the frame was cut short, and another short one has made up its length.
+fn holds_other_frame(header: &Header, frame: &[u8]) -> bool {
+    // The word with the length is the same in all headers, and is the third.
+    let (words, payload) = (frame.as_chunks::<4>().0, header.format.header_bytes / 4);
+    let is_like = |it: Header| {
+        (it.format, it.station) == (header.format, header.station)
+            && it.elapsed().abs_diff(header.elapsed()) <= 1
+    };
+    words[payload..].contains(&words[2])
+        && (payload + 2..words.len())
+            .any(|at| words[at] == words[2] && Header::parse(&frame[4 * (at - 2)..]).is_some_and(is_like))
+}
+
 /// A file that is read in large pieces.
 struct Window {
     file: File,
@@ -171,6 +184,8 @@ impl Index {
                 if !is_whole {
                     break;
                 }
+                let header =
+                    Header { is_valid: header.is_valid && !holds_other_frame(&header, bytes), ..header };
                 self.second = header.is_valid.then(|| header.elapsed()).or(self.second);
                 last.replace((header, offset)).map_or(Ok(()), |it| self.add_frame(number, it))?;
                 offset += frame_bytes;

@@ -47,7 +47,13 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
         needed.extend(graph.guests_read_by(guest));
     }
     (!forgotten.is_empty()).then(|| Compaction {
-        amendments: view.amendments.compacted(graph, &forgotten, oldest.revision, view.marks.floor),
+        amendments: view.amendments.compacted(
+            graph,
+            &forgotten,
+            oldest.revision,
+            view.marks.floor,
+            *view.cluster_version,
+        ),
         last_forgotten: forgotten.iter().filter_map(|guest| last_used_version(view, guest)).max(),
     })
 }

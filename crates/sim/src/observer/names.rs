@@ -29,7 +29,10 @@ pub(super) fn unduly_changed(
         | Amendment::Remove { at, .. }
         | Amendment::Evict { at, .. } => [floor.min(at), at],
         Amendment::Retire { floor } => [floor, end],
-        Amendment::Gap { .. } | Amendment::Compacted(_) | Amendment::Fence(_) => return None,
+        Amendment::Gap { .. }
+        | Amendment::Compacted(_)
+        | Amendment::Fence(_)
+        | Amendment::PastTakeovers(_) => return None,
     };
     // Nothing lies before position zero, and it has no snapshot.
     positions.into_iter().filter(|position| position.0 > 0).find_map(|position| {

@@ -1,6 +1,6 @@
 //! What has been added to the running program and removed from it. Every process applies these to its graph in order.
 
-use retune_graph::{Fault, Numbers, Position};
+use retune_graph::{Fault, Numbers, Position, Takeover};
 use serde::{Deserialize, Serialize};
 
 use super::{Compacted, Fence, PackedProgram};
@@ -76,6 +76,8 @@ pub enum Amendment {
     Compacted(Compacted),
     /// Only the encoding of [`Amendments::fence`].
     Fence(Fence),
+    /// A compaction's record of the main programs that it has kept. Not before cluster version 30.
+    PastTakeovers(Vec<Takeover>),
 }
 
 /// Why an output has ended although nobody removed it.
@@ -129,6 +131,14 @@ impl Amendments {
         })
     }
 
+    pub fn past_takeovers(&self) -> &[Takeover] {
+        let found = self.log.iter().find_map(|entry| match &entry.amendment {
+            Amendment::PastTakeovers(takeovers) => Some(&takeovers[..]),
+            _ => None,
+        });
+        found.unwrap_or_default()
+    }
+
     /// Why an output has ended. `None` if it goes on, or if the operator removed it.
     pub fn end_of(&self, output: usize) -> Option<GuestEnd> {
         let removals = self.log.iter().filter_map(|entry| match &entry.amendment {
@@ -180,6 +190,7 @@ impl Amendment {
             Amendment::Retire { .. }
             | Amendment::Gap { .. }
             | Amendment::Compacted(_)
+            | Amendment::PastTakeovers(_)
             | Amendment::Fence(_) => None,
         }
     }

@@ -4,7 +4,7 @@
 use retune_graph::{Graph, Joined, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{Amendment, AmendmentEntry, Amendments};
+use super::{Amendment, AmendmentEntry, Amendments, ClusterVersion};
 use crate::limits::MAX_FORGOTTEN_NAMES;
 
 /// It follows the rewritten entries. The version of its own entry is that of `revision_at_floor`.
@@ -47,6 +47,7 @@ impl Amendments {
         forgotten: &[Joined],
         oldest: usize,
         floor: Position,
+        cluster_version: ClusterVersion,
     ) -> Amendments {
         // An amendment that the floor has yet to pass will rename snapshots, so it must keep its own revision.
         let (revision_at_floor, version) = self.last_change_before(floor);
@@ -74,6 +75,11 @@ impl Amendments {
             Amendment::Gap { next: joined.next().map_or(graph.next_numbers(), |guest| guest.first) },
         );
         new.log.extend(endings(old, forgotten));
+        let mut takeovers = graph.takeovers_before(floor);
+        takeovers.retain(|takeover| forgotten.iter().all(|it| it.id != takeover.guest));
+        if cluster_version >= ClusterVersion::V30 && !takeovers.is_empty() {
+            new.push(version, Amendment::PastTakeovers(takeovers));
+        }
         names.drain(..names.len().saturating_sub(MAX_FORGOTTEN_NAMES));
         new.push(version, Amendment::Compacted(Compacted { revision, revision_at_floor, names }));
         new.log.extend_from_slice(recent);
@@ -97,7 +103,11 @@ fn endings(log: &[AmendmentEntry], forgotten: &[Joined]) -> Vec<AmendmentEntry> 
             Amendment::Retire { .. } => {
                 _ = endings.pop_if(|it| matches!(it.amendment, Amendment::Retire { .. }))
             }
-            Amendment::Add(_) | Amendment::Gap { .. } | Amendment::Compacted(_) | Amendment::Fence(_) => {
+            Amendment::Add(_)
+            | Amendment::Gap { .. }
+            | Amendment::Compacted(_)
+            | Amendment::Fence(_)
+            | Amendment::PastTakeovers(_) => {
                 continue;
             }
         }
