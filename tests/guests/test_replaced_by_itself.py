@@ -40,7 +40,7 @@ def gateway_answer(site, input, layout):
 def labels(cluster, output):
     try:
         return repr(cluster.labels(output))
-    except (ValueError, retune.ClusterError) as error:
+    except retune.ProgramError as error:
         return str(error).replace("scan2.", "")
 
 
