@@ -80,7 +80,8 @@ def observe(site, path, replace_at):
             assert cluster.read(prefix + name).all().tobytes() == afresh[name].tobytes()
     else:
         site.retune(f"tables --save history{replace_at}")
-        replay = f"reference {words} --history history{replace_at} {'--guest scan2' * bool(prefix)}"
+        replay = f"reference {words} --history history{replace_at}"
+        replay += " --guest scan2" * bool(prefix and program.tables)
         replay += "".join(f" --input {name}={name}.npy" for name in inputs)
         for name in program.outputs:
             answers["labels", name] = labels(cluster, prefix + name)
