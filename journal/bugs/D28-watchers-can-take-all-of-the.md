@@ -1,8 +1,4 @@
-# D28: Watchers can take all of the dashboard's waterfalls
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# D28: Watchers could take all of the dashboard's waterfalls
 
 ## Who found it
 
@@ -10,13 +6,16 @@ An independent test of the guards, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### P97; eight watchers
+Eight waterfalls with `watch.token` made an operator's get 429, as there was one pool of seats.
 
-- Eight waterfalls with `watch.token` make an operator's get 429. P201 has the limit, but no right should use another's share.
-- `Seat::take` (web/src/viewing.rs) has one pool. Keep some seats for `control`.
-- `test_guards_http.py`
-- 3 of 3
+## Fix
+
+Watchers may have six of the eight.
 
 ## Tests
 
-- [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py)
+[test_waterfall_seats.py](../../tests/security/test_waterfall_seats.py)
+
+## Cost
+
+A seventh watcher gets 429.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for `check`. One case remains at run time, under "Cost".
+Fixed. The case under "Cost" was fixed later, as [F42](F42-a-firing-within-its-budget-is.md).
 
 ## How it showed
 

@@ -30,6 +30,10 @@ pub use rustix::process::Signal;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error(
+        "{name} does not run from this folder, but its address {address} is in use; if this is a copy, run `retune down` on the original first"
+    )]
+    AddressInUse { name: String, address: std::net::SocketAddr },
     #[error("{}: {reason}", path.display())]
     File { path: PathBuf, reason: String },
     #[error("there is no cluster in {}; name the folder that `retune up` was given", .0.display())]

@@ -18,6 +18,8 @@ use crate::{Error, Lineup, Process, Result, Role, Running, at, etcd, running};
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A process can fail at first because the one before it, killed a moment ago, still has its folder or port.
 const STARTS: u32 = 4;
+/// How long it may keep its port.
+const EXIT_TIME: Duration = Duration::from_secs(3);
 /// A node checks all its blocks before it joins. While it reads more than this within [`PATIENCE`], it gets readier.
 const CHECKING_BYTES: u64 = 16 << 20;
 
@@ -61,6 +63,11 @@ impl Lineup {
     async fn bring_up(&self) -> Result<usize> {
         let processes = self.processes();
         let mut found: HashMap<_, _> = running::find(&processes).into_iter().collect();
+        for (index, member) in processes.iter().enumerate() {
+            if member.role == Role::Etcd && !found.contains_key(&index) {
+                check_is_free(member).await?;
+            }
+        }
         let rejoining = etcd::must_rejoin(&processes, |member| found.contains_key(&member))?;
         if let Some(member) = rejoining.filter(|member| found.remove(member).is_some()) {
             processes[member].kill()?;
@@ -113,6 +120,18 @@ impl Lineup {
             sleep(Duration::from_millis(20) + Duration::from_micros(200) * charges.len() as u32).await;
         }
     }
+}
+
+/// A copy of a folder has the same addresses, and must not mend the etcd of the cluster that runs from the original.
+async fn check_is_free(member: &Process) -> Result<()> {
+    let began = Instant::now();
+    while TcpStream::connect_timeout(&member.address, Duration::from_secs(1)).is_ok() {
+        if began.elapsed() > EXIT_TIME {
+            return Err(Error::AddressInUse { name: member.name.clone(), address: member.address });
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
 }
 
 /// The pid of each node that the controller has heard from and welcomed.

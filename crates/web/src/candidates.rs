@@ -1,10 +1,12 @@
 //! The candidates of a burst search, found as its scores pass.
 
+use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query};
 use axum::response::Response;
 use retune_client::{CandidateFinder, CandidateOptions, Viewer};
 use retune_graph::Slice;
+use retune_net::Right;
 
 use crate::problem::{Answer, Problem};
 use crate::routes::Site;
@@ -12,11 +14,12 @@ use crate::viewing::{BUFFERED_BYTES, Events, Seat};
 
 pub async fn stream(
     site: Site,
+    Extension(right): Extension<Right>,
     Path(output): Path<String>,
     query: Result<Query<CandidateOptions>, QueryRejection>,
 ) -> Answer<Response> {
     let Query(options) = query.map_err(Problem::invalid)?;
-    let seat = Seat::take(&site)?;
+    let seat = Seat::take(&site, right)?;
     let client = site.client()?.for_this_run().await?;
     let finder = CandidateFinder::new(&client, &output, options).await?;
     let viewer = client.viewer(&output, Slice::default(), BUFFERED_BYTES).await?;

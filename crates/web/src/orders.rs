@@ -268,7 +268,12 @@ fn done(result: retune_client::Result<()>) -> Answer {
 
 /// Whatever type it claims to be, so that `curl -d` will do. Nothing counts as `{}`.
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Answer<T> {
-    serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(Problem::invalid)
+    let body = if body.is_empty() { b"{}" } else { body };
+    // serde would take the items of a list for the fields.
+    if !body.trim_ascii_start().starts_with(b"{") {
+        return Err(Problem::invalid("the body must be a JSON object"));
+    }
+    serde_json::from_slice(body).map_err(Problem::invalid)
 }
 
 fn text(value: Value) -> String {

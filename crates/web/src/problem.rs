@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use retune_client::Error;
 use retune_graph::Diagnostic;
@@ -27,6 +28,19 @@ impl Problem {
     pub fn unavailable(words: impl ToString) -> Problem {
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, words)
     }
+}
+
+/// Gives our form to a failure that axum has made, such as for a wrong method or too long a body.
+pub async fn put_in_words(response: Response) -> Response {
+    const MOST_BYTES: usize = 4096;
+    let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    if is_json || !response.status().is_client_error() {
+        return response;
+    }
+    let code = response.status();
+    let body = axum::body::to_bytes(response.into_body(), MOST_BYTES).await.unwrap_or_default();
+    let words = if body.is_empty() { code.to_string().into() } else { String::from_utf8_lossy(&body) };
+    Problem::new(code, words).into_response()
 }
 
 impl From<Error> for Problem {

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 
 use crate::guard::{self, Guard};
 use crate::monitor::Monitor;
-use crate::problem::{Answer, Problem};
+use crate::problem::{self, Answer, Problem};
 use crate::{candidates, metrics, orders, program, viewing, waterfall};
 
 macro_rules! page {
@@ -47,6 +47,7 @@ pub struct Shared {
     cluster: ClusterFile,
     pub monitor: Arc<Monitor>,
     pub viewers: Arc<Semaphore>,
+    pub watching_viewers: Arc<Semaphore>,
     pub uploads: Arc<Semaphore>,
 }
 
@@ -93,12 +94,14 @@ pub fn all(cluster: ClusterFile, watchers: Handle) -> Router {
         .route("/api/nodes/{name}/forget", post(orders::forget))
         .route("/api/subscriptions/{name}", delete(orders::unsubscribe))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path"))
+        .layer(middleware::map_response(problem::put_in_words))
         .layer(middleware::from_fn_with_state(watchers, keep_watchers_apart))
         .layer(middleware::from_fn_with_state(guard, guard::check))
         .with_state(Arc::new(Shared {
             cluster,
             monitor,
             viewers,
+            watching_viewers: Semaphore::new(viewing::MOST_WATCHERS).into(),
             uploads: Semaphore::new(MAX_UPLOADS).into(),
         }))
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
+use retune_net::Right;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
@@ -15,19 +16,23 @@ use crate::routes::Site;
 
 /// Each is one more asker at every node.
 pub const MOST_VIEWERS: usize = 8;
+/// So many of them may be callers that can only watch.
+pub const MOST_WATCHERS: usize = 6;
 pub const BUFFERED_BYTES: usize = 16 << 20;
 /// A caller that reads nothing for this long loses its place.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The right to be one of the [`MOST_VIEWERS`].
-pub struct Seat(OwnedSemaphorePermit);
+pub struct Seat(Vec<OwnedSemaphorePermit>);
 
 pub struct Events(mpsc::Sender<Result<Event, Infallible>>);
 
 impl Seat {
-    pub fn take(site: &Site) -> Answer<Seat> {
+    pub fn take(site: &Site, right: Right) -> Answer<Seat> {
         let busy = Problem::new(StatusCode::TOO_MANY_REQUESTS, "this controller has too many viewers");
-        site.viewers.clone().try_acquire_owned().map(Seat).or(Err(busy))
+        let pools =
+            (right == Right::Watch).then_some(&site.watching_viewers).into_iter().chain([&site.viewers]);
+        pools.map(|pool| pool.clone().try_acquire_owned()).collect::<Result<_, _>>().map(Seat).or(Err(busy))
     }
 
     /// Answers with what `relay` sends, until that ends or the caller hangs up.

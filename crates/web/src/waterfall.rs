@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query};
 use axum::response::Response;
 use retune_client::{Viewer, find_output};
 use retune_graph::{Elem, Slice};
+use retune_net::Right;
 use serde::Serialize;
 
 use crate::problem::{Answer, Problem};
@@ -26,12 +28,13 @@ struct Line {
 /// The query gives an index on each axis but the last, and how many tokens to `average`.
 pub async fn stream(
     site: Site,
+    Extension(right): Extension<Right>,
     Path(output): Path<String>,
     query: Result<Query<BTreeMap<String, usize>>, QueryRejection>,
 ) -> Answer<Response> {
     let Query(mut indices) = query.map_err(Problem::invalid)?;
     let average = indices.remove("average").unwrap_or(1).max(1) as u64;
-    let seat = Seat::take(&site)?;
+    let seat = Seat::take(&site, right)?;
     let client = site.client()?.for_this_run().await?;
     let graph = client.graph().await?;
     for axis in find_output(&graph, &output)?.1.axes.iter().rev().skip(1) {

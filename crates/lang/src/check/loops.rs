@@ -58,8 +58,10 @@ impl Checker<'_> {
             return Ok(());
         }
         let is_exact = self.b.known(count).is_some();
-        let is_assumed =
-            !is_exact && most <= MOST_ASSUMED_TURNS && self.loop_bounds.get() != LoopBounds::TooLoose;
+        let is_assumed = !is_exact
+            && !self.is_paying
+            && most <= MOST_ASSUMED_TURNS
+            && self.loop_bounds.get() != LoopBounds::TooLoose;
         if is_assumed {
             self.loop_bounds.set(LoopBounds::Used);
         }
@@ -132,7 +134,10 @@ impl Checker<'_> {
         self.frame.enter_loop(statement);
         self.frame.loops.push(labels);
         let (bindings, turns_before) = (self.frame.bindings.clone(), std::mem::take(&mut self.turns));
+        let was_paying = self.is_paying;
+        self.is_paying |= known_turns.is_none();
         let (steps, _) = self.block(|this| turn(this, counter))?;
+        self.is_paying = was_paying;
         self.frame.bindings = bindings;
         self.frame.loops.pop();
 

@@ -77,6 +77,8 @@ struct Checker<'a> {
     line_ends: Vec<usize>,
     allowance: &'a Allowance,
     b: Builder,
+    /// Whether this is within a loop that pays for its turns at run time, where a bound would be charged in full.
+    is_paying: bool,
     functions: BTreeMap<&'a str, &'a StmtFunctionDef>,
     globals: BTreeMap<String, Value>,
     frame: Frame,
@@ -121,6 +123,7 @@ impl<'a> Checker<'a> {
             here: TextRange::default(),
             expressions: 0,
             loops: 0,
+            is_paying: false,
             budget: loops::USUAL_BUDGET,
             turns: 0,
             fuel,

@@ -23,6 +23,11 @@ pub fn judge_join(
     predecessor: Option<u64>,
     is_fresh: bool,
 ) -> Option<Joining> {
+    // In the roster, an empty name marks a number that is free.
+    if profile.name.is_empty() {
+        tracing::warn!(address = profile.address, "a node without a name cannot join");
+        return None;
+    }
     let roster = &seen.view().roster;
     let node = roster.number_for(&profile.name);
     let old = roster.get(node).cloned();

@@ -273,6 +273,10 @@ impl Controller {
                 edit!(self, roster)[node].state = next;
             }
         }
+        // From here on their state keeps them out of the plans, and they must get work once they are back in service.
+        if next == State::Drained && self.view().plans.without.iter().any(|node| nodes.contains(node)) {
+            edit!(self, plans).without.retain(|node| !nodes.contains(node));
+        }
         Ok(next == State::Drained)
     }
 }

@@ -4,7 +4,6 @@ import json
 import urllib.error
 import urllib.request
 
-import pytest
 from operating_kit import COPY, Plant, noise
 
 
@@ -30,10 +29,17 @@ def stop_with(folder, body):
         )
 
 
-@pytest.mark.open_bug("F39")
 def test_a_stop_whose_body_is_a_list_is_refused(tmp_path):
     stop_with(tmp_path, [True])
 
 
 def test_control_a_stop_with_an_unknown_field_is_refused(tmp_path):
     stop_with(tmp_path, {"now": True})
+
+
+def test_every_failure_has_its_words_in_json(tmp_path):
+    with Plant(tmp_path) as plant:
+        plant.start(2)
+        for path, code in ("/api/status", 405), ("/api/nodes/%ff/drain", 400):
+            answer = post(plant, path, {})
+            assert answer[0] == code and json.loads(answer[1])["error"]

@@ -1,10 +1,13 @@
 """Clocks need not agree, and may step."""
 
 import os
+import subprocess
 
-import pytest
-from guards_kit import run
 from testbed import require
+
+
+def run(*words, env):
+    return subprocess.run(words, capture_output=True, text=True, timeout=60, env=env)
 
 
 def status_at(bed, date):
@@ -15,7 +18,6 @@ def status_at(bed, date):
     assert status.returncode == 0, " ".join(status.stderr.split())
 
 
-@pytest.mark.open_bug("F45")
 def test_a_machine_whose_clock_was_reset_can_use_its_credentials(bed):
     status_at(bed, "1970-01-02 00:00:00")
 

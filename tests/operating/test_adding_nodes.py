@@ -1,6 +1,5 @@
 """Adding nodes, and putting them back."""
 
-import pytest
 from operating_kit import COPY, Plant, noise
 from testbed import eventually, require
 
@@ -26,7 +25,6 @@ def put_back(folder, accepts_a_stall):
         )
 
 
-@pytest.mark.open_bug("F39")
 def test_a_node_that_was_taken_out_with_a_stall_is_in_service_once_it_is_started(tmp_path):
     put_back(tmp_path, accepts_a_stall=True)
 
@@ -44,7 +42,6 @@ def add_after(folder, name):
         assert eventually(lambda: "second" in plant.nodes(), 15), plant.log("controller")[-300:]
 
 
-@pytest.mark.open_bug("F39")
 def test_nodes_can_be_added_after_one_with_an_empty_name(tmp_path):
     add_after(tmp_path, "''")
 

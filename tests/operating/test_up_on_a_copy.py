@@ -5,7 +5,6 @@ import shutil
 import subprocess
 import time
 
-import pytest
 from operating_kit import NEW
 from testbed import eventually, require
 
@@ -52,7 +51,6 @@ def start_a_second_cluster(folder, is_a_copy):
                 shutil.rmtree(member)
 
 
-@pytest.mark.open_bug("F39")
 def test_up_on_a_copy_of_a_folder_leaves_the_running_cluster_alone(tmp_path):
     start_a_second_cluster(tmp_path, is_a_copy=True)
 

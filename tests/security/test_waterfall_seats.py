@@ -3,8 +3,7 @@
 import http.client
 import ssl
 
-import pytest
-from guards_kit import start, stop
+from durability_kit import kill, restart
 from testbed import eventually, free_port, require
 
 
@@ -21,9 +20,9 @@ def ask(bed, port, path, right="watch", seconds=10):
 
 def with_http(bed, **options):
     cluster, port = bed.start(2, credentials=True, **options), free_port()
-    stop(bed, "controller")
+    kill(bed, "controller")
     bed._commands["controller"][0].extend(["--http", f"127.0.0.1:{port}"])
-    start(bed, "controller")
+    restart(bed, "controller")
     require(eventually(lambda: bed.nodes_that_are("up") == bed.names, 20), "the nodes to return")
     return cluster, port
 
@@ -37,7 +36,6 @@ def operator_beside_watchers(bed, watchers):
     assert answer.status == 200, f"{answer.status} {answer.read()}"
 
 
-@pytest.mark.open_bug("D28")
 def test_watchers_leave_an_operator_a_waterfall(bed):
     operator_beside_watchers(bed, 8)
 

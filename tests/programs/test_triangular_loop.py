@@ -1,7 +1,6 @@
-"""What the fix of F24 left: a firing that keeps to its budget of 2**24 turns is stopped."""
+"""A firing that keeps to its budget of 2**24 turns is not stopped, although its loops vary in length."""
 
 import numpy as np
-import pytest
 
 import retune
 from retune.language import Read, Write, i32, stage
@@ -29,7 +28,6 @@ def run(rounds):
     assert found == [rounds * 512 * 513 // 2]
 
 
-@pytest.mark.open_bug("F42")
 def test_a_firing_within_its_budget_is_not_stopped():
     run(70)
 
