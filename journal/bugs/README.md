@@ -13,7 +13,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_its_origin_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
-| [D28](D28-watchers-can-take-all-of-the.md) | Watchers can take all of the dashboard's waterfalls |  | [test_watchers_leave_an_operator_a_waterfall](../../checks/finds/guards/test_guards_http.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
@@ -22,9 +21,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F35](F35-status-hides-a-full-store-advises.md) | `status` hides a full store, advises emptying a sound one, and shows an ended member of etcd as up |  | [test_a_full_store_is_shown_after_the_cluster_has_shrunk](../../checks/finds/operating/test_operating_status.py) | No fix yet |
 | [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks cross it up to twice, so a source falls behind. Third copies stay while a source is away |  | [test_third_copies_are_freed_while_a_source_is_away](../../checks/finds/storage/test_storage_third_copies_beside_a_late_source.py) | No fix yet |
 | [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks cannot be continued. A node that is refused says nothing, and spoils its folder |  | [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
-| [F39](F39-up-on-a-copy-of-a.md) | `up` on a copy of a folder harms the running cluster. An empty name keeps nodes out. A node stays unused. `[true]` discards output |  | [test_a_node_that_was_taken_out_with_a_stall_is_in_service_once_it_is_started](../../checks/finds/operating/test_operating_nodes.py) | No fix yet |
-| [F42](F42-a-firing-within-its-budget-is.md) | A firing within its budget is stopped |  | [test_a_firing_within_its_budget_is_not_stopped](../../checks/finds/audit/test_audit_budget.py) | No fix yet |
-| [F45](F45-a-machine-whose-clock-was-reset.md) | A machine whose clock was reset cannot use its credentials |  | [test_a_machine_whose_clock_was_reset_can_use_its_credentials](../../checks/finds/guards/test_guards_clocks.py) | No fix yet |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
@@ -50,6 +46,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [D28](D28-watchers-can-take-all-of-the.md) | Watchers could take all of the dashboard's waterfalls | with its tests | [test_waterfall_seats.py](../../tests/security/test_waterfall_seats.py) | A seventh watcher gets 429 |
+| [F39](F39-up-on-a-copy-of-a.md) | `up` on a copy of a folder harmed the running cluster, and three smaller faults | with its tests | [test_up_on_a_copy.py](../../tests/operating/test_up_on_a_copy.py) | None is known |
+| [F42](F42-a-firing-within-its-budget-is.md) | A firing within its budget was stopped | with its tests | [test_triangular_loop.py](../../tests/programs/test_triangular_loop.py) | Such inner loops check the budget with each turn |
+| [F45](F45-a-machine-whose-clock-was-reset.md) | A machine whose clock was reset could not use its credentials | with its tests | [test_reset_clock.py](../../tests/security/test_reset_clock.py) | None is known |
 | [A87](A87-the-time-of-day-misplaces-a-playback.md) | The time of day puts a playback a wrap from its place | with its tests | [test_playbacks.py](../../tests/gateway/test_playbacks.py) | After an outage of over half a wrap, live senders are refused if the time is over 2 s off, or if their first heap happens to look like the stream's very next |
 | [A88](A88-a-wrap-is-guessed-without-a-start.md) | With no noted time and no usable `start`, a timestamp's wrap is guessed | with its tests | [test_playbacks.py](../../tests/gateway/test_playbacks.py) | If a wrap is shorter than twice `--longest-gap`, a gateway that starts late needs a true `start` or one of the two flags |
 | [A83](A83-a-brief-return-with-few-beams.md) | With one or two beams, a brief return from an outage gives a candidate | with its tests | [test_trigger_candidates.py](../../tests/clients/test_trigger_candidates.py) | A search of one beam misses a real pulse with next to no sweep |
