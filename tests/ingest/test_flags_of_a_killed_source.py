@@ -2,6 +2,8 @@
 
 import time
 
+import numpy as np
+import pytest
 from edge_tools import mark, stored
 from files_kit import RATE, SAMPLES, Shell, copying, flags, make_nodes_distant, vdif_frames, voltages
 from gateway_kit import Array, Plain, await_flags, start
@@ -74,3 +76,24 @@ def test_a_gateway_that_is_killed_and_filled_keeps_the_flags_of_its_samples(bed)
     Shell(bed.folder, bed).does("fill antennas arrived --slice antenna=2..4")
     require(eventually(lambda: mark(bed, "ingested") >= end, 20), "zeros")
     assert_flags_are_true(bed, "antennas", end)
+
+
+@pytest.mark.parametrize("line", ["feed x --close", "feed x --from x.vdif --close"])
+def test_a_killed_feed_keeps_the_flags_of_more_losses_than_its_record_holds(bed, line):
+    make_nodes_distant(bed, 0.02)
+    shell, is_kept = Shell.of_cluster(bed), np.random.default_rng(0).random((3000, 2)) < 0.5
+    is_kept[[0, -1]] = True
+    copying(
+        bed.folder, dict(x="i8[antenna=2]", arrived=flags(2)), f"sample_rate = {RATE}", frame=50 * SAMPLES
+    )
+    frames = vdif_frames(values := voltages(len(is_kept) * SAMPLES, 2))
+    shell.write("x.vdif", (frame for place, frame in frames.items() if is_kept[place]))
+    shell.does("submit p.toml")
+    feed = shell.start("feed x --from x.vdif --rate 64kB/s")
+    require(eventually(lambda: mark(bed, "ingested") > 1200 * SAMPLES, 60), "two batches")
+    feed.kill()
+    require(feed.wait() < 0, "a kill")
+    shell.does(line)
+    samples, arrived = shell.output("out_x"), shell.output("out_arrived")
+    assert np.array_equal(arrived, is_kept[: len(samples) // SAMPLES] if "--from" not in line else is_kept)
+    assert np.array_equal(samples, (values * is_kept.repeat(SAMPLES, 0))[: len(samples)])

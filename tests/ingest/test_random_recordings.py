@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from edge_tools import mark
 from files_kit import SAMPLES, Shell, copying, flags, make_nodes_distant, vdif_frame
-from testbed import free_port, require
+from testbed import eventually, free_port, require
 
 FRAMES, ROWS, THREADS, SLICES, FILES = 100, 240, 2, 2, 5
 """Frames of each thread in a second, and in the recording. Each slice has so many threads and files."""
@@ -81,7 +81,7 @@ class Station:
 
     def owe(self, rows):
         """These rows were acknowledged, but for those in which zeros stood already."""
-        fills = [range(it["first"], it["end"] or 0) for it in self.ours("filled")]
+        fills = [range(it["first"], it["end"] or ROWS * SAMPLES) for it in self.ours("filled")]
         rows = [row for row in rows if not any(row * SAMPLES in fill for fill in fills)]
         self.model.is_owed[rows, self.antennas] = True
 
@@ -118,10 +118,11 @@ class Station:
                 for frame in self.frames(row):
                     sender.sendto(frame[:12] + bytes([self.antennas.start]) + frame[13:], ("127.0.0.1", port))
                 time.sleep(1 / FRAMES)
-        time.sleep(0.3)
+        assert eventually(lambda: self.acknowledged() >= rows.stop, 30), self.acknowledged()
         gateway.terminate()
         said = gateway.communicate(timeout=40)[0]
-        self.model.heard = rows.stop
+        print(said)
+        self.model.heard = self.acknowledged()
         assert self.bed.processes.pop(f"gateway{port}").returncode == 0, said
         self.owe(rows)
 
