@@ -15,22 +15,47 @@ A new trigger must not take the tail of an unseen burst or excess for a candidat
 
 With a restart at each output of 36 skies that served for development, none lost a candidate or gave a false one. Two gave a true burst that the unbroken run had charged to an excess.
 
+## Short blocks
+
+We had guessed that this finder would find all of a train. On 962 injections, misses fell only from 344 to 325, and false alarms from 43 to 23.
+`boxcar` kept one score of each trial for 256 spectra, so the scores did not hold the other bursts.
+
+- A new stage that keeps several peaks was not built. `block = 32` gives the same with the bits of d8f0b98b, and two bursts that close count as one anyway.
+- To work the scores out again in the trigger was rejected on paper, since one sweep of the whole array is 70 GB.
+- To accept long blocks silently gives wrong times and trials, so the trigger refuses them without `--long-blocks`.
+
+Short blocks also tell where an excess lies, and a narrow boxcar is now charged only what it can take of a lasting excess or of a wide hit.
+On 1,288 injections that served for development, that and the rule for undispersed pulses (A83) took misses from 265 to 256, and false alarms from 38 to 11.
+A restart at every output of those 70 skies lost no candidate and gave no false one. Two true bursts were printed only after a restart.
+At 256 beams and 1,024 trials, the finder took 1 to 2.3 s of one core for 19 s of scores with trains, steps or outages.
+
+## Recovery after an outage
+
+An independent test missed bursts up to 1,700 spectra after an outage. Every trial was at `whiten`'s clip there: the edge of the outage had left a tiny mean, which only doubles in each block.
+With `recover`, a mean that would rise by over half is dropped, so that the next block uses its own. That factor lies midway between a steady mean and a clipped one, and no other was tried.
+To compare each block with its own mean would be a block quicker, but needs a second pass over all powers.
+Of 80 bursts among 15 total outages, misses fell from 29 to 17. Eleven of those lie mostly within an outage.
+
 ## Injections
 
-`checks/bursts/injections.py 100 104 OLD NEW` has 962 bursts of 10 to 150 standard deviations, on seeds that were not used before.
+`checks/bursts/injections.py 200 204 RETUNE` has 1,089 bursts of 10 to 150 standard deviations. These seeds were run only on the finished code and, with `--old`, on d8f0b98b.
 A candidate at a wrong time or trial counts both as a miss and as a false alarm. Each cell has misses / false alarms, at d8f0b98b and then now.
 
-| beams, channels, trials | alone (48) | in trains (169 to 184) | after a step in gain (48) | in or after an outage (48) |
-|---|---|---|---|---|
-| 1, 64, 200 | 3 / 0, 3 / 0 | 57 / 0, 53 / 0 | 16 / 2, 14 / 2 | 39 / 6, 38 / 7 |
-| 8, 64, 200 | 0 / 0, 0 / 0 | 42 / 8, 43 / 4 | 19 / 1, 15 / 2 | 43 / 7, 40 / 1 |
-| 16, 256, 512 | 0 / 0, 0 / 0 | 53 / 4, 51 / 1 | 30 / 0, 27 / 1 | 42 / 15, 41 / 5 |
+| beams, channels, trials | alone (48) | in trains (167 to 177) | after a step in gain (48) | in or after an outage (48) | the same in part of the band (48) |
+|---|---|---|---|---|---|
+| 1, 64, 200 | 3 / 0, 4 / 0 | 59 / 0, 22 / 0 | 19 / 0, 13 / 0 | 42 / 3, 39 / 0 | 20 / 0, 17 / 0 |
+| 8, 64, 200 | 0 / 0, 0 / 0 | 40 / 5, 6 / 0 | 19 / 1, 12 / 1 | 42 / 3, 29 / 1 | 20 / 0, 12 / 0 |
+| 16, 256, 512 | 0 / 0, 0 / 0 | 40 / 1, 8 / 0 | 23 / 1, 12 / 1 | 39 / 7, 32 / 1 | 25 / 4, 21 / 3 |
 
-In all, misses fell from 344 to 325 and false alarms from 43 to 23. Four figures rose by one.
-We had guessed that the trains would all be found. They are not, since `boxcar` keeps one score for each trial in a block. That part of B61 is open.
+In all, misses fell from 391 to 227 and false alarms from 25 to 7. One figure rose by one.
+In development, most misses in trains were of faint bursts beside far brighter ones. With one beam, a faint wide burst of short sweep is charged for its own trial 0.
 
 ## Full disks
 
 What the trigger holds can leave no room for the input of its next scores. It lets go only if the scores have stalled for that reason and no other subscription is further back.
 A first version went by the limit of ingress alone. That never falls, so with three of five nodes drained it missed the full disks, and the stream stopped.
 To stall once for each output would throttle the stream, so after the first time it holds at most half of the room.
+
+Scores that it lets go cannot be judged again, so it prints their candidates before the verdict is final. Too early, a burst's flank passes for its peak.
+On the skies of development, printing at once gave 1,013 candidates that were later beaten, after 32 spectra 5, and after 64 none. So it waits for 64.
+A kill within those, or within the sweep, can still lose the burst. Holding more would stop the stream for good.

@@ -1,7 +1,7 @@
 """Counts the trigger's misses and false alarms on seeded bursts, among steps in gain and outages.
 
-Usage: injections.py FIRST_SEED END_SEED RETUNE:BLOCK...
-The first command runs the cluster. Each searches the same skies, with that `block` for `boxcar`.
+Usage: injections.py FIRST_SEED END_SEED RETUNE [--old]
+The search is that of frb.toml, or with --old that of d8f0b98b's.
 """
 
 import json
@@ -42,12 +42,14 @@ class Injection:
 ARRAYS = [Array(1, 64, 200), Array(8, 64, 200), Array(16, 256, 512)]
 
 
-def search(array: Array, block: int) -> retune.Program:
+def search(array: Array, is_old: bool) -> retune.Program:
     program = retune.Program()
     powers = program.input("powers", f"f32[beam={array.beams}, channel={array.channels}]")
-    white = program.stage("whiten", powers, block=BLOCK).delayed(array.trials - 1)
+    white = program.stage("whiten", powers, block=BLOCK, **({} if is_old else {"recover": True})).delayed(
+        array.trials - 1
+    )
     sums = program.stage("dedisperse", white, trials=array.trials, highest=620e6, lowest=580e6)
-    program.output("scores", program.stage("boxcar", sums.delayed(31), block=block))
+    program.output("scores", program.stage("boxcar", sums.delayed(31), block=BLOCK if is_old else 32))
     return program
 
 
@@ -95,26 +97,25 @@ def tally(injections: list[Injection], candidates: list[dict]) -> Counter:
     return Counter(bursts=len(injections), missed=len(injections) - found, false=len(candidates) - found)
 
 
-def main(seeds: range, commands: list[tuple[str, ...]], folder: str) -> None:
-    def run(command: str, *words: str) -> str:
+def main(seeds: range, command: str, is_old: bool, folder: str) -> None:
+    def run(*words: str) -> str:
         return subprocess.run([command, *words], check=True, capture_output=True, text=True).stdout
 
     file, totals = f"{folder}/cluster.toml", defaultdict(Counter)
-    run(commands[0][0], "up", "--dir", folder, "--nodes=2", "--cores=2", "--memory=1GiB", "--disk=2GiB")
+    run("up", "--dir", folder, "--nodes=2", "--cores=2", "--memory=1GiB", "--disk=2GiB")
     try:
         cluster = retune.Cluster(file)
         for array, kind, seed in (
             (array, kind, seed) for array in ARRAYS for kind in KINDS for seed in seeds
         ):
             powers, injections = sky(array, kind, seed)
-            for command, block in commands:
-                cluster.submit(search(array, int(block)))
-                cluster.feed("powers", powers, close=True)
-                candidates = [json.loads(it) for it in run(command, "-c", file, "trigger").splitlines()]
-                totals[array, kind, command, block].update(tally(injections, candidates))
-                cluster.stop()
+            cluster.submit(search(array, is_old))
+            cluster.feed("powers", powers, close=True)
+            candidates = [json.loads(it) for it in run("-c", file, "trigger").splitlines()]
+            totals[array, kind].update(tally(injections, candidates))
+            cluster.stop()
     finally:
-        run(commands[0][0], "down", "--dir", folder)
+        run("down", "--dir", folder)
     for case, counts in totals.items():
         print(*case, dict(counts))
 
@@ -123,6 +124,7 @@ if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         main(
             range(int(sys.argv[1]), int(sys.argv[2])),
-            [tuple(it.rsplit(":", 1)) for it in sys.argv[3:]],
+            sys.argv[3],
+            "--old" in sys.argv,
             f"{scratch}/cluster",
         )

@@ -18,7 +18,8 @@ Spectra 1134 and 1261 share a block. The sweeps that end at the start of the cle
 The trigger holds the outputs that its verdicts depend on, and no longer joins two bursts through a weak hit. That fixed the restart.
 
 No finder can give back what the scores lack. So frb.toml now has blocks of 32 spectra, within which two bursts count as one anyway,
-and the trigger refuses longer blocks without `--long-blocks`. No stage's bits changed. See [the design](../candidates.md).
+and the trigger refuses longer blocks without `--long-blocks`. Its `whiten` also has the new argument `recover`, which ends the clipping after a great rise within two blocks.
+No stored program's bits changed. See [the design](../candidates.md).
 
 ## Tests
 
@@ -27,4 +28,4 @@ and the trigger refuses longer blocks without `--long-blocks`. No stage's bits c
 ## Cost
 
 There are eight times as many scores, which is 39 MB/s for the whole array. In two runs of a development build, the AVX-512 kernel of `dedisperse` and `boxcar` was 7% slower.
-A search that d8f0b98b began needs `--long-blocks`, and keeps the misses, until it is replaced.
+A search that d8f0b98b began needs `--long-blocks`, and keeps the misses, until it is replaced. `recover` is refused until an upgrade is finished.

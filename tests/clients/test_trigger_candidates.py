@@ -91,3 +91,14 @@ def test_a_burst_in_a_clean_block_is_found_after_a_small_rise_in_gain(bed):
     cluster.set_table("gains", np.full((SIZES["antennas"], SIZES["channels"]), 1.1), at=1250 * SPECTRUM)
     cluster.feed("antennas", retune.Sky(SIZES["antennas"], 1, [late]).samples(12 * BLOCK), close=True)
     assert [is_of(it, late) and it["snr"] > 15 for it in Trigger(bed).finish()] == [True]
+
+
+def test_bursts_are_found_two_blocks_after_an_outage_that_left_next_to_no_mean(bed):
+    bursts = [burst(1700, 80, 1.6), burst(2200, 150, 1.2)]
+    samples = retune.Sky(SIZES["antennas"], 1, bursts).samples(12 * BLOCK)
+    samples[513 * SPECTRUM : 1023 * SPECTRUM] = 0
+    cluster = bed.start(3)
+    cluster.submit(search())
+    cluster.feed("antennas", samples, close=True)
+    found = Trigger(bed).finish()
+    assert len(found) == 2 and all(map(is_of, found, bursts)), brief(found)

@@ -82,6 +82,16 @@ def test_whiten_gives_zeros_while_it_has_no_mean_and_then_starts_afresh(outage):
     assert_gives(program, delayed(powers, 32, outage), delayed(whiten(powers, 16), 32))
 
 
+@pytest.mark.parametrize(
+    ("rise", "recover", "is_fresh"), [(1e3, True, 1), (1.7, True, 1), (1.3, True, 0), (1e3, False, 0)]
+)
+def test_whiten_can_start_afresh_after_a_block_with_a_great_rise(rise, recover, is_fresh):
+    powers = np.random.default_rng(0).gamma(64, 1, (320, 2, 20)).astype(np.float32)
+    powers[64:] *= rise
+    expected = np.concatenate([whiten(it, 64) for it in np.split(powers, [128] if is_fresh else [])])
+    assert_gives(one_stage("whiten", "f32[beam=2, channel=20]", block=64, recover=recover), powers, expected)
+
+
 LAGS = {
     "narrow": law(620, 580, 64),
     "wide": law(78, 20, 37),

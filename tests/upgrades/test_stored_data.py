@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 import stored_tracking
-from array_site import wait_for
+from array_site import ROOT, wait_for
 from stored_run import PROGRAM, QUIET, etcd, second_half
 
 ARCHIVES = sorted(path.name for path in Path(__file__).parent.glob("*.tar.xz"))
@@ -91,6 +91,18 @@ def test_an_old_tracking_guest_keeps_its_bits_and_a_new_one_waits_for_the_upgrad
     site.retune(f"{add} late")
     stored_tracking.second_half(site)
     assert site.load("new.npy").tobytes() == site.load("after.npy").tobytes()
+
+
+def test_an_argument_that_the_old_release_lacks_waits_for_the_upgrade(site):
+    restore(site, "tracking/d8f0b98b.tar.xz")
+    site.up()
+    search = f"{ROOT}/programs/frb.toml -D antennas=8 -D channels=64 -D beams=1 -D integrate=4 -D trials=20"
+    refusal = "needs `retune upgrade --finish` first; until then, leave it out"
+    assert refusal in site.refusal(f"add {search} --best-effort --name early")
+    site.retune("stop --discard-unread")
+    assert refusal in site.refusal(f"submit {search}")
+    site.retune("upgrade --finish --force")
+    site.retune(f"submit {search}")
 
 
 def test_an_old_run_gets_a_fingerprint_and_no_controller_leads_it_under_another(site):

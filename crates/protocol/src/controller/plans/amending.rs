@@ -87,6 +87,7 @@ impl Amending {
             _ => "what was removed has finished, and is left out".into(),
         };
         if let Amendment::Add(guest) = &amendment {
+            planner.view.cluster_version.check_arguments(&graph)?;
             planner.view.cluster_version.check_clock(&graph, guest.id)?;
             check_disks(&planner.view, &graph, planner.run.longest_span())?;
         }

@@ -29,6 +29,17 @@ impl ClusterVersion {
         Ok(())
     }
 
+    /// Refuses a graph with an argument that some release of this version does not know.
+    pub(crate) fn check_arguments(self, graph: &Graph) -> Result<(), RequestError> {
+        match graph.stages.iter().find_map(|stage| Some((&stage.name, stage.op.new_argument()?))) {
+            Some((stage, argument)) if self < ClusterVersion::V30 => Err(format!(
+                "`{argument}` of `{stage}` needs `retune upgrade --finish` first; until then, leave it out"
+            )
+            .into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Refuses a guest of this graph that needs the run's clock, while the cluster cannot give it that.
     pub fn check_clock(self, graph: &Graph, guest: u64) -> Result<(), RequestError> {
         if self < ClusterVersion::V30 && graph.needs_run_clock(guest) {

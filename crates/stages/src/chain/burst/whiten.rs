@@ -14,11 +14,14 @@ use crate::chain::kernels::downcast;
 pub const MEAN_LEVEL: f32 = 48.0;
 /// With this limit, a sum over 1,024 channels fits 16 bits.
 pub const MAX_EXCESS: f32 = 31.0;
+/// With `recover`, a mean that would rise by more than this factor is given up. It may be far too low still.
+const MAX_RISE: f32 = 1.5;
 
 pub fn whiten(site: &Site) -> Result<Definition, Diagnostic> {
     site.expect_reads::<1>()?;
     let [beams, channels] = site.expect_token(0, Elem::F32, &["beam", "channel"])?;
     let block: usize = site.get("block")?;
+    let recover = site.optional("recover")?;
     let fft_order =
         site.optional("fft_order")?.map(|it| if it { ChannelOrder::Fft } else { ChannelOrder::Falling });
     let given = match (site.choice("order", &ChannelOrder::NAMES)?, fft_order) {
@@ -31,7 +34,7 @@ pub fn whiten(site: &Site) -> Result<Definition, Diagnostic> {
     let sideband = site.band.map(|band| band.sideband).unwrap_or_default();
     let is_from_declared_band = given.is_none() && site.band.is_some();
     let spectra = |elem| Shape::new(elem, &[("beam", beams), ("channel", channels)]);
-    Ok(Definition::new(Whiten { beams, channels, block, order, sideband, is_from_declared_band })
+    Ok(Definition::new(Whiten { beams, channels, block, recover, order, sideband, is_from_declared_band })
         .read(block as u64, block as u64)
         .write(block as u64, spectra(Elem::I8))
         .bounded(Interval::new(-MAX_EXCESS as i128, MAX_EXCESS as i128))
@@ -47,6 +50,7 @@ pub struct Whiten {
     pub beams: usize,
     pub channels: usize,
     pub block: usize,
+    recover: Option<bool>,
     /// Of the channels that it reads.
     order: ChannelOrder,
     sideband: Sideband,
@@ -69,10 +73,12 @@ impl Whiten {
         }
     }
 
-    /// The state that follows a block whose limited powers have this sum.
+    /// The state that follows a block that was divided by `mean`, and whose limited powers have this sum.
     #[inline(always)]
-    pub fn next_mean(&self, sum: f32) -> f32 {
-        if sum.is_finite() { sum / self.block as f32 } else { 0.0 }
+    pub fn next_mean(&self, mean: f32, sum: f32) -> f32 {
+        let next = sum / self.block as f32;
+        let is_given_up = self.recover == Some(true) && next > MAX_RISE * mean;
+        if sum.is_finite() && !is_given_up { next } else { 0.0 }
     }
 }
 
@@ -96,7 +102,7 @@ impl Op for Whiten {
                 output[at] = if is_masked { 0 } else { excess.round_ties_even() as i8 };
                 sum += limited(powers[at], mean);
             }
-            *state = self.next_mean(sum);
+            *state = self.next_mean(mean, sum);
         }
         output.chunks_mut(self.channels).for_each(|spectrum| self.sort(spectrum));
         Ok(())
@@ -108,6 +114,10 @@ impl Op for Whiten {
 
     fn belongs_with(&self, reader: &dyn Op) -> bool {
         downcast::<Dedisperse>(reader).is_some()
+    }
+
+    fn new_argument(&self) -> Option<&'static str> {
+        self.recover.map(|_| "recover")
     }
 
     fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {

@@ -13,12 +13,12 @@ fn graph(token: &str, stages: &str) -> Graph {
     retune_stages::build(&Program { text, ..Program::default() }).unwrap()
 }
 
-fn whiten(rng: &mut ChaCha8Rng) -> Graph {
+fn whiten(more: &str, rng: &mut ChaCha8Rng) -> Graph {
     let (beams, channels) = (rng.random_range(1..=5), [1, 2, 7, 64, 131, 3000].choose(rng).unwrap());
     let (block, fft_order) = (rng.random_range(1..=9), rng.random::<bool>());
     graph(
         &format!("f32[beam={beams}, channel={channels}]"),
-        &format!("y = {{ kind = 'whiten', from = 'x', block = {block}, fft_order = {fft_order} }}"),
+        &format!("y = {{ kind = 'whiten', from = 'x', block = {block}, fft_order = {fft_order}{more} }}"),
     )
 }
 
@@ -52,7 +52,8 @@ fn check_random(max_firings: u64, graph: impl Fn(&mut ChaCha8Rng) -> Graph) {
 
 #[test]
 fn whiten_matches() {
-    check_random(3, whiten);
+    check_random(3, |rng| whiten("", rng));
+    check_random(3, |rng| whiten(", recover = true", rng));
 }
 
 #[test]

@@ -60,8 +60,8 @@ impl<S: Simd> Whitener<S> {
                 self.op.sort(spectrum);
             }
         }
-        for (mean, &sum) in state.iter_mut().zip(&**sums) {
-            *mean = self.op.next_mean(sum).to_le_bytes();
+        for ((next, &mean), &sum) in state.iter_mut().zip(&**means).zip(&**sums) {
+            *next = self.op.next_mean(mean, sum).to_le_bytes();
         }
     }
 }
