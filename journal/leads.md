@@ -7,3 +7,9 @@ Suspected faults that were tried, and why they are none.
 - **Removals can leave a run with no output.** It takes `--discard-unread` on the last guest while an older output has yet to end, which the manual allows. On real processes the later input was kept, `status` said so, a plain `stop` was refused, and a new guest read all of it: [test_no_output_left.py](../tests/guests/test_no_output_left.py).
 - **`set` on a replaced program's table does nothing.** It is refused, and the refusal names the new table: [test_tables_after_replace.py](../tests/guests/test_tables_after_replace.py).
 - **`read --to -` into a deleted file succeeds.** This was judged by reading. A temporary file with no name is an ordinary standard output, and its owner can still read it, so a refusal would be the fault.
+
+## Bursts and calibration
+
+- **A restarted trigger prints a weak remnant of a burst.** A restart at every output of 70 skies gave none, since a sweep that reaches before the first output is [charged for what lies there](candidates.md).
+- **`calibrate` gives gains to noise.** It no longer does, in a channel or for most antennas: [test_calibration.py](../tests/python/test_calibration.py). A transmitter still passes for the source.
+- **DADA's `FILE_SIZE` reaches the disk before its data.** This was judged by reading. [beam_files.rs](../crates/formats/src/beam_files.rs) now syncs the data first, and a dump has no name until it is synced.
