@@ -40,4 +40,5 @@ Nothing scrubs while no controller leads. If all sound members rejoin in that ti
 | Keep every term | A crash loop adds about a megabyte a day, and a commit must fit in etcd. |
 | Nodes remember a refusal | It misses the nodes that were down during the crash loop. |
 | Refuse every head older than the list | A minute of crash loop while the nodes are down would shut all of them out. |
-| **Tombstones, with unseen terms forgotten first** | Chosen. The encoding is unchanged, and nodes of d8f0b98b judge it rightly. |
+| Tombstones, with unseen terms forgotten first | Built first. One node that stayed made every term seen, and 400 restarts shut out the two that were away. |
+| **The same, keeping the terms near each process's bookmark** | Chosen. The encoding is unchanged, and nodes of d8f0b98b judge it rightly. |

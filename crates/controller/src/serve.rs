@@ -5,8 +5,8 @@ use std::panic::resume_unwind;
 
 use retune_net::limits::CONTROLLER_TURN;
 use retune_net::{Limits, Listener, Security};
+use retune_protocol::controller::SideRecords;
 use retune_protocol::controller::{Controller, Effect};
-use retune_protocol::deals::DealLog;
 use retune_protocol::view::{OtherFormat, View, check_format};
 use retune_protocol::{StateMachine, Time, ViewRefusal};
 use retune_shell::{Links, build, identity};
@@ -74,9 +74,9 @@ fn take_office(
     let view = View::from_entries(records).map_err(|error| Error::Unreadable(error.to_string()))?;
     tracing::info!(version = view.version().0, "leading");
     let (pid, seed) = (std::process::id(), rand::random());
-    let deals = DealLog::from_entries(records, view.run_id());
-    let mut controller =
-        Controller::new(view, deals, address, pid, build, seed, now).with_identity(identity(), controllers);
+    let side_records = SideRecords::from_entries(records, &view);
+    let mut controller = Controller::new(view, side_records, address, pid, build, seed, now)
+        .with_identity(identity(), controllers);
     if let Some(why) = controller.refusal() {
         return Err(Error::OtherBuild(why));
     }

@@ -3,14 +3,33 @@
 use std::time::Duration;
 
 use super::Effect;
+use crate::limits::MAX_COMMIT_BYTES;
+use crate::model::deals::DealLog;
 use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
-use crate::model::view::{Progress, RequestLog, View};
+use crate::model::view::{Bookmarks, Progress, RequestLog, View};
 use crate::wire::request::Origin;
 use crate::{Right, Time, ViewVersion};
+
+/// What the control store holds beside the view.
+#[derive(Default)]
+pub struct SideRecords {
+    pub(super) deals: DealLog,
+    pub(super) bookmarks: Bookmarks,
+}
+
+impl SideRecords {
+    pub fn from_entries(entries: &[(String, Vec<u8>)], view: &View) -> SideRecords {
+        SideRecords {
+            deals: DealLog::from_entries(entries, view.run_id()),
+            bookmarks: Bookmarks::from_entries(entries),
+        }
+    }
+}
 
 pub(super) struct Log {
     pub draft: ResolvedView,
     pub committed: View,
+    pub bookmarks: Bookmarks,
     committing: Option<View>,
     /// The draft's graphs and plans as they were for each of those two. It may since have forgotten them.
     committed_run: Option<ResolvedRun>,
@@ -29,11 +48,20 @@ impl Log {
             term_began: view.version().next(),
             draft,
             committed: view,
+            bookmarks: Bookmarks::default(),
             committing: None,
             committed_run,
             committing_run: None,
             asked: Time::ZERO,
         }
+    }
+
+    pub fn begin_term(&mut self, term: u64, mut bookmarks: Bookmarks) {
+        bookmarks.begin_term(&self.committed, self.term_began);
+        let history = self.draft.view.lineage.edit(self.term_began);
+        history.begin_term(term, self.term_began);
+        history.trim(&bookmarks.of_nodes(), &bookmarks.of_clients());
+        self.bookmarks = bookmarks;
     }
 
     pub fn committed_resolved(&self) -> ResolvedView {
@@ -75,7 +103,12 @@ impl Log {
         }
         self.committing_run.clone_from(&self.draft.run);
         let (expect, view) = (self.committed.version(), self.committing.insert(self.draft.view.clone()));
-        Some(Effect::Commit { expect, version: view.version(), entries: view.update_since(expect).entries() })
+        let mut entries = view.update_since(expect).entries();
+        // The view's sections may fill a commit by themselves.
+        if entries.iter().map(|(_, value)| value.len()).sum::<usize>() < MAX_COMMIT_BYTES / 4 * 3 {
+            entries.extend(self.bookmarks.take_entry(*view.cluster_version));
+        }
+        Some(Effect::Commit { expect, version: view.version(), entries })
     }
 
     /// The draft's record of the requests that need `right`.

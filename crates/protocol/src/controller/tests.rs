@@ -1,10 +1,10 @@
-//! What floods of requests may cost a controller.
+//! What floods of requests, or of terms, may cost a controller.
 
 use std::time::Instant;
 
 use super::*;
 use crate::fixture::{FRAME, RUN, SECRET, build, view_with_sources as view};
-use crate::model::view::Adopted;
+use crate::model::view::{Adopted, Head};
 use crate::wire::gateway::{Contact, GatewayReport, Health, UnusableSender};
 use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::{Adoption, Origin, Request};
@@ -185,4 +185,56 @@ fn the_report_of_a_gateway_is_bounded_and_needs_the_right_to_feed() {
     assert!(gateway_report(1, 16).check_bounds().is_ok());
     assert!(gateway_report(2, 16).check_bounds().is_err(), "its one antenna has voted twice");
     assert!(gateway_report(1, 17).check_bounds().is_err());
+}
+
+#[test]
+fn nodes_and_readers_that_miss_hundreds_of_terms_can_still_follow() {
+    let mut store = std::collections::BTreeMap::new();
+    let (mut view, mut heads) = (view(1, FRAMES), [Head::default(); 4]);
+    // Three nodes and a reader leave after these terms.
+    let last_terms = [5, 400, 1500, 800];
+    for term in 1..=1500 {
+        let records = SideRecords::from_entries(&Vec::from_iter(store.clone()), &view);
+        let mut leader = Controller::new(view, records, String::new(), 0, build, term, Time::ZERO);
+        if term == 1 {
+            leader.subscribe(RUN, "reader".into(), 0, Default::default(), None, true).unwrap();
+        }
+        let mut commit = |leader: &mut Controller| {
+            leader.confirmation();
+            while let Some(effect) = leader.poll(Time::ZERO) {
+                if let Effect::Commit { entries, .. } = effect {
+                    store.extend(entries);
+                    leader.committed(Time::ZERO);
+                }
+            }
+        };
+        commit(&mut leader);
+        let present = (0..4).filter(|&index| term <= last_terms[index]);
+        for index in present.clone() {
+            let have = heads[index];
+            let message = if index < 3 {
+                let profile = crate::view::Profile { name: format!("late{index}"), ..Default::default() };
+                Message::Join { profile, boot: 1, predecessor: None, have, remembered: have }
+            } else {
+                let report = ClientReport::Consumer(ConsumerReport {
+                    run: RUN,
+                    subscription: "reader".into(),
+                    output: 0,
+                    confirmed: 0,
+                    delivered: 0,
+                    answered: Default::default(),
+                    epoch: Epoch(0),
+                    kept_up: None,
+                    waiting: None,
+                });
+                Message::Watch { have, heard: None, is_checking: false, report }
+            };
+            leader.receive(Time::ZERO, Link::Caller(index as u64), message, Bytes::new());
+        }
+        commit(&mut leader);
+        view = leader.log.committed.clone();
+        present.for_each(|index| heads[index] = view.head());
+        assert!(heads.iter().all(|&head| view.lineage.extends(view.version(), head)), "after term {term}");
+    }
+    view.check_budgets().unwrap();
 }

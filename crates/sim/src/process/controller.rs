@@ -32,7 +32,7 @@ impl ControllerShell {
 impl Shell for ControllerShell {
     fn take(&mut self, turn: &mut Turn, input: Input) {
         match (input, &mut self.leading) {
-            (Input::Elected(term, view, deals), _) => {
+            (Input::Elected(term, view, side_records), _) => {
                 self.step_down(turn);
                 turn.trace(format_args!("leads"));
                 let seed = turn.world.chance.number();
@@ -40,7 +40,7 @@ impl Shell for ControllerShell {
                     term,
                     Controller::new(
                         *view,
-                        deals,
+                        side_records,
                         "controller".into(),
                         turn.pid as u32,
                         build,

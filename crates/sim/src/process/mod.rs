@@ -19,7 +19,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use retune_graph::{Graph, Program};
 use retune_protocol::block::Label;
-use retune_protocol::deals::DealLog;
+use retune_protocol::controller::SideRecords;
 use retune_protocol::view::View;
 use retune_protocol::{Link, Message, Net, Right, Secret, StateMachine, Time, ViewVersion};
 
@@ -66,7 +66,7 @@ pub enum Input {
     Prepare,
     Compute(u64),
     // For controllers, each with its term of office.
-    Elected(u64, Box<View>, DealLog),
+    Elected(u64, Box<View>, SideRecords),
     Committed(u64),
     Deposed(u64),
     /// A late copy of a request, for a controller in any term. No connection carries its reply.

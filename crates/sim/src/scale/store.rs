@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_protocol::deals::DealLog;
+use retune_protocol::controller::SideRecords;
 use retune_protocol::view::{Roster, Section, State, Update, View};
 use retune_protocol::{Epoch, ViewVersion};
 
@@ -90,11 +90,11 @@ impl Store {
     }
 
     /// Begins a new term, and returns what its leader starts from.
-    pub fn elect(&mut self) -> (View, DealLog) {
+    pub fn elect(&mut self) -> (View, SideRecords) {
         self.term += 1;
         let entries: Vec<_> = self.entries.clone().into_iter().collect();
         let view = View::from_entries(&entries).expect("the store has what was committed");
-        let deals = DealLog::from_entries(&entries, view.run_id());
-        (view, deals)
+        let side_records = SideRecords::from_entries(&entries, &view);
+        (view, side_records)
     }
 }

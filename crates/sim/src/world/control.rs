@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use retune_protocol::deals::DealLog;
+use retune_protocol::controller::SideRecords;
 use retune_protocol::limits::MAX_COMMIT_BYTES;
 use retune_protocol::view::{State, View};
 use retune_protocol::{Time, ViewVersion};
@@ -86,8 +86,8 @@ impl World {
                 self.tally.elections_in_a_switch += u64::from(view.plans.proposed.is_some());
                 self.control.elections += 1;
                 (self.control.leader, self.control.renewed) = (Some(pid), now);
-                let deals = DealLog::from_entries(&entries, view.run_id());
-                self.post(pid, Input::Elected(self.control.elections, Box::new(view), deals));
+                let side_records = SideRecords::from_entries(&entries, &view);
+                self.post(pid, Input::Elected(self.control.elections, Box::new(view), side_records));
             }
         }
     }

@@ -288,8 +288,8 @@ mod tests {
 
     use super::*;
     use crate::controller::Effect;
+    use crate::controller::SideRecords;
     use crate::controller::observed::Scene;
-    use crate::model::deals::DealLog;
     use crate::model::view::{Head, View};
     use crate::{Message, StateMachine};
 
@@ -301,8 +301,10 @@ mod tests {
 
     impl Cluster {
         fn new(nodes: u32) -> Cluster {
-            let (view, deals, build) = (View::default(), DealLog::default(), |_: &_| Err(String::new()));
-            let mut cluster = Cluster(Controller::new(view, deals, String::new(), 1, build, 1, Time::ZERO));
+            let (view, side_records, build) =
+                (View::default(), SideRecords::default(), |_: &_| Err(String::new()));
+            let mut cluster =
+                Cluster(Controller::new(view, side_records, String::new(), 1, build, 1, Time::ZERO));
             (0..nodes).for_each(|node| cluster.start(NodeId(node), 1));
             cluster
         }

@@ -4,6 +4,7 @@
 
 mod adoptions;
 mod amendments;
+mod bookmarks;
 mod budget;
 mod cluster_version;
 mod compacted;
@@ -39,6 +40,7 @@ use crate::{Epoch, Time, ViewVersion};
 
 pub use adoptions::*;
 pub use amendments::*;
+pub use bookmarks::Bookmarks;
 pub use cluster_version::*;
 pub use compacted::*;
 pub use fence::*;

@@ -5,6 +5,9 @@
 //!
 //! The list of terms is bounded. A term that leaves it is covered by a tombstone, which no head matches, so
 //! forgetting can only cause a refusal. Terms that no node has seen go first, since no node can remember them.
+//! Then goes the term that is furthest from the newest, and from those in which a node or client was last heard.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +19,8 @@ const MAX_ENTRIES: usize = 320;
 const UNTRACKED_ENTRIES: usize = 64;
 /// The newest entries stay even if no node has seen them, for the sake of clients that have.
 const RECENT_ENTRIES: usize = 32;
+/// So many entries around the bookmark of a client stay although no node has seen them.
+const CLIENT_SLACK: usize = 4;
 /// In place of a term: what began at this version is forgotten. Just before a term with the same first
 /// version, it says that no node has seen that term.
 const TOMBSTONE: u64 = 0;
@@ -44,14 +49,37 @@ impl TermHistory {
             self.terms.push((TOMBSTONE, version));
         }
         self.terms.push((term, version));
+    }
+
+    /// Forgets terms until the list is within its bound. `nodes` and `clients` are [bookmarks](super::Bookmarks).
+    pub(crate) fn trim(&mut self, nodes: &[ViewVersion], clients: &[ViewVersion]) {
         while self.terms.len() > MAX_ENTRIES {
-            self.forget_a_term();
+            self.forget_a_term(&self.distances(nodes), &self.distances(clients));
         }
     }
 
-    fn forget_a_term(&mut self) {
+    /// Whether terms may soon be forgotten, so that it is worth a commit to record who has seen this one.
+    pub(crate) fn is_long(&self) -> bool {
+        self.terms.len() > UNTRACKED_ENTRIES
+    }
+
+    /// For each entry, how many entries away the nearest bookmark is. The newest term counts as one.
+    fn distances(&self, bookmarks: &[ViewVersion]) -> Vec<usize> {
+        let place = |bookmark| self.terms.partition_point(|(_, first)| first <= bookmark).saturating_sub(1);
+        let places = BTreeSet::from_iter(bookmarks.iter().map(place));
+        let newest = self.terms.len() - 1;
+        (0..=newest)
+            .map(|index| places.iter().map(|it| it.abs_diff(index)).fold(newest - index, usize::min))
+            .collect()
+    }
+
+    /// The neighbours of a bookmark matter too: a node's disk may lag, and it may have had later views from its peers.
+    fn forget_a_term(&mut self, from_nodes: &[usize], from_clients: &[usize]) {
         let old = || (0..self.terms.len() - RECENT_ENTRIES).filter(|&index| self.terms[index].0 != TOMBSTONE);
-        if let Some(index) = old().find(|&index| self.is_unseen_at(index)).or_else(|| old().next()) {
+        let unseen = old().find(|&index| self.is_unseen_at(index) && from_clients[index] > CLIENT_SLACK);
+        // Nodes come first, since they may hold the only copies.
+        let distance = |&index: &usize| from_nodes[index].min(from_clients[index] + RECENT_ENTRIES);
+        if let Some(index) = unseen.or_else(|| old().rev().max_by_key(distance)) {
             self.terms[index].0 = TOMBSTONE;
         }
         // Adjacent tombstones merge, except for one that marks the next term as unseen.
@@ -111,6 +139,7 @@ mod tests {
     fn lead(history: &mut TermHistory, branch: u64, terms: std::ops::Range<u64>, is_seen: bool) -> Vec<Head> {
         let lead = |number| {
             history.begin_term(branch << 32 | number, ViewVersion(10 * number + 1));
+            history.trim(&[], &[]);
             if is_seen {
                 history.mark_seen();
             }
