@@ -14,6 +14,9 @@ A member now counts as rejoining from when its data are set aside, and not only 
 **What is left.** That word is needed. And two short moments take a further step. The disk is lost when the rejoining member has been removed but has not heard so. Or it is lost when that member has an entry that the third lacks,
 which may be a commit if it has just been promoted. The second was staged only with a promoted member. [operations.md](../../docs/operations.md#members-of-etcd) has the way out of both.
 
+The last step of that way could lose a commit: one that only the lost disk and the rejoining member had, before that member had heard of its promotion. A controller now reports a commit that follows a change of voters only after one more write (`outlast_promotion`). Whoever stores that write has the commit and knows of the promotion.
+The loss itself was never staged, so this rests on reasoning. A test in [etcd.rs](../../crates/controller/tests/main/etcd.rs) shows the second write. Each commit costs one more call to etcd, for the list of members.
+
 **Tests.** In `tests/control/test_old_etcd_disk.py`: `test_a_disk_is_lost_while_another_member_rejoins`, `test_an_empty_member_does_not_help_to_outvote_one_that_was_just_promoted`,
 and `test_a_disk_is_lost_just_as_another_member_removes_itself`, which is expected to fail unless a person helps. The rule has a unit test.
 Before the word was asked for, in 24 rounds with two writers, the disk was lost at a random time after the data were set aside. All three voted again within 12 s, and no acknowledged write was missing.

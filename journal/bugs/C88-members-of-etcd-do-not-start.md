@@ -26,11 +26,11 @@ Cause: `set_aside` (controller/src/store/etcd_members.rs), `LogEnd::read` and `s
 ## Fix
 
 A log that fails its checksum counts as a lost disk, unless etcd would take the record for a torn write. `--wal-dir` and `ETCD_WAL_DIR` are refused.
-Damage to etcd's database or snapshots is not looked for.
+An independent test at 4987c335 showed the same hang with a damaged database. A guard now tells the others if its etcd ended before there was a majority. After a panic, the other two start without it. After any other exit they do so only if one of them has its whole log, since its disk may be sound.
 
 ## Tests
 
-[wal.rs](../../crates/local/src/etcd/wal.rs), [etcd_ports.rs](../../crates/cli/src/etcd_ports.rs)
+[test_etcd_members.py](../../tests/control/test_etcd_members.py), [guard.rs](../../crates/local/src/etcd/guard.rs), [wal.rs](../../crates/local/src/etcd/wal.rs), [etcd_ports.rs](../../crates/cli/src/etcd_ports.rs)
 
 ## Cost
 

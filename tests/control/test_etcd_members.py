@@ -64,7 +64,6 @@ def test_two_of_five_members_that_restart_together_both_vote_again(bed):
         assert members.come_to_vote(*range(5))
 
 
-@pytest.mark.open_bug("C59")
 def test_one_of_five_members_that_restarts_while_another_is_dead_votes_again(bed):
     with Members(bed, 5) as members:
         members.kill(3)
@@ -74,7 +73,7 @@ def test_one_of_five_members_that_restarts_while_another_is_dead_votes_again(bed
 
 
 def test_a_member_that_removed_itself_and_comes_back_with_an_old_disk_is_not_taken_for_dropped(bed):
-    with Members(bed, 5) as members:
+    with Members(bed, 5, {"strict-reconfig-check": "true"}) as members:
         members.copy_disk(3)
         members.kill(3)
         members.kill_under_a_majority(4)
@@ -96,3 +95,22 @@ def test_a_member_that_has_rejoined_stays_out_once_it_is_dropped(members):
     members.kill_under_a_majority(0)
     members.drop(0)
     assert eventually(lambda: members.supervise(0) or "has been dropped" in members.log(0), 60)
+
+
+@pytest.mark.parametrize("leads", [False, True])
+def test_status_names_a_member_that_ended_just_before_it_was_asked(members, leads):
+    lines = members.ask("endpoint", "status", "--cluster").stdout.splitlines()
+    victim = next(members.clients.index(it.split(",")[0][7:]) for it in lines if (", true, " in it) == leads)
+    members.kill(victim)
+    assert members.states()[f"etcd{victim}"] == "down"
+
+
+def test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third(members):
+    members.kill_under_a_majority(2)
+    members.update()
+    members.kill(0, 1)
+    with open(members.data / "etcd0/member/snap/db", "r+b") as database:
+        database.write(bytes(8192))
+    members.start(0, 1, 2)
+    assert eventually(lambda: members.supervise(0) or "votes again" in members.log(0), 60)
+    members.check_update()

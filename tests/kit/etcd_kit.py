@@ -21,8 +21,8 @@ class Members:
     """Some members, started as deploy/systemd has it, under a cluster that runs a program with a table.
     There are ports for one more."""
 
-    def __init__(self, bed, count=3):
-        self.first = range(count)
+    def __init__(self, bed, count=3, flags=None):
+        self.first, self.flags = range(count), flags or {}
         self.bed, self.data, self.running = bed, bed.folder / "data", set()
         self.clients, self.peers, self.guards = (
             [f"127.0.0.1:{free_port()}" for _ in range(count + 1)] for _ in range(3)
@@ -50,6 +50,7 @@ class Members:
                 "listen-client-urls": f"http://{self.clients[index]}",
                 "advertise-client-urls": f"http://{self.clients[index]}",
                 "listen-peer-urls": f"http://{self.peers[index]}",
+                **self.flags,
             }
             ours, theirs = ([f"--{flag}={value}" for flag, value in it.items()] for it in [ours, theirs])
             (self.bed.folder / f"etcd{index}.log").write_text("")

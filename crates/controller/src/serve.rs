@@ -2,19 +2,28 @@
 
 use std::convert::Infallible;
 use std::panic::resume_unwind;
+use std::time::Duration;
 
 use retune_net::limits::CONTROLLER_TURN;
 use retune_net::{Limits, Listener, Security};
 use retune_protocol::controller::SideRecords;
 use retune_protocol::controller::{Controller, Effect};
+use retune_protocol::request::Reply;
+use retune_protocol::status::Status;
 use retune_protocol::view::{OtherFormat, View, check_format};
-use retune_protocol::{StateMachine, Time, ViewRefusal};
+use retune_protocol::{Message, Net, StateMachine, Time, ViewRefusal};
 use retune_shell::{Links, build, identity};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::handover::Handover;
 use crate::standby::stand_by;
-use crate::store::{Records, Store, StoreError, StoreEvent};
+use crate::store::{Records, Respondents, Store, StoreError, StoreEvent};
+
+/// In a flood, further statuses go out at once, with the members of etcd as the last survey found them.
+const MAX_HELD_STATUSES: usize = 16;
+/// A status that could not wait for a hung store must not wait for its frozen members either.
+const UNCONFIRMED_PATIENCE: Duration = Duration::from_millis(200);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -91,6 +100,7 @@ async fn lead(
 ) -> Result<(), StoreError> {
     let mut members = store.members();
     let mut jobs = JoinSet::new();
+    let mut statuses = JoinSet::new();
     handover.begin_term(links.now());
     loop {
         if handover.is_due(links.now(), controller.is_cut_off()) {
@@ -99,7 +109,13 @@ async fn lead(
         }
         while let Some(effect) = controller.poll(links.now()) {
             match effect {
-                Effect::Net(effect) => links.perform(effect, &controller),
+                Effect::Net(mut effect) => {
+                    let may_hold = status_in(&mut effect).is_some() && statuses.len() < MAX_HELD_STATUSES;
+                    match may_hold.then(|| store.respondents()).filter(|it| !it.is_empty()) {
+                        Some(respondents) => _ = statuses.spawn(recheck_members(effect, respondents)),
+                        None => links.perform(effect, &controller),
+                    }
+                }
                 // The store has a version of its own, which only this term's commits can have moved.
                 Effect::Commit { entries, .. } => store.commit(entries),
                 Effect::BackgroundJob(job) => _ = jobs.spawn_blocking(|| job.run_contained()),
@@ -115,8 +131,26 @@ async fn lead(
             Some(outcome) = jobs.join_next() => {
                 controller.finish_job(links.now(), outcome.unwrap_or_else(|failure| resume_unwind(failure.into_panic())));
             }
+            Some(Ok(effect)) = statuses.join_next() => links.perform(effect, &controller),
             Ok(()) = members.changed() => controller.set_store_members(members.borrow_and_update().clone()),
             event = links.next(controller.next_tick()) => links.deliver(event, &mut controller),
         }
     }
+}
+
+fn status_in(effect: &mut Net) -> Option<&mut Status> {
+    let Net::Send { message: Message::Reply { reply, .. }, .. } = effect else { return None };
+    match &mut **reply {
+        Ok(Reply::Status(status)) => Some(status),
+        _ => None,
+    }
+}
+
+/// A script that restarts the members of etcd in turn acts on a status, so none may be up in it that had ended.
+async fn recheck_members(mut effect: Net, respondents: Respondents) -> Net {
+    if let Some(status) = status_in(&mut effect) {
+        let patience = if status.confirmed { Duration::MAX } else { UNCONFIRMED_PATIENCE };
+        let _ = timeout(patience, respondents.recheck(&mut status.store_members)).await;
+    }
+    effect
 }

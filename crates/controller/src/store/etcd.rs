@@ -53,6 +53,8 @@ pub struct Etcd {
     seal: Seal,
     written_at: Instant,
     scrub: Scrub,
+    /// The members of etcd that had a vote after the last commit.
+    voters: BTreeSet<u64>,
 }
 
 /// One reading of all members, which goes on beside the commits.
@@ -88,6 +90,7 @@ impl Etcd {
             seal: Seal::default(),
             written_at: Instant::now(),
             scrub: Scrub::new(JoinSet::new(), Duration::ZERO),
+            voters: BTreeSet::new(),
         })
     }
 
@@ -242,6 +245,19 @@ impl Etcd {
         self.write(Vec::new()).await
     }
 
+    /// etcd counts a learner's copy of a write as soon as the learner is promoted. If the other copy is lost before
+    /// the learner has heard of its promotion, it never stands for election, and the write is lost. So after a change
+    /// of voters we write once more. Whoever stores that has stored both the write and the news.
+    async fn outlast_promotion(&mut self) -> Result<(), Ousted> {
+        let members = self.client.members().await.unwrap_or_default();
+        let voters = BTreeSet::from_iter(members.iter().filter(|it| !it.is_learner).map(|it| it.id));
+        if voters.is_empty() || voters != self.voters {
+            self.swap(Vec::new()).await?;
+            self.voters = voters;
+        }
+        Ok(())
+    }
+
     fn put_seal(&self) -> Operation {
         Operation::put(self.layout.seal.clone(), self.seal.text().into())
     }
@@ -281,7 +297,8 @@ impl Backend for Etcd {
             }
         });
         let operations = operations.collect();
-        self.write(operations).await
+        self.write(operations).await?;
+        self.outlast_promotion().await
     }
 
     async fn renewal_due(&self) {

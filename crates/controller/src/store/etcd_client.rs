@@ -57,6 +57,7 @@ pub struct EtcdTls {
     pub key: Vec<u8>,
 }
 
+#[derive(Clone)]
 pub struct EtcdClient {
     /// The one in use comes first.
     members: Vec<Endpoint>,

@@ -43,6 +43,31 @@ pub enum RejoinError {
     Refused(String),
 }
 
+/// The members that answered a survey, each with its name, its id and a connection.
+#[derive(Clone, Default)]
+pub struct Respondents(Vec<(String, u64, EtcdClient)>);
+
+impl Respondents {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Asks them again, and marks those as down that no longer answer. Others may be frozen, and are not waited for.
+    pub async fn recheck(self, members: &mut [StoreMember]) {
+        for member in members.iter_mut().filter(|it| self.0.iter().all(|(name, ..)| *name != it.name)) {
+            member.state = StoreMemberState::Down;
+        }
+        let mut probes = JoinSet::from_iter(self.0.into_iter().map(|(name, id, mut client)| async move {
+            (client.member_id().await.ok() != Some(id)).then_some(name)
+        }));
+        while let Some(Ok(ended)) = probes.join_next().await {
+            for member in members.iter_mut().filter(|it| Some(&it.name) == ended.as_ref()) {
+                member.state = StoreMemberState::Down;
+            }
+        }
+    }
+}
+
 pub struct EtcdMembers {
     access: EtcdAccess,
     client: EtcdClient,
@@ -57,12 +82,12 @@ impl EtcdMembers {
     ///
     /// A member that fails as it rejoins may be on no list. So if there are fewer members than we have addresses, those
     /// that belong to none count as down.
-    pub async fn survey(&mut self) -> Option<Vec<StoreMember>> {
+    pub async fn survey(&mut self) -> Option<(Vec<StoreMember>, Respondents)> {
         let members = self.client.members().await.ok()?;
         let answering = self.answering(&members).await;
         let describe = |member: &Member| StoreMember {
             name: member.label().into(),
-            state: match (answering.values().any(|&id| id == member.id), member.is_learner) {
+            state: match (answering.values().any(|(id, _)| *id == member.id), member.is_learner) {
                 (false, _) => StoreMemberState::Down,
                 (true, true) => StoreMemberState::Learner,
                 (true, false) => StoreMemberState::Up,
@@ -77,7 +102,11 @@ impl EtcdMembers {
         let unlisted = self.access.members.iter().filter(is_unlisted);
         let unlisted =
             unlisted.map(|address| StoreMember { name: address.clone(), state: StoreMemberState::Down });
-        Some(members.iter().map(describe).chain(unlisted).collect())
+        let respondents = members.iter().filter_map(|member| {
+            let (id, client) = answering.values().find(|(id, _)| *id == member.id)?;
+            Some((member.label().into(), *id, client.clone()))
+        });
+        Some((members.iter().map(describe).chain(unlisted).collect(), Respondents(respondents.collect())))
     }
 
     /// Whether the members that run have a leader. Only then does one of them answer a read.
@@ -94,7 +123,7 @@ impl EtcdMembers {
     pub async fn find_stopped(&mut self, name: &str) -> Result<String, RejoinError> {
         let members = self.retry(async |client| client.members().await).await?;
         match members.iter().find(|member| member.name == name || member.has_peer_url(name)) {
-            Some(member) if self.answering(&members).await.values().any(|&id| id == member.id) => {
+            Some(member) if self.answering(&members).await.values().any(|(id, _)| *id == member.id) => {
                 Err(RejoinError::Running(name.into()))
             }
             Some(member) => Ok(member.peer_urls.join(",")),
@@ -184,10 +213,13 @@ impl EtcdMembers {
 
     /// Asks at the addresses that we were given and at those that members advertise. Either may be incomplete.
     /// Returns the member that answers at each.
-    async fn answering(&self, members: &[Member]) -> BTreeMap<String, u64> {
+    async fn answering(&self, members: &[Member]) -> BTreeMap<String, (u64, EtcdClient)> {
         let probes = self.access.urls_with(members).into_iter().map(|url| {
             let access = self.access.only(&url);
-            async move { Some((url, EtcdClient::new(&access).ok()?.member_id().await.ok()?)) }
+            async move {
+                let mut client = EtcdClient::new(&access).ok()?;
+                Some((url, (client.member_id().await.ok()?, client)))
+            }
         });
         probes.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
     }

@@ -20,7 +20,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use etcd_client::{EtcdAccess, EtcdTls};
-pub use etcd_members::{EtcdMembers, RejoinError, check_stopped, set_aside_in};
+pub use etcd_members::{EtcdMembers, RejoinError, Respondents, check_stopped, set_aside_in};
 use retune_protocol::status::StoreMember;
 use tokio::sync::{mpsc, watch};
 
@@ -89,6 +89,7 @@ pub struct Store {
     orders: mpsc::UnboundedSender<(u64, Order)>,
     events: mpsc::UnboundedReceiver<Result<StoreEvent, StoreError>>,
     members: watch::Receiver<Vec<StoreMember>>,
+    respondents: watch::Receiver<Respondents>,
     term: u64,
     has_rivals: bool,
 }
@@ -112,6 +113,10 @@ impl Store {
         let mut members = self.members.clone();
         members.mark_changed();
         members
+    }
+
+    pub fn respondents(&self) -> Respondents {
+        self.respondents.borrow().clone()
     }
 
     pub fn commit(&self, changes: Records) {
@@ -146,11 +151,12 @@ impl Store {
         let (orders, mut pending) = mpsc::unbounded_channel();
         let (report, events) = mpsc::unbounded_channel();
         let (surveys, members) = watch::channel(Vec::new());
+        let (answered, respondents) = watch::channel(Respondents::default());
         std::thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.expect("cannot start a runtime").block_on(async {
                 if let Some(Ok(etcd)) = etcd.map(EtcdMembers::new) {
-                    tokio::spawn(keep_surveying(etcd, surveys.clone()));
+                    tokio::spawn(keep_surveying(etcd, surveys.clone(), answered));
                 }
                 let terms =
                     async { serve(open(surveys)?, &mut pending, |event| _ = report.send(Ok(event))).await };
@@ -160,13 +166,18 @@ impl Store {
                 }
             })
         });
-        Store { orders, events, members, term: 0, has_rivals: B::HAS_RIVALS }
+        Store { orders, events, members, respondents, term: 0, has_rivals: B::HAS_RIVALS }
     }
 }
 
-async fn keep_surveying(mut etcd: EtcdMembers, surveys: watch::Sender<Vec<StoreMember>>) {
+async fn keep_surveying(
+    mut etcd: EtcdMembers,
+    surveys: watch::Sender<Vec<StoreMember>>,
+    answered: watch::Sender<Respondents>,
+) {
     loop {
-        if let Some(members) = etcd.survey().await {
+        if let Some((members, respondents)) = etcd.survey().await {
+            answered.send_replace(respondents);
             surveys.send_replace(members);
         }
         tokio::time::sleep(SURVEY_INTERVAL).await;

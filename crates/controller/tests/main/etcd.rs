@@ -327,3 +327,25 @@ async fn a_controller_that_resigns_and_is_restarted_at_once_lets_a_rival_lead() 
         _ = restarts => {}
     }
 }
+
+#[tokio::test]
+async fn after_a_change_of_voters_a_commit_is_reported_only_once_a_later_write_is_stored() {
+    let members = Members::start(3);
+    let mut store = members.store("only");
+    elected(&mut store).await;
+    write_some(&mut store).await;
+    let field = |member, key: &str, name: &str| {
+        let text = String::from_utf8(members.ask(member, &["get", key, "-w", "fields"])).unwrap();
+        text.lines().find_map(|line| line.strip_prefix(&format!("\"{name}\" : "))?.parse::<u64>().ok())
+    };
+    let (third, began) = (format!("{:x}", field(2, "a", "MemberID").unwrap()), Instant::now());
+    while String::from_utf8_lossy(&members.ask(0, &["member", "list"])).contains(&third) {
+        assert!(began.elapsed() < Duration::from_secs(90), "etcd did not remove the member");
+        members.ask(0, &["member", "remove", &third]);
+    }
+    store.commit(put("a", "last"));
+    assert!(matches!(next(&mut store).await, StoreEvent::Committed));
+    drop(store);
+    let revision = |key| field(0, key, "ModRevision").unwrap();
+    assert!(revision("retune/test/head") > revision("retune/test/records/a"));
+}
