@@ -18,7 +18,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames stalls output for 1 s. It may be that program's own gap |  | [test_a_replacement_with_slower_frames](../../checks/finds/switches/test_switches_stalls.py) | No fix yet |
-| [F35](F35-status-hides-a-full-store-advises.md) | `status` hides a full store, advises emptying a sound one, and shows an ended member of etcd as up |  | [test_a_full_store_is_shown_after_the_cluster_has_shrunk](../../checks/finds/operating/test_operating_status.py) | No fix yet |
 | [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks cross it up to twice, so a source falls behind. Third copies stay while a source is away |  | [test_third_copies_are_freed_while_a_source_is_away](../../checks/finds/storage/test_storage_third_copies_beside_a_late_source.py) | No fix yet |
 | [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks cannot be continued. A node that is refused says nothing, and spoils its folder |  | [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
@@ -28,7 +27,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
-| [C59](C59-etcd-member-waits-for-a-dead-one.md) | Of five members of etcd, one that restarts while another is dead stays out |  | [test_one_of_five_members_that_restarts_while_another_is_dead_votes_again](../../tests/control/test_etcd_members.py) | No fix was built: its file weighs three |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | Nothing. A larger reserve would make input crawl on small disks |
 | [C75](C75-first-plan-stays.md) | With state and an absent reader, the first plan can stay after two forced switches |  | [test_a_slice_is_exact_after_the_plans_that_made_it_have_gone](../../tests/storage/test_trailing_reader.py) | No fix was tried |
@@ -46,6 +44,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C59](C59-etcd-member-waits-for-a-dead-one.md) | of five members of etcd, one that restarts while another is dead stays out | with its tests | on its page | on its page |
+| [F35](F35-status-hides-a-full-store-advises.md) | `status` hides a full store, advises emptying a sound one, and shows an ended member of etcd as up | with its tests | on its page | Just after a member has frozen, a status takes up to 1 s longer |
 | [D28](D28-watchers-can-take-all-of-the.md) | Watchers could take all of the dashboard's waterfalls | with its tests | [test_waterfall_seats.py](../../tests/security/test_waterfall_seats.py) | A seventh watcher gets 429 |
 | [F39](F39-up-on-a-copy-of-a.md) | `up` on a copy of a folder harmed the running cluster, and three smaller faults | with its tests | [test_up_on_a_copy.py](../../tests/operating/test_up_on_a_copy.py) | None is known |
 | [F42](F42-a-firing-within-its-budget-is.md) | A firing within its budget was stopped | with its tests | [test_triangular_loop.py](../../tests/programs/test_triangular_loop.py) | Such inner loops check the budget with each turn |
