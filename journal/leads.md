@@ -13,3 +13,4 @@ Suspected faults that were tried, and why they are none.
 - **A restarted trigger prints a weak remnant of a burst.** A restart at every output of 70 skies gave none, since a sweep that reaches before the first output is [charged for what lies there](candidates.md).
 - **`calibrate` gives gains to noise.** It no longer does, in a channel or for most antennas: [test_calibration.py](../tests/python/test_calibration.py). A transmitter still passes for the source.
 - **DADA's `FILE_SIZE` reaches the disk before its data.** This was judged by reading. [beam_files.rs](../crates/formats/src/beam_files.rs) now syncs the data first, and a dump has no name until it is synced.
+- **`run` and `reference` name different indices when two lanes of a written stage fail in one firing.** This was judged by reading. The interpreter finds the fault again in the failing kernel's own lanes, so each message is of a real fault.
