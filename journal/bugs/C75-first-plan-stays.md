@@ -1,17 +1,22 @@
-# C75: with state and an absent reader, the first plan can stay after two forced switches
+# C75: An old plan stayed while a reader of state was blocked or away, and `drain` got no answer
 
-## Status
+## Who found it
 
-Open, and not traced. It may have come with [rehearsals](../rehearsal.md), or with another change of the same day.
+A run of the whole suite at 1d295ddb. An independent test of earlier leads traced it at d8f0b98b.
 
-## How it showed
+## How it showed, and its cause
 
-Its test failed in one of two runs of the whole suite, on 1d295ddb. Two forced switches were asked for during a short stream with state. The first plan was still listed 20 s after the stream had ended. The punctual reader's output was exact.
+A plan with unsaved state left only once a connected reader had passed the cut. So it stayed if the only reader was blocked or away, or had ended before it could report. A drain waited for that plan.
+
+## Fix
+
+A subscription that is confirmed beyond the cut now counts too. Failing that, the plan leaves once input has passed the cut, and neither a reader nor the state has advanced through it for 20 s.
+A reader that still advances towards the cut keeps the plan until it gets there, as before.
 
 ## Tests
 
-`test_a_slice_is_exact_after_the_plans_that_made_it_have_gone` in `tests/storage/test_trailing_reader.py`. We marked it after it had failed, and changed nothing else in it.
+[test_old_plans.py](../../tests/switches/test_old_plans.py), [test_trailing_reader.py](../../tests/storage/test_trailing_reader.py), and a unit test in `plans/retirement.rs`
 
-## What was tried
+## Cost
 
-Nothing.
+A reader that comes back after those 20 s may wait for a replay from the last snapshot. That was not timed.

@@ -1,8 +1,8 @@
-# E20: `replace` by a program with slow frames stalls output for 1 s. It may be that program's own gap
+# E20: `replace` by a program with slow frames stalls output for 1 s
 
 ## Status
 
-Open. The fixes that are suggested below are untried.
+Open for a program whose cost the compiler cannot know, such as one with a `while` loop. Fixed for others.
 
 ## Who found it
 
@@ -10,15 +10,19 @@ An independent test of switches, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### A `replace` whose frames take longer stalls output, and is not refused
+Two frames came a second, and a frame of the new program took one core 1 s. Old and new output together had a stall of 1.0 to 1.2 s.
+It is not that program's own gap: submitted by itself, it stalled for 0.08 s. Its plan gave each frame to one node, so the delay rose by a second in one step. Only a replacement's rate was judged.
 
-- Switch stall. Breaks P139, P170 and P4. Plain use, with no `--force`.
-- Two frames come each second. A frame of the new program takes one core 1 s, so the load is 67%. `replace` returns in 0.1 s.
-  Old and new output together then have a gap of 0.98 to 1.16 s beyond their spacing. 3 of 3. With frames of 0.05 s it is 0.01 s. The new program's own gaps, with no switch, were not measured (K12).
-- Cause, by reading: a replacement is not rehearsed. `Planner::shortfall` in controller/plans/refusals.rs checks only the rate. Nothing like `Flaw::AnswersLate` is applied to it.
-- Fix, untried: forecast or time one frame of the new program. Split it among nodes, or refuse it.
-- Test: `test_a_replacement_with_slower_frames`.
+## Fix
+
+The cost model now judges that step too, in `plans/replacing.rs`. The replacement gets a plan that is quick enough, or is refused unless it is forced. In one run the frames were split among three nodes, and the stall was 0.42 s.
+
+With a loop of unknown length the model is wrong, and the stall was 1.07 s. That needs a frame of the new program to be timed before the commit, which was not tried: its stages do not exist before its start.
 
 ## Tests
 
-- [test_a_replacement_with_slower_frames](../../checks/finds/switches/test_switches_stalls.py)
+[test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py)
+
+## Cost
+
+Some replacements need `--force`, or begin with a plan that has less throughput than the best.

@@ -2,11 +2,11 @@
 
 ## Status
 
-Open. [200 machines](../two-hundred-machines.md) sustain 14 GB/s under drift, and fall behind at 26. [1,000](../thousand-machines.md) now sustain 2 GB/s through ten switches. Those runs also showed three faults, none of which has a test:
+Open. [200 machines](../two-hundred-machines.md) sustain 14 GB/s under drift, and fall behind at 26. [1,000](../thousand-machines.md) now sustain 2 GB/s through ten switches. Those runs also showed three faults, which no test shows:
 
-- On 200, a switch behind 2 TB of backlog stalled for 4.6 s.
-- On 200, a second run on the same nodes began with a delay of 3.5 s, against 0.8 on fresh ones. Restart the nodes of a large cluster between runs.
-- On 1,000, nodes of one core could not carry state at 238 frames a second, and a move stalled for 1.9 s.
+- On 200, [a switch behind 2 TB of backlog](F10-switch-behind-terabytes.md) stalled for 4.6 s.
+- On 200, [a second run on the same nodes](F10-second-run-starts-late.md) began with a delay of 3.5 s, against 0.8 on fresh ones. Restart the nodes of a large cluster between runs.
+- On 1,000, [nodes of one core could not carry state](F10-state-on-nodes-of-one-core.md) at 238 frames a second, and a move stalled for 1.9 s.
 
 ## How it showed
 

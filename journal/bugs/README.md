@@ -17,7 +17,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
-| [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames stalls output for 1 s. It may be that program's own gap |  | [test_a_replacement_with_slower_frames](../../checks/finds/switches/test_switches_stalls.py) | No fix yet |
+| [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
 | [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks cross it up to twice, so a source falls behind. Third copies stay while a source is away |  | [test_third_copies_are_freed_while_a_source_is_away](../../checks/finds/storage/test_storage_third_copies_beside_a_late_source.py) | No fix yet |
 | [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks cannot be continued. A node that is refused says nothing, and spoils its folder |  | [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
@@ -34,7 +34,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
-| [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26 |
+| [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
@@ -74,6 +74,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A80](A80-update-of-a-replaced-table.md) | `set` on a replaced program's table succeeded and did nothing | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | None is known |
 | [F40](F40-removing-an-output-drops-a-pinned.md) | Removing an output dropped a pinned plan, and a history dropped a guest whose name came again | with its tests | [test_pinned_plan.py](../../tests/guests/test_pinned_plan.py) | What is left of such a plan is not fused anew |
 | [F41](F41-a-best-effort-reader-misses-output.md) | A best-effort reader missed output too soon, and a host on small disks waited for a best-effort guest | with its tests | [test_best_effort_slack.py](../../tests/guests/test_best_effort_slack.py) | On full disks, a best-effort guest with state is evicted sooner |
+| [F43](F43-sound-plans-are-withdrawn.md) | One peak of lag withdrew a sound plan | with its tests | [rehearsals.rs](../../crates/sim/tests/main/rehearsals.rs) | 1 of 240 is still called off on a network with uneven delays |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside a damaged one, or with their log on another disk | with its tests | [wal.rs](../../crates/local/src/etcd/wal.rs) | The log must be in the data folder |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes | with its tests | [text.rs](../../crates/cli/src/text.rs) | Speed was not measured |
 | [B66](B66-a-deleted-folder.md) | A node whose folder was deleted went on acknowledging input | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | Two calls of `stat` for each sync |

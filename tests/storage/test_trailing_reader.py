@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from durability_kit import kill, start
-from testbed import HANG_SECONDS, NotStaged, Reader, eventually, require
+from testbed import HANG_SECONDS, Reader, eventually, require
 
 import retune
 
@@ -83,7 +83,6 @@ def test_missed_output_is_kept_and_what_has_rotted_of_it_is_made_again(bed, prog
 
 
 @pytest.mark.parametrize("program", STAGES)
-@pytest.mark.open_bug("C75", timing=True, only=NotStaged)
 def test_a_slice_is_exact_after_the_plans_that_made_it_have_gone(bed, program):
     expected = run_without_the_second_reader(bed, program, ["corner-turn", "dealt"])
     require(

@@ -3,7 +3,6 @@
 import time
 
 import pytest
-from clocked import grinding, words
 from switches_kit import PROGRAMS, Watch, samples, start
 from testbed import require
 
@@ -38,28 +37,3 @@ def test_a_switch_of_search_beside_a_slow_reader(bed):
 
 def test_control_search_with_no_switch(bed):
     search(bed, None, True)
-
-
-def replace(bed, seconds, stage="grind"):
-    """Two frames a second for three cores. A frame of the new program takes one core `seconds`."""
-    cluster = start(bed, 3)
-    cluster.submit(grinding(bed, 0), tune=False, layout="dealt")
-    program, watch = grinding(bed, seconds, stage=stage), Watch(bed, "out")
-    bed.keep_feeding(words(80), 2)
-    watch.flows()
-    time.sleep(2)
-
-    def change():
-        cluster.replace(program, "new")
-        Watch(bed, "new.out").arrivals = watch.arrivals
-
-    judge(watch, "replace", change, 0.5, 6)
-
-
-@pytest.mark.open_bug("E20")
-def test_a_replacement_with_slower_frames(bed):
-    replace(bed, 1.0)
-
-
-def test_control_a_replacement_with_quick_frames(bed):
-    replace(bed, 0.05)

@@ -89,6 +89,12 @@ fn a_new_leader_withdraws_a_shadow_and_the_switch_is_begun_again() {
     }
 }
 
+#[test]
+fn sound_plans_are_made_on_a_network_with_uneven_delays() {
+    let tally = holds(100..140, |index| Scenario { is_calm: false, ..in_a_row(index, 25, 6) });
+    assert!(tally.switches >= 228, "{} made, and {} called off", tally.switches, tally.called_off);
+}
+
 /// Asks 24 nodes with frames of 64 MiB to leave `dealt`. Returns whether they did, and the longest gap in the output.
 fn modelled(layout: &str, link_rate: f64) -> (bool, Duration) {
     let defines = [("antennas", "512"), ("channels", "1024"), ("beams", "256")];

@@ -73,6 +73,11 @@ impl Planner {
             ..Gate::default()
         }
     }
+
+    /// By the cost model, how much longer the cores take over one output under `new` than they do now.
+    pub(super) fn forecast_step(&self, new: &Compiled) -> Duration {
+        Duration::try_from_secs_f64(self.gate_for(new).added_seconds).unwrap_or_default()
+    }
 }
 
 impl Gate {

@@ -83,9 +83,13 @@ impl Switcher {
         let teams = entry.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
         let mut owners = teams.flat_map(|team| &team.shards).filter_map(|shard| shard.nodes.first());
         let stages = |entry: &PlanEntry| run.plans.get(&entry.epoch).map(|plan| plan.graph.stages.len());
+        let progress = users.map(|(reader, _)| reader.delivered).reduce(u64::wrapping_add);
+        let was_left = progress.is_none() && has_confirmed_beyond(seen, next.cut);
         Usage {
-            is_superseded: is_overdue || has_saved || seen.consumers().any(is_done),
-            progress: users.map(|(reader, _)| reader.delivered).reduce(u64::wrapping_add),
+            is_superseded: is_overdue || has_saved || was_left || seen.consumers().any(is_done),
+            progress,
+            state_reached: (view.marks.ingested > next.cut)
+                .then(|| seen.flow().state.position().min(next.cut)),
             has_unsaved_state,
             has_lost_nodes: owners
                 .any(|&node| !view.roster.serves(node) || view.is_spared(node, entry.epoch)),
@@ -93,6 +97,17 @@ impl Switcher {
             has_new_guest: index > 0 && stages(entry) != stages(&view.plans.log[index - 1]),
         }
     }
+}
+
+/// Whether a reader has got beyond `cut`, or to the end of the stream. It may have left before it could report that.
+fn has_confirmed_beyond(seen: Observed, cut: Position) -> bool {
+    let (run, ingested) = (seen.running(), seen.view().marks.ingested);
+    seen.view().subscriptions.iter().any(|subscription| {
+        let stream = run.graph.outputs[subscription.output].stream;
+        let at = run.graph.position_of(stream, subscription.confirmed);
+        // One that is beyond the input may only start there.
+        (cut < at && at <= ingested) || (at >= ingested && subscription.confirmed >= run.length(stream))
+    })
 }
 
 /// Whether a reader has had output from this plan or a later one, or needs no more.

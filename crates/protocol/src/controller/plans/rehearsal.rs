@@ -29,7 +29,7 @@ const TIMEOUT: Duration = ms(10_000);
 const MAX_PROOF_FRAMES: usize = 16;
 const MAX_PROOF_TIME: Duration = ms(5000);
 /// A new plan may steadily answer this much later than the old one, if that one is quick enough to bridge the step.
-const MAX_STEP: Duration = MAX_STALL.saturating_sub(SAME_LAG);
+pub(super) const MAX_STEP: Duration = MAX_STALL.saturating_sub(SAME_LAG);
 /// Lags that are closer than this count as equal.
 pub(super) const SAME_LAG: Duration = ms(50);
 
@@ -104,6 +104,8 @@ pub(super) struct Rehearsal {
     /// The worst lag in this round, and in the two before it, the newer first.
     lag: Duration,
     earlier_lags: [Option<Duration>; 2],
+    /// Whether it was on time at some moment of this round.
+    was_on_time: bool,
 }
 
 impl Rehearsal {
@@ -127,6 +129,7 @@ impl Rehearsal {
         let has_timed_out = now >= *self.began.get_or_insert(now) + TIMEOUT;
         self.round_end = self.round_end.or(is_reached.then_some(now + round(measured)));
         self.lag = self.lag.max(measured.lag);
+        self.was_on_time |= measured.lag <= SLACK;
         let flaw = stall(measured, measured.step()).or(overload(measured).filter(|_| !self.is_forced));
         self.on_time_since = self.on_time_since.or(Some(now)).filter(|_| is_reached && measured.lag <= SLACK);
         let on_time = self.on_time_since.map(|since| now - since);
@@ -143,7 +146,7 @@ impl Rehearsal {
         }
         let verdict = flaw.map(Verdict::Flawed).or(self.judge_lag(measured, is_on_time, has_timed_out));
         self.earlier_lags = [Some(std::mem::take(&mut self.lag)), self.earlier_lags[0]];
-        self.round_end = Some(now + round(measured));
+        (self.round_end, self.was_on_time) = (Some(now + round(measured)), false);
         verdict
     }
 
@@ -154,6 +157,8 @@ impl Rehearsal {
         // Nodes see a lag only to within a heartbeat, so it takes two rounds to show that one grows slowly.
         let is_steady = self.earlier_lags[1].is_some_and(|earlier| self.lag <= earlier + SAME_LAG);
         let may_catch_up = self.earlier_lags[0].is_none_or(|earlier| self.lag + SAME_LAG < earlier);
+        // One peak says little, even if it lies across the end of a round. Peaks that go on fail the last round.
+        let may_be_chance = self.was_on_time && measured.link_bound.is_none();
         // The last round may have been cut short.
         let worst = self.lag.max(self.earlier_lags[0].filter(|_| is_last).unwrap_or_default());
         let withdrawn = Verdict::Flawed(measured.link_bound.map_or(Flaw::Trails(worst), Flaw::FillsLink));
@@ -163,7 +168,7 @@ impl Rehearsal {
             _ if is_harmless => Some(Verdict::Unknown),
             true if is_steady && (self.lag > SLACK || is_on_time) => Some(Verdict::Unknown),
             true => is_last.then_some(if worst <= BEARABLE { Verdict::Unknown } else { withdrawn }),
-            false => (!may_catch_up || is_last).then_some(withdrawn),
+            false => (!(may_catch_up || may_be_chance) || is_last).then_some(withdrawn),
         }
     }
 }
@@ -294,6 +299,16 @@ mod tests {
     #[test]
     fn a_shadow_that_is_catching_up_gets_more_time() {
         assert_eq!(verdict(false, busy(), |now| 2000_u64.saturating_sub(now / 2)), (4500, Verdict::Unknown));
+    }
+
+    #[test]
+    fn one_peak_of_lag_does_not_withdraw_a_plan_but_peaks_that_go_on_do() {
+        let peak = |now: u64, from: u64| if (from..from + 950).contains(&now) { now - from } else { 0 };
+        for from in (0..4000).step_by(100) {
+            let lag = |now| peak(now, from).max(if now < 300 { 200 } else { 0 });
+            assert_eq!(verdict(false, busy(), lag).1, Verdict::Unknown, "{from}");
+        }
+        assert!(matches!(verdict(false, busy(), |now| peak(now % 1200, 0)).1, Verdict::Flawed(_)));
     }
 
     #[test]

@@ -5,10 +5,12 @@
 
 use std::sync::Arc;
 
-use retune_compiler::{Compiled, Plan, Proposal};
+use retune_compiler::{Compiled, Layout, Plan, Proposal, Search};
 use retune_graph::{Graph, Position, Writer};
 
 use super::planner::{Approved, Planner, Refusal};
+use super::refusals::BEARABLE;
+use super::rehearsal::MAX_STEP;
 use super::switch::Overlap;
 use crate::limits::MAX_TOKEN;
 use crate::model::view::{Amendment, GuestEntry};
@@ -36,10 +38,38 @@ pub(super) fn plan_replacement(
     alone.run.graph =
         Arc::new(both.with_removal(&ended, guest.from).with_retirement(Position(2 * MAX_TOKEN)));
     let reason = format!("`{}` replaces the program at position {}", guest.name, guest.from.0);
-    let approved = alone.amended_plan(force, Overlap::Required, reason.clone())?;
+    let approved = made_prompt(&alone, alone.amended_plan(force, Overlap::Required, reason.clone())?, force)?;
     match beside_present_plan(planner, &approved.plan.plan) {
         Some(plan) => Ok(Approved { plan: Arc::new(plan), ..approved }),
         None => planner.amended_plan(true, Overlap::Required, reason),
+    }
+}
+
+/// `best`, or another plan if its first output would come so long after the old program's last that output stalls.
+/// A replacement cannot be rehearsed, and the old program cannot bridge it, so the cost model must judge that.
+fn made_prompt(planner: &Planner, best: Approved, force: bool) -> Result<Approved, Refusal> {
+    let is_read = !planner.traffic.consumers.is_empty() && planner.view.marks.ingested > Position(0);
+    let step = planner.forecast_step(&best.plan);
+    if !is_read || step <= BEARABLE {
+        return Ok(best);
+    }
+    let search = Search::new(planner.run.graph.clone(), planner.machines.clone());
+    let within = |limit| {
+        let suits = |new: &Proposal| {
+            planner.forecast_step(&new.compiled) <= limit
+                && planner.obstacle(new).is_none()
+                && planner.shortfall(&new.compiled).is_none()
+        };
+        search.best_where(&Layout::ALL, suits).ok()
+    };
+    match within(BEARABLE).or_else(|| within(MAX_STEP)) {
+        Some((_, prompt)) => Ok(planner.approve(prompt, Overlap::Required, best.reason)?),
+        None if force || step <= MAX_STEP => Ok(best),
+        None => Err(format!(
+            "a frame of the new program is expected to take {} ms longer than one of the present one, so output would \
+             stall; replace it all the same with --force (`force` in Python and HTTP)",
+            step.as_millis()
+        ).into()),
     }
 }
 

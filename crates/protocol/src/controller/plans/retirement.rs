@@ -3,11 +3,19 @@
 //! A plan goes once every reader is done with it. Without state, a reader that trails can simply be served by a
 //! newer plan. With state it would first have to wait for a replay from the snapshot, so the plan stays for as long
 //! as that reader advances. Plans need not go in order: those between a trailing reader's and the newest go first.
+//! If no reader passes the cut, as all are blocked or away, it goes once nothing has advanced through it for a while.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use retune_graph::Position;
+
+use crate::machine::ms;
 use crate::settings::RETIRE_TIMEOUT;
 use crate::{Epoch, Time};
+
+/// Within this time, a reader that comes back finds the state where it left it. Later it may wait for a replay.
+const ABANDONED_TIMEOUT: Duration = ms(20_000);
 
 /// How an old plan is being used.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +24,8 @@ pub(in crate::controller) struct Usage {
     pub is_superseded: bool,
     /// A number that changes whenever a reader that depends on the plan advances. `None` if no reader does.
     pub progress: Option<u64>,
+    /// How far its quickest state has got. `None` until input has come for the next plan.
+    pub state_reached: Option<Position>,
     /// Whether it has state that no snapshot has yet.
     pub has_unsaved_state: bool,
     /// Whether stand-ins do some of its work. A replay is then better than going on with it.
@@ -36,6 +46,9 @@ pub(in crate::controller) struct Retirement {
 struct Countdown {
     deadline: Option<Time>,
     progress: Option<u64>,
+    state_reached: Option<Position>,
+    /// When a reader or the state last advanced.
+    advanced: Time,
 }
 
 impl Retirement {
@@ -68,9 +81,13 @@ impl Countdown {
         if has_advanced && usage.has_unsaved_state && !usage.has_lost_nodes {
             self.deadline = None;
         }
-        self.progress = usage.progress;
+        if has_advanced || usage.state_reached != self.state_reached {
+            self.advanced = now;
+        }
+        (self.progress, self.state_reached) = (usage.progress, usage.state_reached);
+        let is_abandoned = usage.state_reached.is_some() && now > self.advanced + ABANDONED_TIMEOUT;
         self.deadline = self.deadline.or(usage.is_superseded.then_some(now + RETIRE_TIMEOUT));
-        self.deadline.is_some_and(|deadline| now > deadline)
+        is_abandoned || self.deadline.is_some_and(|deadline| now > deadline)
     }
 }
 
@@ -82,6 +99,7 @@ mod tests {
     const LEFT: Usage = Usage {
         is_superseded: true,
         progress: None,
+        state_reached: None,
         has_unsaved_state: false,
         has_lost_nodes: false,
         is_in_the_way: false,
@@ -115,6 +133,18 @@ mod tests {
         assert_eq!(first_retirement(|second| vec![(Epoch(1), trailed(second.min(20)))]), Some((23, 1)));
         let damaged = |second| Usage { has_lost_nodes: true, ..trailed(second) };
         assert_eq!(first_retirement(|second| vec![(Epoch(1), damaged(second))]), Some((3, 1)));
+    }
+
+    #[test]
+    fn a_plan_that_no_reader_leaves_goes_once_nothing_advances_through_it() {
+        let left = |progress, state: Option<u64>| {
+            let state_reached = state.map(Position);
+            vec![(Epoch(1), Usage { is_superseded: false, progress, state_reached, ..trailed(0) })]
+        };
+        assert_eq!(first_retirement(|_| left(None, Some(0))), Some((21, 1)));
+        assert_eq!(first_retirement(|second| left(Some(second.min(9)), Some(0))), Some((30, 1)));
+        assert_eq!(first_retirement(|second| left(Some(0), Some(second))), None);
+        assert_eq!(first_retirement(|_| left(Some(0), None)), None);
     }
 
     #[test]

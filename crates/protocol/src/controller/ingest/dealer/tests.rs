@@ -214,3 +214,16 @@ fn a_quick_node_that_is_full_is_the_spare_of_slow_holders() {
     // The quick ones are full after 200 frames.
     assert_eq!((200..600).find(|&frame| !has_quick(frame)), None);
 }
+
+/// Nodes that have served a run know their speeds, and the first frames of the next may all come at once.
+#[test]
+fn the_first_frames_of_a_second_run_are_spread_over_the_nodes() {
+    let workers = |milliseconds: fn(u64) -> u64| {
+        let mut cluster = Cluster::new(&Vec::from_iter((0..200).map(milliseconds)));
+        (0..200).for_each(|_| cluster.round());
+        let worker = |frame| cluster.dealer.log.holders(frame).expect("it is dealt in advance")[0];
+        std::collections::BTreeSet::from_iter((0..200).map(worker)).len()
+    };
+    let (equal, uneven) = (workers(|_| 300), workers(|node| 200 + node));
+    assert!(equal > 190 && uneven > 190, "{equal} equal nodes got frames, and {uneven} uneven ones");
+}

@@ -1,19 +1,28 @@
-"""With state, an old plan leaves only once a reader has passed the cut. That is the cause of C75, and it hangs `drain`."""
+"""An old plan with state leaves even if no reader passes the cut, so that a `drain` is answered."""
 
 import time
 
-import pytest
-from audit_kit import epochs, one_stage
 from edge_tools import launch, mark
 from testbed import Call, eventually, noise, require
+
+import retune
 
 FRAME, LANES = 1024, 12
 STATE, STATELESS = 'kind = "accumulate"', 'kind = "scale", by = 3'
 
 
+def epochs(bed):
+    return [plan["epoch"] for plan in bed.cluster.status()["run"]["plans"]]
+
+
 def flow(bed, stage, reader_then):
     """Input comes at 0.5 MB/s, and the only reader writes to a pipe. After a few seconds it `reads`, `dies` or `blocks`."""
-    bed.start(4, disk="512MiB").submit(one_stage(bed, stage, FRAME, LANES))
+    path = bed.folder / "program.toml"
+    path.write_text(
+        f'frame = {FRAME}\ninputs.x = "f32[lane={LANES}]"\n'
+        f'stages.last = {{ from = "x", {stage} }}\noutputs.out = "last"\n'
+    )
+    bed.start(4, disk="512MiB").submit(retune.Program.load(path))
     bed.keep_feeding(noise(FRAME, LANES), times_a_second=10)
     reader, is_blocked = launch(bed, "reader", "read", "out", "--to", "-"), []
 
@@ -40,7 +49,6 @@ def drain(bed, stage, reader_then):
     require(call.refused or not call.error, f"an answer, and not {call.error!r}")
 
 
-@pytest.mark.open_bug("C75", timing=True, only=AssertionError)
 def test_a_drain_is_answered_while_the_reader_of_state_is_blocked(bed):
     drain(bed, STATE, "blocks")
 
@@ -60,7 +68,6 @@ def switch(bed, reader_then):
     assert eventually(lambda: epochs(bed)[0] > before[-1], 30), f"plans {epochs(bed)} are still in force"
 
 
-@pytest.mark.open_bug("C75", timing=True, only=AssertionError)
 def test_the_old_plan_leaves_while_the_reader_of_state_is_away(bed):
     switch(bed, "dies")
 

@@ -1,0 +1,5 @@
+# F10: On 200 machines, a switch behind 2 TB of backlog stalled for 4.6 s
+
+Open, and not traced. It is a part of [F10](F10-scale-never-reached.md). [The run](../two-hundred-machines.md#the-backlog) had a gap of 1.3 s before the switch too, and the old plan was retired within the long gap.
+
+No test shows it. One attempt to stage it on 48 model nodes starved them so far that the switch did not finish, and was dropped. [backlog.toml](../../scenarios/switches/backlog.toml) is the case for one machine.
