@@ -24,5 +24,6 @@ The seeded test then found the other edge of a fill. The flags' zeros could run 
 
 ## Cost
 
-Flags get an eighth of the record, at most 512 bytes. A file with more losses than that holds goes in batches, each of which waits for its acknowledgements and two commits. Speed was not measured.
+Flags get an eighth of the record, at most 512 bytes. A file with more losses than that holds goes in batches, each of which waits for its acknowledgements and a commit. Speed was not measured.
+An independent test found that this stopped a feed while no controller ran. It now goes on after 2 s, unlogged. If it is killed then, a fill of its flags waits until it is repeated, and the leader's log says so.
 Cluster version 29 has no room for them, so the first fix acts once the upgrade is finished.

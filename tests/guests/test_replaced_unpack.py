@@ -105,3 +105,12 @@ def test_a_gateway_checks_each_frame_against_the_program_that_reads_it(bed, foll
             time.sleep(SAMPLES / RATE)
     assert bed.cluster.read("flags").all().all()
     assert bed.cluster.read("next.flags").all().ravel().tolist() == [follows] * (END - CHANGE)
+
+
+def test_no_guest_is_added_to_misread_input_that_is_kept(bed):
+    shell = submit_odd(bed)
+    shell.does(f"replace first.toml --at {CHANGE * SAMPLES}")
+    shell.does("remove first --discard-unread")
+    shell.write("x.vdif", two_bit_frames(voltages(END * SAMPLES, 1)))
+    shell.does("feed x --from x.vdif")
+    assert "would misread" in shell.tries(f"add next.toml --at {CHANGE * SAMPLES}")[1]

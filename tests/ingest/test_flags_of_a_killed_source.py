@@ -7,7 +7,7 @@ import pytest
 from edge_tools import mark, stored
 from files_kit import RATE, SAMPLES, Shell, copying, flags, make_nodes_distant, vdif_frames, voltages
 from gateway_kit import Array, Plain, await_flags, start
-from testbed import eventually, require
+from testbed import Reader, eventually, require
 
 ROWS = 200
 
@@ -97,3 +97,26 @@ def test_a_killed_feed_keeps_the_flags_of_more_losses_than_its_record_holds(bed,
     samples, arrived = shell.output("out_x"), shell.output("out_arrived")
     assert np.array_equal(arrived, is_kept[: len(samples) // SAMPLES] if "--from" not in line else is_kept)
     assert np.array_equal(samples, (values * is_kept.repeat(SAMPLES, 0))[: len(samples)])
+
+
+def test_a_lossy_feed_needs_no_controller_and_a_fill_then_waits_for_its_flags(bed):
+    make_nodes_distant(bed, 0.1)
+    shell, is_kept = Shell.of_cluster(bed), np.random.default_rng(0).random((4000, 2)) < 0.5
+    is_kept[[0, -1]] = True
+    copying(
+        bed.folder, dict(x="i8[antenna=2]", arrived=flags(2)), f"sample_rate = {RATE}", frame=20 * SAMPLES
+    )
+    frames = vdif_frames(voltages(len(is_kept) * SAMPLES, 2))
+    shell.write("x.vdif", (frame for place, frame in frames.items() if is_kept[place]))
+    shell.does("submit p.toml --keep 600")
+    reader, feed = Reader(bed.cluster, "out_x"), shell.start("feed x --from x.vdif --rate 64kB/s")
+    bed.processes["feed"] = feed
+    require(eventually(lambda: reader.tokens, 60), "output")
+    bed.processes["controller"].kill()
+    assert eventually(lambda: reader.tokens > 2200 * SAMPLES, 60)
+    feed.kill()
+    bed.spawn("controller", bed.processes["controller"].args)
+    shell.does("fill x arrived")
+    time.sleep(2)
+    shell.does("feed x --from x.vdif --close")
+    assert_flags_are_true(bed, "x", len(is_kept) * SAMPLES)

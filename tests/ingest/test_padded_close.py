@@ -2,7 +2,9 @@
 
 import numpy as np
 import pytest
-from files_kit import RATE, SAMPLES, Shell, copying, flags, vdif_frames, voltages
+from edge_tools import mark
+from files_kit import RATE, SAMPLES, Shell, copying, flags, make_nodes_distant, vdif_frames, voltages
+from testbed import eventually, require
 
 PAD = "feed x --slice antenna=1 --from zeros.npy"
 
@@ -25,3 +27,22 @@ def test_a_padded_slice_closes_only_together_with_its_flags(bed, lines):
     assert "already" not in shell.does(lines[-1])
     assert shell.output("out_arrived").tolist() == [[1, 1]] * 10 + [[1, 0]] * 10
     assert len(shell.output("out_x")) == 20 * SAMPLES
+
+
+def test_the_flags_of_padding_follow_those_that_a_killed_feed_has_left(bed):
+    make_nodes_distant(bed, 0.3)
+    shell = Shell.of_cluster(bed)
+    copying(bed.folder, dict(x="i8[antenna=1]", arrived=flags(1)), f"sample_rate = {RATE}", frame=SAMPLES)
+    shell.does("submit p.toml")
+    shell.write("x.vdif", vdif_frames(voltages(600 * SAMPLES, 1)).values())
+    feed = bed.processes["feed"] = shell.start(f"feed x --from x.vdif --rate {RATE}B/s")
+    require(eventually(lambda: mark(bed, "ingested") > RATE, 30), "input")
+    feed.kill()
+    np.save(bed.folder / "zeros.npy", np.zeros((10 * SAMPLES, 1), np.int8))
+    np.save(bed.folder / "missing.npy", np.zeros((10, 1), np.uint8))
+    shell.does("feed x --from zeros.npy")
+    assert "feed 10 tokens" in shell.tries("feed x --close")[1]
+    shell.does("feed arrived --from missing.npy")
+    shell.does("feed x --close")
+    is_real = shell.output("out_x").reshape(-1, SAMPLES).any(axis=1)
+    assert shell.output("out_arrived").ravel().tolist() == is_real.tolist()

@@ -113,6 +113,8 @@ impl Client {
                 Ok(ends.iter().fold(joined, |graph, (&at, outputs)| graph.with_removal(outputs, at)))
             };
             check_sources(&client, at, replaced).await?;
+        } else {
+            check_sources(&client, at, |from| join(at.unwrap_or(from.max(host.last_arrival())))).await?;
         }
         let tables = client.stage_tables(run, guest, host.tables.len()).await?;
         let addition = Addition {

@@ -116,16 +116,16 @@ impl FlaggedSlice {
         if self.has_other_source(rows) || self.are_flags_filled() {
             return Ok(());
         }
-        self.check_rows(samples, self.known(&self.client.view()).reach(rows.held.extent))
+        self.check_rows(samples, rows.held.extent, &self.known(&self.client.view()))
     }
 
-    fn check_rows(&self, samples: u64, rows: u64) -> Result<()> {
-        let (flags, from) =
-            (self.graph.inputs[self.flags.input].name.clone(), rows.saturating_mul(self.stretch));
-        match self.due(samples).saturating_sub(rows) {
-            0 => Ok(()),
-            rows => Err(Error::FlagsLacking { flags, from, rows }),
+    /// The refusal counts from the `rows` that the stream has, since that is where a feed of flags is appended.
+    fn check_rows(&self, samples: u64, rows: u64, known: &KnownFlags) -> Result<()> {
+        let (due, flags) = (self.due(samples), self.graph.inputs[self.flags.input].name.clone());
+        if known.reach(rows) >= due {
+            return Ok(());
         }
+        Err(Error::FlagsLacking { flags, from: rows * self.stretch, rows: due - rows })
     }
 
     async fn open_flags(&self) -> Result<Source> {
@@ -148,8 +148,11 @@ impl FlaggedSlice {
         }
         let (known, were_filled) = (self.known(&samples.view()), self.are_flags_filled());
         let mut flags = self.open_flags().await?;
-        if !were_filled {
-            self.check_rows(end, known.reach(flags.position()))?;
+        if !were_filled && known.reach(flags.position()) < self.due(end) {
+            // The user need then supply only those that nobody else knows.
+            known.send(&mut flags, self.due(end)).await?;
+            flags.checkpoint().await?;
+            self.check_rows(end, flags.position(), &known)?;
         }
         samples.close().await?;
         known.send(&mut flags, self.due(end)).await?;

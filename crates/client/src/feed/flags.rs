@@ -130,6 +130,10 @@ impl FlagFeed {
             }
             self.source.send(flags.into()).await?;
         }
+        self.source.flush().await
+    }
+
+    pub async fn checkpoint(&mut self) -> Result<()> {
         self.source.checkpoint().await
     }
 }

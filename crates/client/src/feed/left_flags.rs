@@ -85,7 +85,8 @@ pub(crate) async fn complete_feeds_flags(client: &Client, input: &str, part: &Re
     let ours = sources.iter().find(|it| it.input == index && it.range == *part && open_fill(it).is_none());
     let samples = sources.iter().enumerate().find_map(|(id, entry)| {
         let Record { flags, pending_flags, .. } = Record::parse(&entry.note);
-        let is_due = flags == Some(index) && pending_flags?.rows().end > ours?.acknowledged;
+        let (pending, ours) = (pending_flags?, ours?);
+        let is_due = flags == Some(index) && (pending.is_open || pending.rows().end > ours.acknowledged);
         let grid = FlagGrid::of(&graph, entry.input, index).filter(|_| is_due)?;
         let covering = Rectangle::of(shape, &grid.covering(&entry.range.slice(grid.token())));
         (covering == *part).then_some((id, grid.stretch()))
@@ -96,6 +97,7 @@ pub(crate) async fn complete_feeds_flags(client: &Client, input: &str, part: &Re
     let mut flags = client.open_source(input, options, StateMachine::standing_in).await?;
     let receipts = flags.receipts();
     let complete = async {
+        let mut has_warned = false;
         loop {
             // The samples' source may not count as absent before the stream has gone on, which needs these flags.
             let status = client.status().await?.run;
@@ -106,10 +108,19 @@ pub(crate) async fn complete_feeds_flags(client: &Client, input: &str, part: &Re
             let (known, last) =
                 (KnownFlags::of(entry, stretch), open_fill(entry).map(|it| it.start).or(entry.end));
             let due = known.pending.as_ref().map_or(0, |it| it.rows().end);
-            let due = due.min(view.input_end(entry.input) / stretch).min(view.input_end(index));
+            let end = (view.input_end(entry.input) / stretch).min(view.input_end(index));
+            let due = due.min(end);
             known.send(&mut flags, due.min(last.unwrap_or(acknowledged) / stretch)).await?;
-            if last.is_some() || flags.position() >= due.min(known.reach(flags.position())) {
+            let reach = known.reach(flags.position());
+            let is_done = match known.pending.as_ref().is_some_and(|it| it.is_open) {
+                true => flags.position() >= end || last.is_some_and(|last| reach >= last / stretch),
+                false => last.is_some() || flags.position() >= due.min(reach),
+            };
+            if is_done {
                 return flags.flush().await;
+            }
+            if last.is_some() && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(input, %part, "a fill waits for flags that only an interrupted feed's files have; repeat that feed");
             }
             sleep(POLL_INTERVAL).await;
         }

@@ -44,6 +44,8 @@ use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions};
 /// A source that has only just opened shows as connected once it has reported, which it does within this time.
 const FIRST_REPORT_DELAY: Duration = Duration::from_millis(500);
 
+/// A batch of pending flags waits no longer for a controller.
+const LOG_PATIENCE: Duration = Duration::from_secs(2);
 /// Pending flags take about one part in this many of a record's room.
 const PENDING_FLAGS_DIVISOR: usize = 8;
 
@@ -232,6 +234,7 @@ impl Feed {
         if let (Err(Error::Failed(Failure::Ended { .. })), Some(flags)) = (&outcome, &mut flags) {
             // A shorter slice has ended the stream, and output needs our flags up to there.
             _ = flags.send(self.source.receipts().acknowledged()).await;
+            _ = flags.checkpoint().await;
         }
         outcome?;
         // A file that ends among the zeros adds nothing, but the next one must still begin after it.
@@ -273,10 +276,17 @@ impl Feed {
             (pending, batch_end) = flags.pending(end, room)?;
             self.record.pending_flags = Some(pending);
             if self.record_due.is_none() {
-                self.source.keep(self.record.clone()).await?;
+                // Input must go on without a controller. A fill then waits for the flags that the record lacks.
+                let receipts = self.source.receipts();
+                tokio::select! {
+                    biased;
+                    () = receipts.alone_for(LOG_PATIENCE) => {}
+                    kept = self.source.keep(self.record.clone()) => kept?,
+                }
             }
         }
-        tokio::try_join!(self.send(u64::MAX, pace), flags.send(u64::MAX)).map(drop)
+        tokio::try_join!(self.send(u64::MAX, pace), flags.send(u64::MAX))?;
+        flags.checkpoint().await
     }
 
     /// Refuses to go on if a program that has come since would misread the rest.

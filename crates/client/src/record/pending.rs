@@ -15,6 +15,8 @@ pub(crate) struct PendingFlags {
     /// The lengths of alternate runs of flags that equal those of the row before, and that differ. The last run is
     /// left out, and the first row follows one of ones.
     runs: Vec<u64>,
+    /// Whether the slice's later samples are still of these files. A feed that has no controller sends some unlogged.
+    pub is_open: bool,
 }
 
 /// Takes rows for as long as there is room, and at least one.
@@ -28,7 +30,7 @@ pub(crate) struct PendingFlagsWriter {
 impl PendingFlagsWriter {
     /// `room` is in bytes.
     pub fn new(first_row: u64, stretch: u64, width: usize, room: usize) -> PendingFlagsWriter {
-        let pending = PendingFlags { rows: first_row..first_row, stretch, runs: Vec::new() };
+        let pending = PendingFlags { rows: first_row..first_row, stretch, runs: Vec::new(), is_open: true };
         PendingFlagsWriter { pending, last_row: vec![1; width], run: 0, room }
     }
 
@@ -58,6 +60,7 @@ impl PendingFlags {
 
     /// Drops the flags from sample `end` on, since other samples are to go there.
     pub fn cut(&mut self, end: u64) {
+        self.is_open = false;
         self.rows.end = self.rows.end.min(end / self.stretch).max(self.rows.start);
     }
 
