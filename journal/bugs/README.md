@@ -10,6 +10,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [A96](A96-a-file-fed-during-a-replacement.md) | A replacement that is under way is not compared with files fed meanwhile |  | [test_remainders_unpack.py](../../checks/finds/remainders/test_remainders_unpack.py) | No fix yet |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_its_origin_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
