@@ -66,9 +66,10 @@ node() {
     done
 }
 # A signal does not prove it, since one may be sent to a task or a step alone.
+# One job of an array has the array's own number, for which `squeue` lists the others too.
 has_job_ended() {
-    squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format=%T |
-        grep -qE 'COMPLET|CANCELLED|TIMEOUT|DEADLINE|FAIL|PREEMPTED|OUT_OF_MEMORY|REQUEUE|PENDING'
+    squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format='%A %T' |
+        grep -qE "^$SLURM_JOB_ID .*(COMPLET|CANCELLED|TIMEOUT|DEADLINE|FAIL|PREEMPTED|OUT_OF_MEMORY|REQUEUE|PENDING)"
 }
 start_nodes() {
     # The loss of a task or of a host must not end the others.

@@ -27,6 +27,6 @@ As with `up`, only one disk may go back at a time. A member counts as a learner 
 **Attacks.** One broke it: a `trust-this-disk` that had been made while the member ran came back with an old copy of the disk, and vouched for it. Only a file that appears
 while the member waits counts now (`test_an_old_disk_cannot_vouch_for_itself`). A learner that a person vouched for would never have been promoted, and now is; that was found by reading.
 In six rounds, one, two or all members were killed within 0.4 s of the start of a rejoin, twice with an old disk put back. Each time all voted again within 9 s, and the update was there.
-Not staged, and left: if all members die in the moment between a promotion and the removal of the marker, the other two start without comparing their logs, so an old disk among
-them could vote. And a disk that is lost during another member's rejoin left etcd without a majority, which is now [C60](C60-a-lost-disk-during-a-rejoin.md).
+The death of all members between a promotion and the removal of the marker is [B72](B72-old-disk-beside-a-promotion.md).
+And a disk that is lost during another member's rejoin left etcd without a majority, which is now [C60](C60-a-lost-disk-during-a-rejoin.md).
 A word that was given between two starts did not count. A voter that still had the marker of a learner, and was vouched for, voted again and lost the marker.

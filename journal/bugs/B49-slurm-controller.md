@@ -23,3 +23,8 @@ All of this was tested with mocks of `srun` and `squeue`, not with Slurm. Killin
 ## Cost
 
 A job holds its machines even if its controller, nodes or `srun` keep failing, or its `submit` is refused. If `squeue` fails as the job ends, folders are left behind. Speed was not measured.
+
+## Job arrays
+
+An independent test of operations at 4987c335 suspected that `squeue` lists a job's finished siblings, since one job of an array has the array's own number.
+With a stand-in for `squeue` that does so, a signal to the tasks deleted every node's folder. A task now reads only the row with its own job's number. It was not run under a real Slurm.

@@ -11,7 +11,8 @@ The folder of a running node was removed. The node went on writing to its open f
 ## Fix
 
 After each sync, and once a second at rest, the store checks that its file is still in its folder. If not, the disk has failed: the node acknowledges nothing and is marked down after 7 s, but can still be read.
-With fewer than two other sound nodes it stays up. `status` then names its disk, but does not count its blocks as single.
+With fewer than two other sound nodes it stays up. `status` then names its disk, and counts its blocks as single.
+At first it did not count them, which an independent test of operations at 4987c335 turned into a loss on two nodes.
 
 ## Tests
 

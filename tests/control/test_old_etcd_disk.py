@@ -120,3 +120,17 @@ def test_a_disk_is_lost_just_as_another_member_removes_itself(members, does_a_pe
         vouch_for_the_other_voter(members)
     assert eventually(lambda: members.supervise(0) or "votes again" in members.log(2), 60 if does_a_person_help else 20)
     members.check_update()
+
+
+def test_an_old_disk_does_not_help_to_outvote_a_member_that_was_just_promoted(members):
+    members.kill(2)
+    members.copy_disk(1)
+    members.update()
+    members.kill(0, 1)
+    (members.data / "etcd0/rejoining").touch()
+    members.put_copy_back(1)
+    members.start(0, 1, 2)
+    assert members.updates() is None, "a majority has formed without the only member that has the update"
+    assert "etcd0 was rejoining" in members.log(1) + members.log(2)
+    (members.data / "etcd0/trust-this-disk").touch()
+    members.check_update()

@@ -20,6 +20,11 @@ ONE_TASK = (
 )
 TWO_TASKS = """while [[ $1 == --* ]]; do shift; done; echo $$ > srun.pid
 for task in 0 1; do SLURM_PROCID=$task SLURMD_NODENAME=a "$@" & done; wait"""
+# The last job of an array has the array's own number, and `squeue` lists all the array's jobs for that.
+SQUEUE = """for word; do [[ $word == --format=* ]] && format=${word#*=}; done
+row() { local line=${format/\\%A/$1}; echo "${line/\\%T/$2}"; }
+row "1$SLURM_JOB_ID" COMPLETED; row "${SLURM_JOB_ID}0" FAILED; row "$SLURM_JOB_ID" "$(cat state)"
+"""
 COPY = 'frame = 64\n[inputs]\nx = "f32"\n[stages.copy]\nfrom = "x"\n[outputs]\nout = "copy"\n'
 SMALL_RETUNE = f'[[ $1 == node ]] && set -- "$@" --disk 128MiB; exec "{RETUNE}" "$@"'
 
@@ -38,7 +43,7 @@ def job(tmp_path):
 
     @contextlib.contextmanager
     def start(srun, restarts=0, tasks=1, arguments=()):
-        mocks = dict(srun=srun, hostname="echo 127.0.0.1", small=SMALL_RETUNE, squeue="cat state")
+        mocks = dict(srun=srun, hostname="echo 127.0.0.1", small=SMALL_RETUNE, squeue=SQUEUE)
         for name, text in mocks.items():
             (tmp_path / name).write_text(f"#!/bin/bash\n{text}\n")
             (tmp_path / name).chmod(0o755)

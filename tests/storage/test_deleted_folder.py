@@ -23,3 +23,16 @@ def test_the_copies_of_an_idle_node_whose_folder_is_deleted_are_restored(bed):
     restart(bed, "n0")
     reader = Reader(cluster, expected=tokens)
     assert eventually(lambda: reader.tokens == len(tokens), 30) and reader.is_exact
+
+
+def test_the_blocks_of_one_of_two_nodes_are_single_while_its_folder_is_gone(bed):
+    cluster = start(bed, 2)
+    cluster.submit(bed.copying(frame=FRAME, lanes=LANES), tune=False)
+    cluster.feed("x", noise(60 * FRAME, LANES), close=True)
+    await_all_clear(bed)
+    (bed._data / "n0/blocks").rename(bed._data / "blocks")
+    assert eventually(lambda: cluster.status()["single_copies"] >= 60, 10)
+    (bed._data / "blocks").rename(bed._data / "n0/blocks")
+    await_all_clear(bed)
+    shutil.rmtree(bed._data / "n0")
+    assert eventually(lambda: cluster.status()["single_copies"] >= 60, 10)

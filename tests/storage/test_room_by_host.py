@@ -3,7 +3,7 @@
 import time
 
 import numpy as np
-from durability_kit import allow, await_all_clear, await_state, kill, restart, start
+from durability_kit import allow, await_all_clear, await_state, is_all_clear, kill, restart, start
 from testbed import Call, Reader, eventually, require
 
 import retune
@@ -41,6 +41,15 @@ def test_a_full_store_survives_the_loss_of_its_largest_host(bed):
     reader = Reader(cluster, expected=tokens)
     assert eventually(lambda: reader.tokens >= acknowledged, 40), bed.waiting_for()
     assert reader.is_exact
+
+
+def test_two_hosts_restore_the_copies_of_a_node_that_is_lost_behind_a_full_backlog(bed):
+    source = submit(bed, "aaabbb").source("x")
+    Call(source.send, unpackable(400))
+    require(await_rest(source) < 400 * FRAME, "the store to fill")
+    kill(bed, "n0", wipe=True)
+    await_state(bed, "down", "n0")
+    assert eventually(lambda: is_all_clear(bed), 25), bed.waiting_for()
 
 
 def test_what_packing_saves_on_third_copies_does_not_raise_the_limit(bed):

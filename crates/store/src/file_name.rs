@@ -25,7 +25,8 @@ impl FileName {
         match statat(&self.folder, self.name, AtFlags::empty()) {
             Ok(file) if (file.st_dev, file.st_ino) == (self.file.st_dev, self.file.st_ino) => Ok(()),
             Ok(_) | Err(Errno::NOENT) => {
-                Err(io::Error::other(format!("the file `{}` has been deleted or replaced", self.name)))
+                let why = format!("the file `{}` has been deleted or replaced", self.name);
+                Err(io::Error::new(io::ErrorKind::NotFound, why))
             }
             Err(error) => Err(error.into()),
         }

@@ -220,6 +220,12 @@ impl Store {
         if self.is_proven { Ok(()) } else { self.write(&[]) }
     }
 
+    /// Whether its file has been deleted or replaced. The records can still be read, but would be lost with the process.
+    pub fn is_deleted(&self) -> bool {
+        let error = self.name.as_ref().and_then(|name| name.check().err());
+        error.is_some_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+    }
+
     /// Tests the disk: writes to free pages, syncs them and reads them back. No record is changed.
     ///
     /// It takes as many as a record of `bytes` would, or fewer if the allowance has no more.

@@ -279,6 +279,16 @@ impl Guard {
             return Ok(outcome.inspect(|_| _ = fs::remove_file(word)));
         }
         if must_wait(reports, &self.name) {
+            if let Some(learner) = learner_ahead(reports)
+                && reports.iter().all(|it| it.log != LogEnd::default())
+            {
+                return Ok(Err(format!(
+                    "{} was rejoining, and its log is the newest, so it may have been promoted and hold a commit that \
+                     the others lack; create `{TRUSTED}` in its data folder. If there is no majority a minute later, \
+                     create it for the voter that waits too",
+                    learner.name
+                )));
+            }
             return Ok(Err(
                 "this member's log is the oldest, so it waits for the others to form a majority".into()
             ));
@@ -410,6 +420,13 @@ async fn ask(guard: &str) -> Option<Report> {
     toml::from_str(&text).ok()
 }
 
+/// A rejoining member whose log is newer than every voter's. It may have died between its promotion and the removal of
+/// its marker, with a commit whose other holder has gone back to an old disk.
+fn learner_ahead(reports: &[Report]) -> Option<&Report> {
+    let newest = reports.iter().filter(|it| !it.is_rejoining).map(|it| it.log).max()?;
+    reports.iter().find(|it| it.log > newest)
+}
+
 /// Whether the member of this name must leave it to the others to form a majority.
 fn must_wait(reports: &[Report], name: &str) -> bool {
     let own = reports.iter().find(|report| report.name == name).expect("it is one of the members");
@@ -418,7 +435,7 @@ fn must_wait(reports: &[Report], name: &str) -> bool {
         return true;
     }
     // A learner has no vote, so every other member is needed for a majority, and the newest log wins.
-    if reports.iter().any(|report| report.is_rejoining) {
+    if reports.iter().any(|report| report.is_rejoining) && learner_ahead(reports).is_none() {
         return false;
     }
     // Of three, both others are needed if one cannot start. They may do without its log if that is lost, or if one has all of it.
@@ -461,6 +478,7 @@ mod tests {
         assert_eq!(waiting([90, 90, 90], None), [false; 3]);
         assert_eq!(waiting([0, 0, 0], None), [false; 3]);
         assert_eq!(waiting([90, 50, 90], Some(2)), [false, false, true]);
+        assert_eq!(waiting([60, 50, 90], Some(2)), [false, true, true]);
     }
 
     #[test]

@@ -50,9 +50,9 @@ impl Controller {
             }
         });
         let mut nodes: Vec<NodeStatus> = nodes.collect();
+        let staying = view.roster.alive().filter(|&node| view.roster.is_staying(node));
         // The last two nodes are never marked down, so the one that is left still counts on the other's copies.
-        let mut left =
-            view.roster.alive().filter(|&node| !self.membership.detector().is_overdue(self.now, node));
+        let mut left = staying.clone().filter(|&node| !self.membership.detector().is_overdue(self.now, node));
         if let (Some(last), None) = (left.next(), left.next())
             && let Some(node) = nodes.iter_mut().find(|node| node.name == view.roster.name(last))
         {
@@ -64,7 +64,7 @@ impl Controller {
             epoch: view.plans.log.last().map_or(Epoch(0), |entry| entry.epoch),
             state: self.observed().state().into(),
             single_copies: nodes.iter().map(|node| node.single_copies).sum::<u64>()
-                + scarce(self.observed(), view.roster.alive()),
+                + scarce(self.observed(), staying),
             stale_nodes: nodes.iter().filter(|node| node.stale).count(),
             unreadable_copies: nodes.iter().map(|node| node.unreadable_copies).sum(),
             waiting_for: run.zip(figures.as_ref()).map_or(Vec::new(), |(run, it)| {

@@ -84,6 +84,10 @@ pub enum Event {
     /// Synced, or else why not.
     Written(Label, Result<(), WriteError>),
     DiskProbed(Result<(), String>),
+    /// The store's file has left its folder, or is back in it.
+    FileChecked {
+        is_deleted: bool,
+    },
     Read(Label, Result<Bytes, ReadError>),
     /// With the table that could not be read, if one could not.
     Prepared {

@@ -335,7 +335,7 @@ impl Source {
         writer.advance(agent)?;
         if writer.cannot_adopt(agent.now) && !writer.has_adopted && self.renewal.is_none() {
             // Only a new incarnation can take back what this one has found.
-            self.phase = Phase::Opening(None);
+            self.renew(true);
             return Ok(());
         }
         if self.renewal.is_none() {

@@ -56,11 +56,10 @@ impl Source {
     }
 
     fn adopted(&mut self, reply: Reply) {
-        if matches!(reply, Reply::ScanAgain) && self.predecessor.is_some() {
+        if matches!(reply, Reply::ScanAgain) {
             self.renew(true);
         } else if let Phase::Adopting(_, mut writer) =
             std::mem::replace(&mut self.phase, Phase::Opening(None))
-            && !matches!(reply, Reply::ScanAgain)
         {
             if let Some(old) = self.predecessor.take() {
                 writer.resume_from(*old);

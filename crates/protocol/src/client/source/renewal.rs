@@ -87,11 +87,16 @@ impl Source {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use bytes::Bytes;
     use retune_compiler::NodeId;
 
+    use super::super::recovery_scan::Finding;
+    use super::super::writer::Writer;
     use super::*;
     use crate::fixture::{build, view};
+    use crate::model::block::{Key, Label};
     use crate::model::resolved_view::ResolvedView;
     use crate::model::view::{Jury, RunId, SourceEntry};
     use crate::{Incarnation, Link, Message, Secret, StateMachine, Time, ViewVersion};
@@ -167,6 +172,50 @@ mod tests {
         assert_eq!(learn(SECRET, false), Ok(()));
         assert_eq!(learn(Secret([2; 16]), false), Err(Failure::Fenced));
         assert_eq!(learn(Secret([2; 16]), true), Err(Failure::Absent));
+    }
+
+    /// One that has asked to adopt the `findings` of its first scan.
+    fn adopting(findings: BTreeMap<u64, Finding>) -> Source {
+        let mut view = view();
+        view.sources.edit(ViewVersion(1)).push(SourceEntry::new(0, 0..1));
+        let mut source = Source::new(RunId(1), "x", None, 1 << 20, build, 0, SECRET);
+        source.agent.resolved = ResolvedView::new(view, build);
+        source.tick(Time::ZERO);
+        while source.poll(Time::ZERO).is_some() {}
+        let incarnation = Incarnation(2);
+        answer(&mut source, (incarnation, SECRET), Reply::Opened { source: 0, incarnation });
+        let Phase::Adopting(_, writer) = &mut source.phase else { panic!("{:?}", source.failure) };
+        **writer = Writer::new(writer.id.clone(), findings, source.agent.view()).unwrap().0;
+        source
+    }
+
+    /// Its view may be old by then, as after a pause, so only the controller can tell whether it has a successor.
+    #[test]
+    fn a_source_that_must_scan_again_before_it_begins_succeeds_only_itself() {
+        let told_to = || {
+            let mut source = adopting(BTreeMap::new());
+            answer(&mut source, (Incarnation(2), SECRET), Reply::ScanAgain);
+            source
+        };
+        let paused = || {
+            let label = Label::new(RunId(1), Key::Input { frame: 0, source: 0 }, Incarnation(1), b"left");
+            let finding = Finding { label, len: label.len, nodes: vec![NodeId(0)], copies: 1 };
+            let mut source = adopting([(0, finding)].into());
+            answer(&mut source, (Incarnation(2), SECRET), Reply::Done);
+            source.tick(2 * TRANSFER_TIMEOUT);
+            source.advance().unwrap();
+            source
+        };
+        for [mut replaced, mut alone] in [[paused(), paused()], [told_to(), told_to()]] {
+            assert!(replaced.renewal.is_some(), "it has asked to replace whoever has the slice");
+            answer(&mut replaced, (Incarnation(3), Secret([2; 16])), Reply::Done);
+            assert!(matches!(replaced.failure(), Some(Failure::Fenced)));
+
+            let incarnation = Incarnation(3);
+            answer(&mut alone, (incarnation, SECRET), Reply::Opened { source: 0, incarnation });
+            answer(&mut alone, (incarnation, SECRET), Reply::Done);
+            assert!(alone.failure().is_none() && alone.found().is_some());
+        }
     }
 
     #[test]

@@ -162,6 +162,11 @@ impl Roster {
         self.iter().filter(|(_, member)| member.state != State::Down).map(|(node, _)| node)
     }
 
+    /// Whether it is alive, and the operator has not been told that it may be turned off.
+    pub(crate) fn is_staying(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|member| matches!(member.state, State::Up | State::Draining))
+    }
+
     /// Whether it may be asked for a block. One that is down for its disk still runs, and may have the last copy.
     pub fn is_readable(&self, node: NodeId) -> bool {
         let is_last_resort = |member: &Member| member.is_awaited() && member.standing < Standing::WrittenOff;

@@ -34,6 +34,7 @@ pub(in crate::node) struct DiskHealth {
     /// Why the last write failed, and when.
     write_error: Option<(String, Time)>,
     has_read_failed: bool,
+    is_file_deleted: bool,
     /// Since when requests of each kind have been under way, and none has ended. A probe counts as a write.
     writing_since: Option<Time>,
     reading_since: Option<Time>,
@@ -150,10 +151,19 @@ impl DiskHealth {
         self.has_read_failed && self.spell.is_some()
     }
 
-    /// Whether reads hang, or fail on a disk that passes no probe. Its blocks are then no copies to rely on.
-    pub fn is_out_of_reach(&self) -> bool {
+    /// Whether reads hang, or fail on a disk that passes no probe.
+    fn is_out_of_reach(&self) -> bool {
         let fails_probes = self.spell.as_ref().is_some_and(|spell| !spell.is_passing);
         (self.has_read_failed && fails_probes) || self.waited(self.reading_since) > DISK_TIMEOUT
+    }
+
+    pub fn file_checked(&mut self, is_deleted: bool) {
+        self.is_file_deleted = is_deleted;
+    }
+
+    /// Whether its blocks are copies to rely on: they can be read, and would outlast the process.
+    pub fn holds_copies(&self) -> bool {
+        !self.is_out_of_reach() && !self.is_file_deleted
     }
 
     /// What is wrong, in words.

@@ -375,6 +375,10 @@ impl Storage {
         self.fetches.lost(link);
     }
 
+    pub fn file_checked(&mut self, is_deleted: bool) {
+        self.disk.file_checked(is_deleted);
+    }
+
     pub fn disk_probed(&mut self, outcome: Result<(), String>) {
         self.disk.probed(outcome);
     }
@@ -416,7 +420,7 @@ impl Storage {
         let index = &self.block_index;
         (report.repaired, report.single_copies) = self.repair.report(agent, index);
         report.blocks = index.held.len() as u64;
-        if self.disk.is_out_of_reach() {
+        if !self.disk.holds_copies() {
             report.single_copies += report.blocks;
         }
         report.newest_frame = index.newest_frame();

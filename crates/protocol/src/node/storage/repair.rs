@@ -362,7 +362,7 @@ impl Repair {
     }
 
     /// Returns the newest roster under which all older blocks are safe, and how many have no partner or only one
-    /// that is needlessly near.
+    /// that is drained or needlessly near.
     pub fn report(&mut self, agent: &Agent, block_index: &BlockIndex) -> (ViewVersion, u64) {
         let roster = agent.view().roster.changed;
         let under_repair = || self.repair_tasks.keys().filter_map(|key| block_index.held.get(key));
@@ -378,7 +378,8 @@ impl Repair {
         let is_overdue = |held: &&Held| held.item.replicated > 0 || held.arrived < roster;
         let is_single = |held: &&Held| {
             let candidates = agent.resolved.holders_of(held.item.label.key);
-            held.live_partner(agent).is_none_or(|partner| is_needlessly_near(agent, partner, &candidates))
+            let partner = held.live_partner(agent).filter(|&node| agent.view().roster.is_staying(node));
+            partner.is_none_or(|partner| is_needlessly_near(agent, partner, &candidates))
         };
         let singles = under_repair().filter(is_overdue).filter(is_single).count();
         (self.repaired, (singles + unreadable) as u64)
@@ -477,6 +478,19 @@ mod tests {
         let label = node.store(b"samples");
         node.hear_of_copy(3, label);
         assert_eq!(node.report(), (ViewVersion(1), 1));
+    }
+
+    #[test]
+    fn a_copy_on_a_drained_node_is_no_second_one() {
+        for (state, singles) in [(State::Draining, 0), (State::Drained, 1)] {
+            let mut node = Holder0::new(&["a", "b", "c", "d"]);
+            let label = node.store(b"samples");
+            node.hear_of_copy(1, label);
+            node.set_state(2, state);
+            node.set_state(1, State::Down);
+            node.hear_of_copy(2, label);
+            assert_eq!(node.report().1, singles, "{state:?}");
+        }
     }
 
     #[test]
