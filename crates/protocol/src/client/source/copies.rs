@@ -16,7 +16,7 @@ use super::ballots::Ballots;
 use super::choice::{Chooser, STUCK_TIMEOUT, Vacancy, is_gone};
 use super::credit::Credit;
 use super::home_use::{HOME_TIMEOUT, crosses_twice};
-use super::uplink::Uplink;
+use super::uplink::{Uplink, longest_crossing};
 use crate::agent::Agent;
 use crate::estimate::Lateness;
 use crate::machine::ms;
@@ -103,6 +103,13 @@ impl Copy {
         (!matches!(self.state, State::ToRelay | State::Stored(_))).then_some(self.since)
     }
 
+    /// Whether its node says that a long message is arriving, and a block of `len` bytes may well take this long.
+    fn is_crossing(&self, agent: &Agent, len: usize) -> bool {
+        self.asked().is_some_and(|since| agent.now < since + longest_crossing(len))
+            && agent.peers.is_transferring(agent.now, self.node)
+            && !is_gone(agent, self.node)
+    }
+
     fn is_stored(&self) -> bool {
         matches!(self.state, State::Stored(_))
     }
@@ -129,16 +136,23 @@ impl Block {
         agent.send(Link::Node(node), Message::Offer { label: self.label, found_on, version });
     }
 
-    /// Whether it does without the source's home, and may only be waiting for its turn on the source's link.
+    /// Whether it may only be waiting for its turn on the link of a source that has a home.
     fn waits_for_link(&self, agent: &Agent, uplink: &Uplink, newest_stored: u64) -> bool {
         let Key::Input { frame, source } = self.label.key else { return false };
         let nodes: Nodes = self.copies.iter().map(|copy| copy.node).collect();
-        let sent = self.copies.iter().filter_map(Copy::asked).min();
+        let beside = agent.resolved.homes.beside(agent.view(), frame, source);
+        let remote = self.copies.iter().filter(|copy| !beside.contains(&copy.node));
+        let sent = remote.clone().filter_map(Copy::asked).min();
+        let is_crossing = remote.clone().any(|copy| copy.is_crossing(agent, self.label.len));
+        // One copy fits a link that is not tight, so a worker that is late then has itself to blame.
+        let is_held_up = (is_crossing || uplink.is_tight(agent.now))
+            && remote.clone().count() < nodes.len()
+            && remote.clone().any(|copy| !is_gone(agent, copy.node));
         // An offer that has got through still waits for the older blocks that its node has granted.
-        uplink.is_moving(agent.now)
+        (uplink.is_moving(agent.now) || is_crossing)
             && sent.is_some_and(|sent| newest_stored <= frame || !uplink.has_passed(sent))
             && nodes.iter().all(|&node| agent.view().roster.serves(node))
-            && crosses_twice(agent, frame, source, &nodes)
+            && (is_held_up || crosses_twice(agent, frame, source, &nodes))
     }
 
     /// Asks for a relay again once the block is stored, since a node that held the block back has ignored the first
@@ -295,25 +309,31 @@ impl Copies {
         self.blocks.get_mut(&frame).filter(|block| block.label == label).map(|block| (frame, block))
     }
 
-    fn note_answer(&mut self, now: Time, node: NodeId, label: Label) {
+    /// The answer of a node on the source's own machine says nothing of the link.
+    fn note_answer(&mut self, agent: &Agent, node: NodeId, label: Label) {
+        let Key::Input { frame, source } = label.key else { return };
+        if agent.resolved.homes.beside(agent.view(), frame, source).contains(&node) {
+            return;
+        }
         let copy = self.find(label).and_then(|(_, block)| block.copies.iter().find(|copy| copy.node == node));
         if let Some(sent) = copy.and_then(Copy::asked) {
-            self.uplink.note_answer(now, sent);
+            self.uplink.note_answer(agent.now, sent);
         }
     }
 
     pub fn granted(&mut self, agent: &mut Agent, node: NodeId, label: Label) {
-        self.note_answer(agent.now, node, label);
+        self.note_answer(agent, node, label);
         let secret = self.secret;
         if let Some((_, block)) = self.find(label) {
             block.send(agent, node, secret, State::Sent);
         }
     }
 
-    pub fn stored(&mut self, now: Time, node: NodeId, label: Label, receipt: SignedReceipt) {
+    pub fn stored(&mut self, agent: &Agent, node: NodeId, label: Label, receipt: SignedReceipt) {
         let Key::Input { frame, .. } = label.key else { return };
         self.credit.answered(node, frame);
-        self.note_answer(now, node, label);
+        self.note_answer(agent, node, label);
+        let now = agent.now;
         let Some((_, block)) = self.find(label) else { return };
         let partner = block.copies.iter().find(|copy| copy.node == node).and_then(|copy| copy.partner);
         block.copies.retain(|copy| copy.node != node);

@@ -375,14 +375,14 @@ impl Client for Source {
             (Message::Stored { label, receipt }, Phase::Writing(writer)) => {
                 match label.incarnation > writer.id.incarnation {
                     true => _ = self.fenced_at.get_or_insert(self.agent.now),
-                    false => writer.copies.stored(self.agent.now, node, label, receipt),
+                    false => writer.copies.stored(&self.agent, node, label, receipt),
                 }
             }
             (Message::Voted { label, vote }, Phase::Writing(writer)) => {
                 writer.copies.ballots.count(self.agent.now, node, label, vote)
             }
             (Message::Relayed { label, receipt }, Phase::Writing(writer)) => {
-                writer.copies.stored(self.agent.now, receipt.receipt.holder.node, label, receipt)
+                writer.copies.stored(&self.agent, receipt.receipt.holder.node, label, receipt)
             }
             (Message::Grant { label }, Phase::Writing(writer)) => {
                 writer.copies.granted(&mut self.agent, node, label)

@@ -12,6 +12,13 @@ use crate::machine::ms;
 
 /// A link counts as tight for this long after the source has caught up. Otherwise second copies would keep it full.
 const TIGHT_MEMORY: Duration = ms(10_000);
+/// A node that takes a block more slowly than this, in bytes a second, is not waited for although its bytes move.
+const MIN_RATE: f64 = 1e6;
+
+/// For how long a block of `len` bytes is waited for while it is seen to arrive.
+pub(super) fn longest_crossing(len: usize) -> Duration {
+    Duration::from_secs_f64(len as f64 / MIN_RATE)
+}
 
 #[derive(Default)]
 pub(super) struct Uplink {

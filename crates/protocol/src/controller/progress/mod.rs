@@ -10,6 +10,7 @@ pub mod flow;
 pub mod frontier;
 pub mod history;
 mod input;
+mod leading_sources;
 mod readers;
 pub mod reports;
 mod savers;
@@ -25,6 +26,7 @@ use retune_graph::{Graph, Position};
 
 use self::flow::Flow;
 use self::frontier::Frontier;
+use self::leading_sources::LeadingSources;
 use self::reports::{Client, ClientReports};
 use self::tables::Unawaited;
 use crate::model::block::SourceId;
@@ -38,6 +40,7 @@ pub struct StreamProgress {
     flow: Flow,
     clients: ClientReports,
     unawaited_tables: Unawaited,
+    leading_sources: LeadingSources,
 }
 
 impl StreamProgress {
@@ -52,7 +55,7 @@ impl StreamProgress {
 
     /// Forgets what belongs to the run that has been stopped. Clients stay connected, so their reports stay too.
     pub fn end_run(&mut self) {
-        self.flow = Flow::default();
+        (self.flow, self.leading_sources) = Default::default();
     }
 
     /// `version` is that of the view which the client had when it made the report.
@@ -80,6 +83,11 @@ impl StreamProgress {
         let is_more = tokens > *known;
         *known = tokens.max(*known);
         is_more
+    }
+
+    /// The sources that stay ahead of what the view has `shown` of them, each with its acknowledged tokens.
+    pub fn leading_sources(&mut self, now: Time, shown: impl Fn(SourceId) -> u64) -> Vec<(SourceId, u64)> {
+        self.leading_sources.look(now, &self.flow.acknowledged, shown)
     }
 
     /// Records the first frame that a source has not begun to send, as far as that can be true.

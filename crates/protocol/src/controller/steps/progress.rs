@@ -52,7 +52,21 @@ impl Controller {
         }
     }
 
+    fn record_leading_sources(&mut self) {
+        let draft = &self.log.draft;
+        if *draft.view.cluster_version < ClusterVersion::V30 {
+            return;
+        }
+        for (source, tokens) in self.progress.leading_sources(self.now, |source| draft.acknowledged(source)) {
+            // Only the source itself may say that it has reached the end.
+            if tokens < self.view().input_end(self.view().sources[source].input) {
+                edit!(self, sources)[source].acknowledged = tokens;
+            }
+        }
+    }
+
     pub(in crate::controller) fn move_marks(&mut self) {
+        self.record_leading_sources();
         let (Some(run), Some(settings)) = (&self.log.draft.run, self.view().run.as_ref()) else { return };
         let (lead, keep) = (settings.lead.unwrap_or_default(), settings.keep);
         let (graph, mut marks) = (run.graph.clone(), (*self.view().marks).clone());
