@@ -14,3 +14,8 @@ Suspected faults that were tried, and why they are none.
 - **`calibrate` gives gains to noise.** It no longer does, in a channel or for most antennas: [test_calibration.py](../tests/python/test_calibration.py). A transmitter still passes for the source.
 - **DADA's `FILE_SIZE` reaches the disk before its data.** This was judged by reading. [beam_files.rs](../crates/formats/src/beam_files.rs) now syncs the data first, and a dump has no name until it is synced.
 - **`run` and `reference` name different indices when two lanes of a written stage fail in one firing.** This was judged by reading. The interpreter finds the fault again in the failing kernel's own lanes, so each message is of a real fault.
+## Input and its copies
+
+- **Two hosts keep single copies after one loss behind a full backlog.** It was seen once at d8f0b98b, whose limit of ingress did not look at hosts. The limit now leaves room outside the largest host despite the loss of a node, and the repair ends: [test_room_by_host.py](../tests/storage/test_room_by_host.py).
+- **One of 75 runs of [B32](bugs/B32-backup-of-a-running-node.md)'s case failed.** Its message is lost. In 24 new runs on two or three nodes, a folder was copied under a stream and put back, and another disk was emptied at the first all clear. All output was exact. How many copies were torn was not counted.
+- **A source can disown its own last tokens.** This was judged by reading. It must hide them from the leader and then ask for a false end while both holders are away. No client of retune does that, since a source ends its stream only at or beyond all that it has acknowledged. [B7](bugs/B7-early-end.md) has the cure that was tried against a lying one, and why it was taken out.
