@@ -19,7 +19,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
-| [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks cross it up to twice, so a source falls behind. Third copies stay while a source is away |  | [test_third_copies_are_freed_while_a_source_is_away](../../checks/finds/storage/test_storage_third_copies_beside_a_late_source.py) | No fix yet |
 | [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks cannot be continued. A node that is refused says nothing, and spoils its folder |  | [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
@@ -44,6 +43,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [B71](B71-copy-on-a-drained-node.md) | `status` counted a copy on a drained node as a second one | with its tests | [test_copies_on_a_drained_node.py](../../tests/storage/test_copies_on_a_drained_node.py) | None is known |
+| [B72](B72-old-disk-beside-a-promotion.md) | An old disk of etcd helped to outvote a member that had just been promoted | with its tests | [test_an_old_disk_does_not_help_to_outvote_a_member_that_was_just_promoted](../../tests/control/test_old_etcd_disk.py) | etcd waits for a person in that case, since the guards cannot tell from the ends of the logs whether the promotion took place |
+| [C97](C97-a-source-takes-its-slice-back.md) | A source that had to scan again could take its slice back from its successor | with its tests | [renewal.rs](../../crates/protocol/src/client/source/renewal.rs) | A source that is declared absent while it adopts no longer undoes that by scanning again |
+| [F37](F37-on-a-busy-link-blocks-cross.md) | On a busy link, blocks crossed it up to twice. Third copies stayed while a source was away | with its tests | [test_full_uplink.py](../../tests/ingest/test_full_uplink.py) | A source that has lately fallen behind can take 0.7 s longer to turn from a paused worker, if no younger block overtakes |
 | [C75](C75-first-plan-stays.md) | An old plan stayed while a reader of state was blocked or away, and `drain` got no answer | with its tests | [test_old_plans.py](../../tests/switches/test_old_plans.py) | A reader that comes back after those 20 s may wait for a replay from the last snapshot |
 | [C59](C59-etcd-member-waits-for-a-dead-one.md) | of five members of etcd, one that restarts while another is dead stays out | with its tests | on its page | on its page |
 | [F35](F35-status-hides-a-full-store-advises.md) | `status` hides a full store, advises emptying a sound one, and shows an ended member of etcd as up | with its tests | on its page | Just after a member has frozen, a status takes up to 1 s longer |
