@@ -1,5 +1,7 @@
 """A close after a flagged slice was padded from a file that makes no flags."""
 
+import time
+
 import numpy as np
 import pytest
 from edge_tools import mark
@@ -46,3 +48,20 @@ def test_the_flags_of_padding_follow_those_that_a_killed_feed_has_left(bed):
     shell.does("feed x --close")
     is_real = shell.output("out_x").reshape(-1, SAMPLES).any(axis=1)
     assert shell.output("out_arrived").ravel().tolist() == is_real.tolist()
+
+
+def test_a_closing_feed_of_padding_waits_out_an_outage(bed):
+    shell = Shell.of_cluster(bed)
+    copying(bed.folder, dict(x="i8[antenna=1]", arrived=flags(1)), f"sample_rate = {RATE}")
+    shell.write("x.vdif", vdif_frames(voltages(10 * SAMPLES, 1)).values())
+    np.save(bed.folder / "zeros.npy", np.zeros((50 * SAMPLES, 1), np.int8))
+    np.save(bed.folder / "missing.npy", np.zeros((50, 1), np.uint8))
+    for line in "submit p.toml", "feed x --from x.vdif", "feed arrived --from missing.npy":
+        shell.does(line)
+    feed = bed.processes["feed"] = shell.start(f"feed x --from zeros.npy --close --rate {RATE}B/s")
+    require(eventually(lambda: mark(bed, "ingested") > 10 * SAMPLES, 30), "padding")
+    bed.processes["controller"].kill()
+    time.sleep(25)
+    bed.spawn("controller", bed.processes["controller"].args)
+    assert feed.wait(60) == 0, feed.stdout.read()
+    assert len(shell.output("out_arrived")) == 60

@@ -1,6 +1,7 @@
 //! Ends a slice's stream where it is, together with its flags.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use retune_formats::FlagGrid;
 use retune_graph::Graph;
@@ -73,6 +74,12 @@ impl FlaggedSlice {
         let flags = flag_options.slice_id(graph, &graph.inputs[flags].name)?;
         let (client, graph) = (client.clone(), graph.clone());
         Ok(Some(FlaggedSlice { client, graph, samples, record, flags, flag_options, stretch }))
+    }
+
+    /// Has it wait out any outage, as a feed that has begun does.
+    pub fn patient(mut self) -> FlaggedSlice {
+        self.client.patience = Duration::MAX;
+        self
     }
 
     pub fn has_gateway(&self) -> bool {

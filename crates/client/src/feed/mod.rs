@@ -244,7 +244,7 @@ impl Feed {
         if self.close {
             // The file stays unfinished, so that running this feed again adds nothing.
             match self.earlier_flags {
-                Some(earlier) => earlier.close(&mut self.source).await?,
+                Some(earlier) => earlier.patient().close(&mut self.source).await?,
                 None => self.source.close().await?,
             }
             if let Some(flags) = flags {
