@@ -14,6 +14,7 @@ The floor waited only while every output of the run had ended. A queued replacem
 An independent test of the fix found two gaps, both closed: two failed mends counted as each other's heirs, and input that the old program had only peeked at counted as used.
 A second, at 4987c335, found five more, all closed. The run could forget the failed guest, and its fault with it. A guest that started with a scan which failed at once counted as its heir. An older best-effort guest counted as a use of the input. The failed firing's own input was freed.
 And a failed best-effort guest held the floor at the end of an older program. The tests of these showed that no mend could start at the kept position once another output's reader had passed it.
+A third found that a best-effort guest which was added at the fault counted as its mend.
 
 ## Tests
 

@@ -277,3 +277,10 @@ def test_a_run_does_not_forget_the_scan_for_which_input_is_kept(bed):
     require(scan.call.ends_within(30) and isinstance(scan.call.error, retune.StageFault), "the fault")
     require(eventually(lambda: "is left out" in bed.run("why").stdout, 40), "guests to be retired")
     assert not eventually(lambda: floor(bed) > 4096, 30)
+
+
+def test_a_best_effort_look_at_the_fault_frees_nothing(bed):
+    cluster = fail_a_replacement(bed)
+    cluster.add(program(bed), "look", at=FAILS_AT, best_effort=True)
+    time.sleep(4)
+    assert_a_mend_gets_all(bed, FAILS_AT)

@@ -112,12 +112,11 @@ fn first_orphaned(
                 .filter(|it| joined(it) < joined(ours) && counts(it) && it.life.from <= at);
             let from = first.clone().map(next_turn).fold(unused, Position::max);
             let read_until = first.map(end).fold(at, Position::max);
-            let follows = |it: &Endpoint| {
-                it.life.from >= unused && it.life.from > ours.life.from && !is_best_effort(it)
-            };
+            let follows = |it: &Endpoint| it.life.from >= unused && it.life.from > ours.life.from;
             let is_heir = |it: &&Endpoint| {
                 it.life.from <= read_until
                     && from.max(it.life.from).max(at) < end(it)
+                    && !is_best_effort(it)
                     && (follows(it) || joined(it) > Some(failed) || (at < from && is_held(it)))
             };
             ((floor..Position(u64::MAX)).contains(&from) && !others.iter().any(is_heir)).then_some(from)
