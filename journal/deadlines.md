@@ -14,6 +14,7 @@ Only the last was built. The others were rejected on reading the code.
 
 Progress is a number whose changes must lead to an end. For a queue it is the count of others' changes. For a drain it is the readers' distance to the last cut, and then the nodes' count of blocks.
 `single_copies` will not do there, as it leaves out a block whose partner is draining. Nodes report no part of a table, so an upload gets time by its size.
+That alone refused a `set` of 4 MB at 60 kB/s, as an independent test found. So the client also tells the leader while its upload advances.
 
 The shorter timers of `forget`, of the inventory poll and of plans that would stall were kept, since each ends in a more exact refusal.
 

@@ -5,7 +5,8 @@ import time
 
 import numpy as np
 import pytest
-from testbed import Call, Reader, eventually, require
+from slow_link import slow_down_clients
+from testbed import Call, Reader, eventually, noise, require
 
 import retune
 
@@ -67,6 +68,16 @@ def test_set_is_refused_while_one_of_two_nodes_is_away_and_never_acts(bed):
     assert np.array_equal(np.concatenate(list(cluster.read("out"))), np.tile(ONES, (100, 1)))
 
 
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_set_is_answered_when_one_node_is_dead(bed, nodes):
+    cluster = bed.start(nodes)
+    cluster.submit(gain(bed))
+    bed.signal(["n0"], signal.SIGKILL)
+    call = Call(cluster.set_table, "gains", np.full(4, 2, np.float32))
+    assert call.ends_within(100), "it is neither carried out nor refused after 100 s"
+    assert call.refused if nodes == 2 else not call.error
+
+
 def test_a_run_that_cannot_start_is_withdrawn(bed):
     cluster = bed.start(2)
     bed.signal(["n0"], signal.SIGSTOP)
@@ -77,3 +88,18 @@ def test_a_run_that_cannot_start_is_withdrawn(bed):
 
     bed.signal(["n0"], signal.SIGCONT)
     cluster.submit(gain(bed))
+
+
+def test_set_is_not_refused_while_its_upload_advances(bed):
+    lanes, path = 1 << 20, bed.folder / "wide.toml"
+    slow_down_clients(bed, inwards=60e3)
+    cluster = bed.start(2)
+    path.write_text(
+        f'frame = 1\n[inputs]\nx = "f32[lane={lanes}]"\n[tables]\ngains = 1.0\n'
+        '[stages.gain]\nfrom = "x"\n[outputs]\nout = "gain"\n'
+    )
+    cluster.submit(retune.Program.load(path))
+    began = time.monotonic()
+    call = Call(cluster.set_table, "gains", noise(1, lanes)[0])
+    assert call.ends_within(150) and not call.error, call.error
+    require(time.monotonic() - began > 50, "the upload to outlast the limit for its size")

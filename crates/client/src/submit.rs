@@ -118,8 +118,15 @@ impl Client {
             },
         });
         let limit = start_timeout(tables.iter().map(|entry| entry.bytes).sum());
-        let Ok(outcome) = tokio::time::timeout(limit, running).await else {
-            return Err(self.withdraw_run(id, limit).await);
+        let (mut running, mut left) = (std::pin::pin!(running), limit);
+        let outcome = loop {
+            if let Ok(outcome) = tokio::time::timeout(left, &mut running).await {
+                break outcome;
+            }
+            left = limit.saturating_sub(self.operator.act(|operator| operator.upload_lull()));
+            if left.is_zero() {
+                return Err(self.withdraw_run(id, limit).await);
+            }
         };
         // The run has been accepted, and may start whether or not we hear of it.
         outcome.map_err(|error| {

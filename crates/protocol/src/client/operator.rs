@@ -21,11 +21,17 @@ const CHUNKS_IN_FLIGHT: usize = 2 * FETCHES_IN_FLIGHT;
 const REFUSAL_TIMEOUT: Duration = ms(100);
 /// A version that the controller is still waiting for after this long is sent again.
 const RESEND_TIMEOUT: Duration = ms(15_000);
+/// While a table is slowly on its way, the controller is told so this often. It sees only whole ones.
+const PROGRESS_INTERVAL: Duration = ms(10_000);
 
 pub struct Operator {
     agent: Agent,
     uploads: BTreeMap<Label, Upload>,
     backoff: Backoff,
+    /// When an upload last began or advanced, and when the controller last had reason to know that.
+    progressed: Time,
+    told: Time,
+    telling: Option<u64>,
 }
 
 struct Upload {
@@ -35,6 +41,8 @@ struct Upload {
     stored: BTreeSet<NodeId>,
     /// Since when two nodes have had it.
     done: Option<Time>,
+    /// Whether it has been refused or stored before, so that sending it again is no progress.
+    is_repeated: bool,
 }
 
 impl Operator {
@@ -43,6 +51,9 @@ impl Operator {
             agent: Agent::new(build, seed).without_deals(),
             uploads: BTreeMap::new(),
             backoff: Backoff::default(),
+            progressed: Time::ZERO,
+            told: Time::ZERO,
+            telling: None,
         }
     }
 
@@ -81,6 +92,7 @@ impl Operator {
 
     /// For a table version that the controller has been told of. The other nodes fetch it from each other.
     pub fn upload(&mut self, run: RunId, hash: Hash, table: Bytes) {
+        (self.progressed, self.told) = (self.agent.now, self.agent.now);
         let is_live = self.agent.view().marks.ingested.0 > 0;
         for (chunk, start) in (0..table.len()).step_by(TABLE_CHUNK).enumerate() {
             let bytes = table.slice(start..table.len().min(start + TABLE_CHUNK));
@@ -88,8 +100,35 @@ impl Operator {
             let label = Label::new(run, Key::Table { hash, chunk }, Incarnation(0), &bytes);
             self.uploads.insert(
                 label,
-                Upload { bytes, due, sent: BTreeMap::new(), stored: BTreeSet::new(), done: None },
+                Upload {
+                    bytes,
+                    due,
+                    sent: BTreeMap::new(),
+                    stored: BTreeSet::new(),
+                    done: None,
+                    is_repeated: false,
+                },
             );
+        }
+    }
+
+    /// How long ago an upload last began or advanced.
+    pub fn upload_lull(&self) -> Duration {
+        self.agent.now - self.progressed
+    }
+
+    fn tell_of_progress(&mut self) {
+        let now = self.agent.now;
+        let mut receivers = self.uploads.values().filter(|it| !it.is_repeated).flat_map(|it| it.sent.keys());
+        if receivers.any(|&node| self.agent.peers.is_transferring(now, node)) {
+            self.progressed = now;
+        }
+        self.telling.take_if(|&mut id| self.agent.reply(id).is_some());
+        if self.telling.is_none()
+            && self.progressed >= self.told + PROGRESS_INTERVAL
+            && let Some(run) = self.agent.view().run_id()
+        {
+            (self.telling, self.told) = (Some(self.agent.request(Request::Submitting { run })), now);
         }
     }
 
@@ -103,7 +142,7 @@ impl Operator {
         self.uploads.retain(|label, upload| {
             let is_done = upload.stored.len() >= 2;
             if is_done && now >= *upload.done.get_or_insert(now) + RESEND_TIMEOUT {
-                (upload.stored, upload.done) = Default::default();
+                (upload.stored, upload.done, upload.is_repeated) = (BTreeSet::new(), None, true);
             }
             view.run_id() == Some(label.run) && is_listed(label.key, is_done && !view.plans.log.is_empty())
         });
@@ -166,8 +205,15 @@ impl Client for Operator {
         let Some(upload) = self.uploads.get_mut(&label) else { return };
         upload.sent.remove(&node);
         match message {
-            Message::Stored { .. } => drop(upload.stored.insert(node)),
-            _ => self.backoff.begin(node, self.agent.now + REFUSAL_TIMEOUT, ()),
+            Message::Stored { .. } => {
+                if upload.stored.insert(node) && !upload.is_repeated {
+                    self.progressed = self.agent.now;
+                }
+            }
+            _ => {
+                upload.is_repeated = true;
+                self.backoff.begin(node, self.agent.now + REFUSAL_TIMEOUT, ())
+            }
         }
     }
 
@@ -175,5 +221,6 @@ impl Client for Operator {
         if self.agent.out.is_empty() && !self.uploads.is_empty() {
             self.send_chunks();
         }
+        self.tell_of_progress();
     }
 }

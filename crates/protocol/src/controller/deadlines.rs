@@ -19,7 +19,7 @@ const SWITCH_TIMEOUT: Duration = ms(75_000);
 const QUEUE_TIMEOUT: Duration = ms(120_000);
 /// Long enough for the client to send a table a second time.
 const UPLOAD_TIMEOUT: Duration = ms(30_000);
-/// Nodes report only whole tables, so a large one gets the time that it would take at this rate.
+/// Nodes report only whole tables, so a large one gets the time to pass between them at this rate.
 const SLOWEST_UPLOAD_BYTES_A_SECOND: f64 = 250e3;
 /// A longer time between two attempts means that the controller itself was held up.
 const LONGEST_STEP: Duration = ms(1000);
@@ -138,6 +138,11 @@ impl Waited {
             cause.text()
         );
         Err(if cause == Cause::Preparation { RequestError::Unprepared(why) } else { why.into() })
+    }
+
+    /// Takes in that there was progress so long ago.
+    pub fn cap(&mut self, cause: Cause, ago: Duration) {
+        self.causes.entry(cause).and_modify(|(_, waited)| *waited = ago.min(*waited));
     }
 
     /// What the request waits for now.

@@ -91,6 +91,11 @@ impl Submitters {
         self.0.insert(run, now);
     }
 
+    /// When a client last said that it is still sending tables for this run.
+    pub fn last_heard(&self, run: Option<RunId>) -> Option<Time> {
+        self.0.get(&run?).copied()
+    }
+
     /// Whether the run can never start, because its submitter has gone with tables that nobody else has. `pause` is how
     /// long this process has just stood still.
     pub fn has_abandoned_run(&mut self, seen: Observed, pause: Duration) -> bool {

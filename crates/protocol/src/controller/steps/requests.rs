@@ -35,6 +35,11 @@ impl Controller {
         if matches!(pending.request.right(), Right::Feed | Right::Read) {
             return None;
         }
+        if matches!(wait.cause, Cause::Tables { .. })
+            && let Some(heard) = self.submitters.last_heard(self.view().run_id())
+        {
+            pending.waited.cap(wait.cause, self.now - heard);
+        }
         let why = pending.waited.add(self.observed(), wait).err()?;
         Some(self.give_up(pending, why))
     }
