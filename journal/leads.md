@@ -19,3 +19,10 @@ Suspected faults that were tried, and why they are none.
 - **Two hosts keep single copies after one loss behind a full backlog.** It was seen once at d8f0b98b, whose limit of ingress did not look at hosts. The limit now leaves room outside the largest host despite the loss of a node, and the repair ends: [test_room_by_host.py](../tests/storage/test_room_by_host.py).
 - **One of 75 runs of [B32](bugs/B32-backup-of-a-running-node.md)'s case failed.** Its message is lost. In 24 new runs on two or three nodes, a folder was copied under a stream and put back, and another disk was emptied at the first all clear. All output was exact. How many copies were torn was not counted.
 - **A source can disown its own last tokens.** This was judged by reading. It must hide them from the leader and then ask for a false end while both holders are away. No client of retune does that, since a source ends its stream only at or beyond all that it has acknowledged. [B7](bugs/B7-early-end.md) has the cure that was tried against a lying one, and why it was taken out.
+## Gateways
+
+- **A clock that falls behind while the others are silent is believed.** It is: on real processes, one antenna came back from a silence of all with its clock 1 s behind, and 127,993 positions were wrong. Its packets are exactly those of a right clock whose network delays them by 1 s, so no receiver can tell. [The manual](../docs/gateway.md#limits) says so.
+- **Heaps become zeros although a standby has them.** This was not run again. In [the earlier runs](promise-check.md) the samples were in the salvage files, and the flags were true. To wait for a slow standby would break P103.
+- **The salvage file is synced only when it is closed.** A packet now counts as salvaged once it is synced: [test_salvage_file.py](../tests/gateway/test_salvage_file.py).
+
+Not yet traced: beyond its usual seeds, the gateway's simulation breaks "nothing from the past" at 13305, 13337 and 21614, in 3 of 16,500 runs. Set `GATEWAY_SEEDS` to replay them.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. The fix that is suggested below is untried.
+It is fixed for a gateway that starts again with the same `--salvage` folder. It is open for a successor with another folder, for a fill, and after a power cut.
 
 ## Who found it
 
@@ -16,8 +16,17 @@ Flags follow their samples. A successor reads the missing ones off the stored sa
 
 ## Fix
 
-Store which stretches of zeros are real before those samples are sent. That delays only frames that have such a stretch.
+Before it sends samples, the gateway lists their real stretches of zeros in a file beside its salvage file. A successor reads that. It costs one unsynced write for each frame that has such a stretch. Speed was not measured.
+
+Three ways to keep the list in the cluster were considered, and not built:
+
+- Send those flags first. After a kill, they would call samples real that were never stored.
+- Note the stretches with the controller first. One dead antenna would then cause a commit for every frame, and stop all input while there is no controller.
+- Note once that an antenna's zeros are real from now on. Each packet that it loses would then need such a commit.
+
+What is left to try is to carry the list in the samples' own blocks, which changes their stored form.
 
 ## Tests
 
+- [test_real_zeros.py](../../tests/gateway/test_real_zeros.py), for what is fixed
 - [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py)

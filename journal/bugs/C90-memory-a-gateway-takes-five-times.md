@@ -17,8 +17,7 @@ An independent test of the gateway, and one of the operator's tools, and one of 
 - **Kind:** memory. It breaks P103. **It takes:** a cluster that stalls, and a slice whose frame is under a page.
 - With frames of 1 KiB and `--buffer 128MiB`, it took 599 MiB. 4 of 4. Once, with 512 bytes and 256 MiB, it took 2,235 MiB.
 - **Cause:** `Window::memory_bytes` (gateway/src/window.rs) counts `frame_bytes`, but each `Buffer` takes whole pages. The records of arrivals are not counted either.
-- **Fix:** count both.
-- **Test:** `test_a_gateway_with_small_frames_...` in `test_gateway_restarts.py`.
+- **Fixed:** the buffer's share for samples is lowered to cover both. With frames of 1 KiB it holds under a quarter as many.
 
 ### After the upgrade, a stored run goes 40% beyond `--memory`
 
@@ -38,6 +37,6 @@ One million frames took 56 MiB, and four million 131 MiB. Cause: `vdif/index.rs`
 
 ## Tests
 
-- [test_a_gateway_with_small_frames_stays_within_its_buffer](../../checks/finds/gateway/test_gateway_restarts.py)
+- [test_small_frames.py](../../tests/gateway/test_small_frames.py), for what is fixed in the gateway
 - [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py)
 - [test_damaged_recordings.py](../../tests/formats/test_damaged_recordings.py), for what is fixed in files

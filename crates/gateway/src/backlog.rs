@@ -165,7 +165,8 @@ impl Backlog {
     }
 
     /// Notes a packet that is not early. `is_held` says whether the frames have the same bytes for its place.
-    pub fn hear(&mut self, stamp: Stamp, span: Span, is_held: impl FnOnce() -> bool) {
+    /// Returns whether other bytes have been heard for that place.
+    pub fn hear(&mut self, stamp: Stamp, span: Span, is_held: impl FnOnce() -> bool) -> bool {
         let kept = MAX_FINGERPRINTS.div_ceil(self.lanes.len()).min(MAX_LANE_FINGERPRINTS);
         let (lane, fingerprint) = (&mut self.lanes[span.lane], fingerprint(span));
         let waiting = lane
@@ -194,6 +195,7 @@ impl Backlog {
         if is_new || is_second {
             lane.note(stamp.arrival, is_second);
         }
+        is_second
     }
 
     pub fn remove_lane(&mut self, lane: usize) -> Vec<QueuedPacket> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use retune_buffer::Buffer;
+use retune_buffer::{Buffer, PAGE};
 
 use crate::piece::Span;
 use crate::ranges::RangeSet;
@@ -41,6 +41,12 @@ pub(crate) enum Refusal {
 impl Frames {
     pub fn new(lanes: usize, lane_bytes: u64) -> Frames {
         Frames { lanes, lane_bytes, by_number: BTreeMap::new() }
+    }
+
+    /// The memory that a frame takes if its packets come in order. The tree's nodes may be half empty.
+    pub fn footprint(lanes: usize, sample_bytes: usize) -> usize {
+        let records = 4 * size_of::<(u64, Frame)>() + lanes * size_of::<RangeSet>();
+        sample_bytes.next_multiple_of(PAGE) + records
     }
 
     pub fn count(&self) -> usize {

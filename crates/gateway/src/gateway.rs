@@ -105,7 +105,10 @@ impl Gateway {
         let Piece { arrival, offset, .. } = piece;
         let settings = &self.settings;
         let bearings = self.clock.bearings(arrival, self.window.placed(), self.window.floor());
-        let (timestamp, expected) = (self.wraps.resolve(&piece, bearings)?, bearings.expected);
+        let (timestamp, mut expected) = (self.wraps.resolve(&piece, bearings)?, bearings.expected);
+        if bearings.clock.is_none() && self.wraps.is_on_time(arrival, timestamp) {
+            expected = expected.max(timestamp.saturating_sub(settings.origin) / settings.step);
+        }
         let span = piece.locate(settings, timestamp, expected).inspect_err(|_| {
             // A sender of this observation may end it, even if it sends for another slice of a multicast group.
             let position = timestamp.checked_sub(settings.origin).map(|it| it / settings.step);

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::frames::Frames;
 use crate::{REPORT_INTERVAL, Tiling};
 
 #[derive(Clone, Debug)]
@@ -37,6 +38,13 @@ impl Settings {
     /// By how much clocks may differ and still agree. Reports are too rare to support a very short wait.
     pub(crate) fn tolerance(&self) -> Duration {
         self.wait.max(2 * REPORT_INTERVAL)
+    }
+
+    /// Lowers `buffer_bytes` so that it covers what frames take besides their samples: the rest of their last pages,
+    /// and the records of what has arrived.
+    pub fn less_overhead(self) -> Settings {
+        let share = self.frame_bytes() as f64 / Frames::footprint(self.lanes(), self.frame_bytes()) as f64;
+        Settings { buffer_bytes: (self.buffer_bytes as f64 * share) as usize, ..self }
     }
 
     pub(crate) fn lanes(&self) -> usize {

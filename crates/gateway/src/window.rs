@@ -170,7 +170,7 @@ impl Window {
             stamp.is_behind && (stamp.end < self.due(stamp.arrival) || stamp.end <= self.first_open());
         let is_overdue =
             self.backlog.judge(stamp, span.lane, has_passed, self.leaps(span, self.heard_front.position()));
-        self.backlog.hear(stamp, span, || self.frames.holds(span));
+        let is_second = self.backlog.hear(stamp, span, || self.frames.holds(span));
         if !stamp.is_behind {
             // A delayed array catches up step by step. A leap shows that we have missed what lies before.
             if self.leaps(span, self.placed) {
@@ -182,7 +182,8 @@ impl Window {
         }
         self.placed = self.placed.max(stamp.end);
         if !is_overdue || self.is_taken(span) {
-            self.place(stamp, span);
+            // A second content shows a clock that has gone back, however little. It must not pass for a repeat.
+            self.place(Stamp { is_behind: stamp.is_behind || is_second, ..stamp }, span);
         } else if self.make_room_for_backlog(EarlyQueue::cost(span)) {
             self.backlog.push(stamp, span);
         } else {

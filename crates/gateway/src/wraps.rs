@@ -114,6 +114,16 @@ impl Wraps {
         Ok(count.min(u64::MAX.into()) as u64)
     }
 
+    /// Whether the time of day bears out a count, so that it is no mistake however long the outage was.
+    pub fn is_on_time(&self, now: Duration, count: u64) -> bool {
+        let (seconds, margin) = match self.anchor {
+            Anchor::IfLive(seconds) => (seconds, self.margin(i128::MAX)),
+            Anchor::Stated(seconds) => (seconds, self.count(self.settings.longest_gap) - self.count(0)),
+            _ => return false,
+        };
+        self.count_at(now, seconds).is_some_and(|it| (it - i128::from(count)).abs() <= margin)
+    }
+
     /// Adds the piece to its lane's series, or begins a new one.
     fn follow(&mut self, piece: &Piece, candidates: Candidates, bearings: Bearings) -> Option<i128> {
         let (arrival, period) = (piece.arrival, candidates.period);

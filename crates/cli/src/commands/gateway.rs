@@ -90,8 +90,9 @@ pub struct Gateway {
     #[arg(long, value_name = "FOLDER")]
     salvage: Option<PathBuf>,
     /// The most that file may take. Packets beyond it are lost, and the gateway then ends with an error
-    #[arg(long, value_name = "SIZE", value_parser = bytes, default_value = "4GiB")]
-    salvage_limit: f64,
+    /// [default: 4GiB, and more while a tenth of its disk stays free]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    salvage_limit: Option<f64>,
     /// Join packets by heap number, for senders that cannot repeat their item pointers. Risk: if a sender restarts or
     /// reuses a number while packets are lost or reordered, wrong samples are stored and flagged as real
     // Streams heaps of several packets of which only the first has a timestamp; the rest are otherwise salvaged.
@@ -150,7 +151,7 @@ impl Gateway {
                 link: self.link,
                 advertise: self.advertise,
                 salvage: self.salvage,
-                max_salvage_bytes: self.salvage_limit as u64,
+                max_salvage_bytes: self.salvage_limit.map(|it| it as u64),
                 joins_heaps: self.join_heaps,
                 requires_descriptors: self.require_descriptors,
             };

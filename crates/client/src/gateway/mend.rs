@@ -2,8 +2,8 @@
 //!
 //! Blocks are sent many at a time, so it may have left gaps, and samples whose flags were still to come. Gaps in the
 //! samples get what the gateways heard there, or else zeros. The missing flags are then read off the samples: a
-//! stretch that is all zeros is missing, unless this gateway knows that zeros arrived there. If no living gateway heard
-//! them, that is just as if their heap had been lost.
+//! stretch that is all zeros is missing, unless this gateway knows that zeros arrived there. It knows if it heard them, was told of
+//! them, or finds them in its predecessor's [`ZerosFile`].
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,23 +19,27 @@ use super::active::send_closed;
 use super::coverage::Coverage;
 use super::post::Inlet;
 use super::shared::Shared;
+use super::zeros_file::ZerosFile;
 use crate::feed::send_left_flags;
 use crate::record::{Record, SliceId};
 use crate::{Client, Failure, Result, Retriever, Source, SourceOptions, find_input};
+
+/// A gateway that may have heard the samples whose flags are lacking, and what its predecessor wrote down.
+type Witness<'a> = (&'a Shared, &'a ZerosFile);
 
 /// Brings both inputs up to position `end`.
 pub(super) async fn mend(
     client: &Client,
     samples: &mut Inlet,
     flags: &mut Inlet,
-    shared: &Shared,
+    witness @ (shared, _): Witness<'_>,
     coverage: &Coverage,
     end: u64,
 ) -> Result<()> {
     send_left_flags(&mut flags.source, &samples.source, coverage.grid.stretch()).await?;
     let retriever = client.retriever().await?;
     let (receipts, strays) = (samples.source.receipts(), flags.source.stray_bytes());
-    let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays, witness: Some(shared) };
+    let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays, witness: Some(witness) };
     let padded = padded_stretches(samples, coverage.grid.stretch());
     if let Some(first) = padded.first().filter(|it| it.contains(&samples.source.position())) {
         // Once it is padded, nobody could tell it from a whole stretch. So this one flag goes first.
@@ -148,8 +152,7 @@ struct FlagReader<'a> {
     coverage: &'a Coverage,
     flags: &'a mut Inlet,
     strays: VecDeque<(u64, Bytes)>,
-    /// A gateway that may have heard those samples.
-    witness: Option<&'a Shared>,
+    witness: Option<Witness<'a>>,
 }
 
 impl FlagReader<'_> {
@@ -175,8 +178,9 @@ impl FlagReader<'_> {
                 let mut stored = self.retriever.input(*samples, tokens, grid.token().region(slice));
                 while let Some(tokens) = stored.next().await? {
                     let mut flags = read_off(&tokens, self.coverage, width);
-                    if let Some(witness) = self.witness {
-                        witness.lock().machine.flag_real_zeros(source.position() * stretch, &mut flags);
+                    if let Some((shared, zeros)) = self.witness {
+                        zeros.flag(source.position(), width, &mut flags);
+                        shared.lock().machine.flag_real_zeros(source.position() * stretch, &mut flags);
                     }
                     source.send(flags.into()).await?;
                 }

@@ -28,6 +28,7 @@ mod socket;
 mod subnet;
 mod unusable;
 mod verdict_file;
+mod zeros_file;
 
 use std::net::{IpAddr, UdpSocket};
 use std::sync::Arc;
@@ -54,6 +55,7 @@ use self::shared::Shared;
 pub use self::socket::bind;
 pub use self::subnet::Subnet;
 use self::verdict_file::VerdictFile;
+use self::zeros_file::ZerosFile;
 use crate::record::{Senders, check_packing};
 use crate::{Client, Error, Result};
 
@@ -117,6 +119,7 @@ impl Gateway {
         let (verdict_file, verdicts) = VerdictFile::open(&path, &name, &layout.packets);
         // Any descriptors that are in the socket already are newer than these.
         decoder.spead().into_iter().for_each(|it| it.handle_verdicts(Duration::ZERO, &verdicts));
+        let zeros_file = ZerosFile::new(&path, &name, stream_tag(run.0, samples));
         let salvager = Salvager::start(SalvageOptions {
             path,
             max_file_bytes: options.max_salvage_bytes,
@@ -134,6 +137,7 @@ impl Gateway {
             senders: Senders::default(),
             packing,
             is_unused: false,
+            zeros_file,
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),

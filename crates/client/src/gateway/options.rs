@@ -53,7 +53,8 @@ pub struct GatewayOptions {
     pub advertise: Option<String>,
     /// The folder for the salvage file. If not given, the current one.
     pub salvage: Option<PathBuf>,
-    pub max_salvage_bytes: u64,
+    /// If not given, the file grows while its disk has room to spare.
+    pub max_salvage_bytes: Option<u64>,
     /// Whether packets are joined by their heap's number, at the risk of wrong samples.
     pub joins_heaps: bool,
     /// Whether a sender is refused until it has described its samples.
@@ -150,7 +151,8 @@ pub(super) fn settings(
             buffer_bytes,
             close,
             has_neighbours: stream.shape.region(&coverage.slice) != stream.shape.whole(),
-        });
+        }
+        .less_overhead());
     };
     Err(Error::Invalid(problem))
 }

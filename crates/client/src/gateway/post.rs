@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::Role;
 use super::coverage::Coverage;
 use super::placement::{Placement, binding};
+use super::zeros_file::ZerosFile;
 use crate::record::{Record, Senders};
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
 
@@ -30,6 +31,7 @@ pub(super) struct Post {
     pub packing: Option<Packed>,
     /// Whether the slice had no samples and no other gateway when this one started.
     pub is_unused: bool,
+    pub zeros_file: ZerosFile,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,

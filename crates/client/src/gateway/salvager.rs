@@ -16,7 +16,7 @@ use retune_formats::durable::sync_folder;
 use retune_formats::spead::Arrival;
 use retune_formats::spead::salvage::{Fragment, HEADER_BYTES, MAX_DATAGRAM_BYTES, RECORD_BYTES, Writer};
 use retune_gateway::{Salvaged, Settings};
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, access, statvfs};
 
 use super::counts::SalvageCounts;
 use crate::{Error, Result};
@@ -24,9 +24,13 @@ use crate::{Error, Result};
 /// The file is written after so many packets, or when no more are waiting.
 const MAX_BATCH: usize = 256;
 
+/// With no limit given, the file may always take so much, and more as long as this share of its disk stays free.
+const ASSURED_BYTES: u64 = 4 << 30;
+const FREE_SHARE: f64 = 0.1;
+
 pub(super) struct SalvageOptions {
     pub path: PathBuf,
-    pub max_file_bytes: u64,
+    pub max_file_bytes: Option<u64>,
     /// The memory for packets that wait for the disk, besides what the caller can spare.
     pub max_queued_bytes: usize,
     /// The address at which the gateway listens.
@@ -197,6 +201,19 @@ impl SalvageFile {
         }
     }
 
+    /// How far a file of this size may grow now, and why no further.
+    fn limit(&self, file_bytes: u64) -> (u64, &'static str) {
+        if let Some(bytes) = self.options.max_file_bytes {
+            return (bytes, "it has reached --salvage-limit");
+        }
+        let spare = statvfs(self.path()).map_or(0, |disk| {
+            disk.f_bavail
+                .saturating_sub((disk.f_blocks as f64 * FREE_SHARE) as u64)
+                .saturating_mul(disk.f_frsize)
+        });
+        (ASSURED_BYTES.max(file_bytes.saturating_add(spare)), "its disk is nearly full; see --salvage-limit")
+    }
+
     /// An error costs only its own batch, since the operator may make room at any time.
     fn keep_writing(&self, records: &Receiver<Record>, written: Sender<Written>) {
         let mut open: Option<OpenFile> = None;
@@ -208,11 +225,12 @@ impl SalvageFile {
                 self.rotations.fetch_add(1, Relaxed);
             }
             let mut file_bytes = open.as_ref().map_or(0, |it| it.bytes).max(HEADER_BYTES);
+            let (max_bytes, why) = self.limit(file_bytes);
             batch.retain(|(_, datagram)| {
                 file_bytes += record_bytes(datagram);
-                let fits = file_bytes <= self.options.max_file_bytes;
+                let fits = file_bytes <= max_bytes;
                 if !fits {
-                    self.lose(1, "it has reached --salvage-limit");
+                    self.lose(1, why);
                 }
                 fits
             });

@@ -119,3 +119,11 @@ fn wraps_are_counted_through_a_silence_and_not_through_a_pause_even_without_a_ra
         }
     }
 }
+
+#[test]
+fn an_outage_may_outlast_the_longest_gap_if_the_time_of_day_bears_it_out() {
+    let gateway =
+        || gateway(Settings { longest_gap: 10 * RATE as u64, ..settings() }, Anchor::IfLive(-120.0), 100);
+    assert_eq!(play(&mut gateway(), 0, 120 * RATE), None);
+    assert!(matches!(play(&mut gateway(), 0, 125 * RATE), Some(Misfit::TooFarAhead { .. })));
+}

@@ -1,9 +1,8 @@
-"""A gateway's memory, and what its successor does."""
+"""A gateway stays within its `--buffer`, however small its frames."""
 
 import signal
 from pathlib import Path
 
-import pytest
 from gateway_kit import Array, Plain, start, to
 from testbed import eventually, require
 
@@ -21,7 +20,6 @@ def full_buffer(bed, frame):
     )
 
 
-@pytest.mark.open_bug("C90")
 def test_a_gateway_with_small_frames_stays_within_its_buffer(bed):
     full_buffer(bed, 512)
 

@@ -1,0 +1,26 @@
+"""Real samples that are all zeros, whose gateway is killed before it has sent their flags."""
+
+import numpy as np
+from gateway_kit import Array, Plain, audit, await_flags, start, to
+
+
+def restarts(bed, value):
+    """Antenna 1 sends only `value`. It sends between the others, so it has arrived wherever they all have."""
+    telescope = Plain(rate=1_024_000, frame=4096, heap=4096).submit(bed)
+    telescope.loop[:, 1] = value
+    array = Array(bed, telescope, to(gateway := start(bed, "gateway", telescope)))
+    for _ in range(6):
+        await_flags(bed, telescope, array.sent + telescope.rate // 2)
+        gateway.process.kill()
+        gateway.process.wait()
+        array.send_to()
+        array.send_to(gateway := start(bed, "gateway", telescope))
+    await_flags(bed, telescope, array.sent)
+    array.send_to()
+    flags = audit(bed, telescope)[0]
+    unflagged = np.flatnonzero(flags[:, [0, 2, 3]].all(axis=1) & (flags[:, 1] == 0))
+    assert not len(unflagged), f"{len(unflagged)} stretches of antenna 1 arrived, but are flagged as missing"
+
+
+def test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed(bed):
+    restarts(bed, 0)
