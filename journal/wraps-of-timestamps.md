@@ -13,7 +13,7 @@ Each rule that assumed one kind of sender misplaced the other kind's samples, an
 | Nearest to the time of day | Misplaced playbacks: [A87](bugs/A87-the-time-of-day-misplaces-a-playback.md). |
 | Refuse whenever the two differ | Not built. It would refuse live senders after every outage of half a wrap. |
 | Refuse each packet that matches neither | Not built. Refused senders run on, and within a wrap they pass the stream's end and look like a playback. |
-| Where the two differ, take the one that the first packet matches to 2 s, or else refuse the whole series | Chosen. |
+| Where the two differ, take the one that the first packet matches to 2 s, or else refuse the whole series | Chosen. An independent test showed that the refusal must also outlast a later agreement of the two. |
 
 `--origin-time` and `--playback` state the kind of sender. Both stay true for the whole run, so they are safe in a script. A flag that gave the senders' present position would not be.
 

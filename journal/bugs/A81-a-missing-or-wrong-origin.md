@@ -19,7 +19,7 @@ It breaks P101, and takes one wrong option. The senders' counter stood at 640 at
 
 A slice whose stated origin or step differs from another's is refused without `--own-senders`. If both differ, and all four are stated, that describes another counter, and still gets a warning.
 
-The default origin is tried against an empty slice's heaps. They are salvaged, and `--origin` is named, unless they lie a whole number of heaps from 0 and are no further on than a recent `start` allows.
+The default origin is tried against an empty slice's heaps. They are salvaged, and `--origin` is named, unless they lie a whole number of heaps from 0 and are at most two minutes further on than a recent `start` allows. A first limit of 2 s refused a gateway whose own clock was 5 s slow.
 While the slice is empty and has no running gateway, a new one may correct the default.
 
 In the open case, the packets are exactly those that a late gateway hears from senders that count from 0. The only fix is to require `--origin` whenever heap 0 is not heard.

@@ -33,6 +33,12 @@ def test_timestamps_that_are_further_on_than_the_start_allows_need_an_origin(bed
     assert_refused_until_given(bed, Plain(origin=200 * Plain.rate, start=now).submit(bed))
 
 
+def test_a_start_that_is_some_seconds_late_needs_no_origin(bed):
+    telescope = Plain(start=datetime.datetime.now(datetime.UTC).strftime("%FT%TZ")).submit(bed)
+    gateway = start(bed, "gateway", telescope)
+    assert_in_place(bed, telescope, Array(bed, telescope, to(gateway), first=15 * telescope.rate), gateway)
+
+
 def test_a_late_gateway_needs_no_origin_and_its_samples_make_the_default_final(bed):
     telescope = Plain().submit(bed)
     gateway = start(bed, "gateway", telescope)

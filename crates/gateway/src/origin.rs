@@ -2,8 +2,8 @@
 
 use crate::{Misfit, Piece, Settings};
 
-/// A first heap may be so many seconds further on than the program's `start` allows.
-const MAX_LEAD_SECONDS: f64 = 2.0;
+/// A first heap may be so many seconds further on than the program's `start` allows, since clocks need not agree.
+const MAX_LEAD_SECONDS: f64 = 120.0;
 
 /// Fails if a sender that began to count at position zero would not have sent this piece. `timestamp` is its own,
 /// unwrapped, and `age` is how many seconds ago position zero was sampled, if the senders are live.

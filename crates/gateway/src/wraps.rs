@@ -145,8 +145,11 @@ impl Wraps {
             None => is_near(it.last.1) && reached - it.last.1 < period / 4,
         });
         let count = match unbroken {
-            _ if timed.is_some_and(|it| candidates.nearest(it) == resumed) => Some(resumed),
-            Some((it, _)) => it.refused_at.is_none().then(|| candidates.nearest(it.last.1)),
+            Some((it, _)) if it.refused_at.is_some() => None,
+            _ if bearings.clock.and(timed).is_some_and(|it| candidates.nearest(it) == resumed) => {
+                Some(resumed)
+            }
+            Some((it, _)) => Some(candidates.nearest(it.last.1)),
             None => {
                 let reached = series.filter(|it| it.0.refused_at.is_none()).map(|it| it.1);
                 self.judge(piece, candidates, bearings, timed.or(reached))

@@ -78,6 +78,12 @@ impl Placement {
         Ok(ours)
     }
 
+    /// Older records have a digest that leaves out the shape of a heap.
+    fn is_other_layout(&self, noted: u32) -> bool {
+        let (layout, fitted) = &self.layout;
+        noted != layout_code(layout, fitted) && noted != code(layout.placement().as_bytes())
+    }
+
     fn ids_code(&self, range: &Rectangle) -> u32 {
         self.coverage.ids_code(&self.layout.0, &self.layout.1, range.first())
     }
@@ -97,7 +103,7 @@ impl Placement {
                 "this slice's last gateway had other --antenna-ids, --stations or --threads; give the same, or add --replace-ids {ids} if the array has really changed"
             )
         } else if let Some(layout) =
-            layout.filter(|&it| Some(it) != ours.layout && Some(it) != self.replaced_ids)
+            layout.filter(|&it| self.is_other_layout(it) && Some(it) != self.replaced_ids)
         {
             format!(
                 "this slice's last gateway had a --layout, --heap or --heap-antennas that places samples otherwise; give the same, or add --replace-ids {layout} if the senders have really changed"
@@ -141,7 +147,7 @@ impl Placement {
                 (has_other_step && !has_other_origin, &format!("--timestamp-step {step}")),
                 (theirs.ids != self.ids_code(range), "other --antenna-ids, --stations or --threads"),
                 (
-                    must_agree && theirs.layout.is_some() && theirs.layout != ours.layout,
+                    must_agree && theirs.layout.is_some_and(|it| self.is_other_layout(it)),
                     "another --layout, --heap or --heap-antennas",
                 ),
             ];

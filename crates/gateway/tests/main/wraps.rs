@@ -82,6 +82,7 @@ fn senders_are_placed_rightly_or_refused_for_good() {
         (Anchor::IfLive(3600.0), 0, 0, true),
         (Anchor::IfLive(-20.0), 0, 10, true),
         (Anchor::IfLive(-50.0), 0, 10, false),
+        (Anchor::IfLive(53.0), 0, 9, false),
         (Anchor::IfLive(-64.0), 0, 0, false),
         (Anchor::IfLive(-300.0), 100, 300, true),
         (Anchor::IfLive(-300.0), 100, 100, true),
