@@ -20,4 +20,4 @@ Each rule that assumed one kind of sender misplaced the other kind's samples, an
 ## What no receiver can tell
 
 A playback looks live if it pauses for a whole number of wraps, to within 2 s, and its next heap is lost too. With no time to go by, live senders look like a playback if they are first heard within 2 s of a whole number of wraps from the stream's end.
-The flags settle both.
+With a time that is over 2 s off, they do within `--wait` of it. That was 2 s too, until an independent test hit it. The flags settle all three.

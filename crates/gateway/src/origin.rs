@@ -1,9 +1,7 @@
 //! Tests the default origin against a new slice's first heaps.
 
+use crate::wraps::MAX_CLOCK_ERROR_SECONDS;
 use crate::{Misfit, Piece, Settings};
-
-/// A first heap may be so many seconds further on than the program's `start` allows, since clocks need not agree.
-const MAX_LEAD_SECONDS: f64 = 120.0;
 
 /// Fails if a sender that began to count at position zero would not have sent this piece. `timestamp` is its own,
 /// unwrapped, and `age` is how many seconds ago position zero was sampled, if the senders are live.
@@ -14,7 +12,8 @@ pub(crate) fn check_default(
     age: Option<f64>,
 ) -> Result<(), Misfit> {
     let (position, heap) = (timestamp / settings.step, piece.heap_bytes as u64 / settings.cell_bytes());
-    let is_premature = |(age, rate): (f64, f64)| position as f64 / rate > age.max(0.0) + MAX_LEAD_SECONDS;
+    let is_premature =
+        |(age, rate): (f64, f64)| position as f64 / rate > age.max(0.0) + MAX_CLOCK_ERROR_SECONDS;
     if !position.is_multiple_of(heap) || age.zip(settings.sample_rate).is_some_and(is_premature) {
         return Err(Misfit::NoOrigin { timestamp });
     }

@@ -12,6 +12,8 @@ use crate::{Misfit, Piece, Settings, Timestamp};
 const MIN_WRAPPING_BITS: u8 = 32;
 /// A timestamp matches a place within so many seconds. That covers a `start` in whole seconds, and a note's drift.
 const MATCH_SECONDS: f64 = 2.0;
+/// The time of day may be so many seconds off, since clocks need not agree.
+pub(crate) const MAX_CLOCK_ERROR_SECONDS: f64 = 120.0;
 
 /// What is known of the senders' pace. Each time is that of position zero, in seconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -184,7 +186,15 @@ impl Wraps {
                 _ if candidates.nearest(timed) == resumed => Some(resumed),
                 // The very heap that the stream lacks next is what a playback would send too.
                 Some(count) => ((resumed - stream).abs() >= heap.into()).then_some(count),
-                None => is_near_stream.then_some(resumed),
+                // Live senders that are timed by a poor clock may be near the stream by chance.
+                None => {
+                    let seconds = |counts: i128| counts.abs() as f64 / self.rate().unwrap_or(f64::INFINITY);
+                    let is_prompt = seconds(resumed - stream)
+                        <= seconds(heap.into()) + settings.tolerance().as_secs_f64();
+                    let is_untimely = seconds(candidates.nearest(timed) - timed) > MAX_CLOCK_ERROR_SECONDS;
+                    (is_near_stream && (is_prompt || is_untimely || self.is_taking(piece.arrival)))
+                        .then_some(resumed)
+                }
             };
         }
         if is_near_stream {
@@ -200,6 +210,12 @@ impl Wraps {
         let first = candidates.first_from(if settings.origin == 0 { earliest.max(0) } else { earliest });
         let furthest = self.furthest(bearings);
         if first > furthest { Some(resumed) } else { (first + period > furthest).then_some(first) }
+    }
+
+    /// Whether any lane's packets are being taken, so that the stream's end is where the senders are.
+    fn is_taking(&self, now: Duration) -> bool {
+        let is_fresh = |it: &Series| now.saturating_sub(it.last.0).as_secs_f64() <= MATCH_SECONDS;
+        self.lanes.iter().flatten().any(|it| it.refused_at.is_none() && is_fresh(it))
     }
 
     /// Fails if the count depends on a width that is not known.
