@@ -126,10 +126,9 @@ impl Tuner {
         self.revise_estimate(at);
         self.model.learn(at, self.switching.is_settled(at.now), self.flow.is_behind(self.model.transit()));
         let delivery = self.model.bytes(self.flow.recent_delivery());
-        self.is_far_below_forecast = !at.paused
-            && is_slipping
-            && self.estimate(at.epoch).is_some_and(|it| delivery < FAR_BELOW * it.present);
-        if interruption.is_some() || at.paused {
+        self.is_far_below_forecast =
+            is_slipping && self.estimate(at.epoch).is_some_and(|it| delivery < FAR_BELOW * it.present);
+        if interruption.is_some() {
             return interruption;
         }
         self.switching.decide(at, &self.model, &self.flow)

@@ -67,6 +67,8 @@ struct Asked {
     /// Positions a second, of the old plan and of the new.
     before: f64,
     expected: f64,
+    /// A paused tuner does not tell how a switch turned out.
+    was_paused: bool,
 }
 
 impl Switching {
@@ -93,7 +95,7 @@ impl Switching {
             interruption = self.untold.take().map(|_| "another plan came");
             if let Some(asked) = asked {
                 self.cost = Some(f64::midpoint(self.cost(), since(at.now, asked.time)).max(FIRST_COST / 2.0));
-                self.untold = Some(asked);
+                self.untold = Some(asked).filter(|asked| !asked.was_paused);
             }
         }
         if flow.demand() > 0.0 {
@@ -132,7 +134,8 @@ impl Switching {
         let standing = Standing::new(at, model, flow);
         let decision =
             |action, why| Decision { action, reason: format!("{}. {why}", standing.describe(at, model)) };
-        if (at.now >= self.held_until || standing.is_lagging)
+        let is_held = at.paused || at.now < self.held_until;
+        if (!is_held || standing.is_lagging)
             && let Some((proposal, slow)) = rescue::abandon(at, model, &standing)
         {
             let rate = model.rate_text(self.ask(at, &standing, &proposal));
@@ -140,7 +143,7 @@ impl Switching {
                 format!("The slow nodes give up their shards at once, and the plan should then carry {rate}");
             return Some(decision(Action::Abandon(Box::new(proposal), slow), why));
         }
-        if !self.is_settled(at.now) {
+        if at.paused || !self.is_settled(at.now) {
             return None;
         }
         if let Some(reason) = self.outcome(at, model, &standing) {
@@ -169,7 +172,13 @@ impl Switching {
     fn ask(&mut self, at: &Situation, standing: &Standing, Proposal { compiled, .. }: &Proposal) -> f64 {
         let expected = predict(compiled, &standing.machines).positions_per_second;
         let before = standing.limit().min(standing.modelled);
-        self.asked = Some(Asked { time: at.now, structure: structure(compiled), before, expected });
+        self.asked = Some(Asked {
+            time: at.now,
+            structure: structure(compiled),
+            before,
+            expected,
+            was_paused: at.paused,
+        });
         expected
     }
 

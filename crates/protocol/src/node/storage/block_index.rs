@@ -1,12 +1,12 @@
 //! The blocks that a node has: which are on disk, which are on their way there, and which are also in memory.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
+use super::hedged_reads::Purpose;
 use super::quarantine::Quarantine;
 use crate::agent::Agent;
 use crate::model::block::{Holder, Item, Key, Label, Refusal};
@@ -21,7 +21,7 @@ pub(in crate::node) struct BlockIndex {
     /// Blocks that could not be read. They are still reported, so that nobody concludes that they never existed.
     quarantine: Quarantine,
     /// With whether anybody wants the body. If not, the read only checks the block.
-    reading: BTreeMap<Label, bool>,
+    reading: BTreeMap<Label, Purpose>,
     /// The most memory that those take when they arrive.
     pub reading_bytes: usize,
     cache: BTreeMap<Key, Bytes>,
@@ -44,7 +44,7 @@ pub(in crate::node) struct Held {
     /// The version of our roster when it was synced, or when the first block was that it has replaced.
     pub arrived: ViewVersion,
     /// Of the form in which it rests, which may be packed.
-    body_len: usize,
+    pub(super) body_len: usize,
 }
 
 impl Held {
@@ -312,27 +312,29 @@ impl BlockIndex {
         let label = self.held.get(&key)?.item.label;
         let bytes = self.cache.get(&key).cloned();
         if bytes.is_none() {
-            self.read(label);
+            self.read_for(label, Purpose::Body);
         }
         bytes
     }
 
     pub fn read(&mut self, label: Label) {
-        self.check(label);
-        self.reading.insert(label, true);
+        self.read_for(label, Purpose::OwnCopy);
     }
 
     /// Reads a block from the disk, even if it is in memory, only to see that it is sound.
     pub fn check(&mut self, label: Label) {
-        if let Entry::Vacant(entry) = self.reading.entry(label) {
-            entry.insert(false);
+        self.read_for(label, Purpose::Check);
+    }
+
+    fn read_for(&mut self, label: Label, purpose: Purpose) {
+        let purpose = self.purpose_of_read(label).map_or(purpose, |old| old.max(purpose));
+        if self.reading.insert(label, purpose).is_none() {
             self.reading_bytes += self.footprint.in_memory(label.len);
             self.out.push_back(Effect::Read(label));
         }
     }
 
-    /// Returns whether the body was wanted, if the block was being read.
-    fn end_read(&mut self, label: Label) -> Option<bool> {
+    fn end_read(&mut self, label: Label) -> Option<Purpose> {
         self.reading.remove(&label).inspect(|_| self.reading_bytes -= self.footprint.in_memory(label.len))
     }
 
@@ -349,12 +351,16 @@ impl BlockIndex {
     }
 
     pub fn is_only_checking(&self, label: Label) -> bool {
-        self.reading.get(&label) == Some(&false)
+        self.purpose_of_read(label) == Some(Purpose::Check)
+    }
+
+    pub(super) fn purpose_of_read(&self, label: Label) -> Option<Purpose> {
+        self.reading.get(&label).copied()
     }
 
     /// Returns whether this brought the block back from quarantine.
     pub fn read_succeeded(&mut self, label: Label, bytes: Bytes) -> bool {
-        let is_wanted = self.end_read(label) != Some(false);
+        let is_wanted = self.end_read(label) != Some(Purpose::Check);
         let is_restored = self.quarantine.remove(label).is_some_and(|held| self.keep(held));
         if is_wanted && self.held.get(&label.key).is_some_and(|held| held.item.label == label) {
             self.cache(label.key, bytes);

@@ -20,6 +20,7 @@ mod disk_reserve;
 mod excess_replicas;
 mod fetches;
 mod grant_queue;
+mod hedged_reads;
 mod ingress;
 mod inventory_poll;
 mod juror;
@@ -48,6 +49,7 @@ pub use self::excess_replicas::RELEASE_TIMEOUT;
 use self::excess_replicas::{ExcessReplicas, Keeper};
 use self::fetches::Fetches;
 use self::grant_queue::GrantQueue;
+use self::hedged_reads::HedgedReads;
 use self::ingress::Scan;
 use self::inventory_poll::Respondent;
 use self::juror::Juror;
@@ -102,6 +104,7 @@ pub(super) struct Storage {
     sightings: Sightings,
 
     disk: DiskHealth,
+    reads: HedgedReads,
     scrub: Scrub,
 }
 
@@ -132,6 +135,7 @@ impl Storage {
             fetches: Fetches::default(),
             sightings: Sightings::default(),
             disk: DiskHealth::default(),
+            reads: HedgedReads::default(),
             scrub: Scrub::default(),
         }
     }
@@ -193,6 +197,7 @@ impl Storage {
 
     pub fn is_idle(&self) -> bool {
         self.repair.is_idle()
+            && self.reads.is_idle()
             && self.calm_offers.is_empty()
             && self.excess_replicas.is_idle()
             && self.keeper.is_idle()
@@ -292,6 +297,8 @@ impl Storage {
                 self.received(cx, link, item.label);
                 self.put(cx, room, Some(link), item, is_intact(item.label.body_crc), body);
             }
+            (Message::Fetched(item), Link::Node(_))
+                if is_intact(item.label.body_crc) && self.take_hedged_read(item.label, &body) => {}
             (Message::Fetched(item), Link::Node(_)) => {
                 self.put(cx, room, None, item, is_intact(item.label.body_crc), body);
                 self.resume_offers(cx, room);
@@ -412,7 +419,10 @@ impl Storage {
 
     /// Call after each batch of events, so that a disk which ends none of its work is found to be hung.
     pub fn await_disk(&mut self) {
-        self.disk.await_requests(self.block_index.writing_bytes > 0, self.block_index.is_reading());
+        self.disk.await_requests(
+            self.block_index.writing_bytes > 0,
+            self.reads.is_disk_busy() || self.block_index.is_reading(),
+        );
     }
 
     /// Fills in what a heartbeat says of blocks and the disk.
@@ -435,9 +445,14 @@ impl Storage {
         report.usage.disk_bytes = self.disk.written_bytes;
     }
 
-    /// The next thing for the disk to do.
-    pub fn poll(&mut self) -> Option<Effect> {
-        self.block_index.out.pop_front()
+    /// The next thing for the disk to do. It may leave `agent` something to send.
+    pub fn poll(&mut self, agent: &mut Agent) -> Option<Effect> {
+        loop {
+            match self.block_index.out.pop_front()? {
+                Effect::Read(label) if !self.place_read(agent, label) => {}
+                effect => return Some(effect),
+            }
+        }
     }
 }
 

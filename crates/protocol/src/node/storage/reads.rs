@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Storage;
+use super::hedged_reads::Purpose;
+use crate::agent::Agent;
 use crate::machine::ms;
 use crate::model::block::{Key, Label, Refusal};
 use crate::model::view::RunId;
@@ -17,6 +19,7 @@ const MAX_TICK_DELAY: Duration = ms(100);
 
 impl Storage {
     pub fn was_read(&mut self, cx: &mut Context, label: Label, result: Result<Bytes, ReadError>) {
+        self.reads.end_read(cx.agent.now, label);
         self.disk.read_ended(result.is_ok() || !self.block_index.has(label));
         let is_news = result.is_err() || !self.block_index.is_only_checking(label);
         let why = if result.is_ok() { Refusal::Different } else { Refusal::NotNow };
@@ -41,6 +44,59 @@ impl Storage {
         self.dirty.extend(is_news.then_some(label.key));
     }
 
+    /// Has a read hedged if the disk is slow. Returns whether the disk is to begin it.
+    pub(super) fn place_read(&mut self, agent: &mut Agent, label: Label) -> bool {
+        let bytes = self.block_index.held.get(&label.key).map_or(label.len, |held| held.body_len);
+        let is_left_to_holder = self.hedge_read(agent, label) && self.reads.is_disk_busy();
+        !is_left_to_holder && self.reads.begin_read(agent.now, label, bytes)
+    }
+
+    /// Returns whether the block's other holder has been asked for it.
+    fn hedge_read(&mut self, agent: &mut Agent, label @ Label { run, key, .. }: Label) -> bool {
+        let held = self.block_index.held.get(&key).filter(|_| self.is_body_awaited(label));
+        let holder =
+            held.and_then(|held| held.live_partner(agent)).filter(|&node| !agent.peers.is_lost(node));
+        let Some(holder) = holder.filter(|&node| self.reads.begin_fetch(agent.now, label, node)) else {
+            return false;
+        };
+        agent.send(Link::Node(holder), Message::Fetch { run, key });
+        true
+    }
+
+    /// Whether it is input that is being read for its bytes, and not to see whether our copy is sound.
+    fn is_body_awaited(&self, label: Label) -> bool {
+        let index = &self.block_index;
+        matches!(label.key, Key::Input { .. })
+            && index.held.get(&label.key).is_some_and(|held| held.item.label == label)
+            && index.purpose_of_read(label) == Some(Purpose::Body)
+    }
+
+    /// Takes an intact body that another holder has sent. Returns whether that has ended a read.
+    pub(super) fn take_hedged_read(&mut self, label: Label, body: &Bytes) -> bool {
+        let (was_hedged, is_taken) = (self.reads.end_fetch(label), self.is_body_awaited(label));
+        if is_taken {
+            self.block_index.read_succeeded(label, body.clone());
+            self.dirty.insert(label.key);
+        } else if was_hedged && self.block_index.is_being_read(label) {
+            self.block_index.out.push_back(Effect::Read(label));
+        }
+        is_taken
+    }
+
+    /// Hedges the reads that a slow disk already has, and gives it those whose hedges are late.
+    fn review_reads(&mut self, agent: &mut Agent) {
+        for label in self.reads.take_late(agent.now) {
+            if self.block_index.is_being_read(label) {
+                self.block_index.out.push_back(Effect::Read(label));
+            }
+        }
+        if self.reads.slowness(agent.now).is_some() {
+            for label in Vec::from_iter(self.reads.unhedged()) {
+                self.hedge_read(agent, label);
+            }
+        }
+    }
+
     /// Call at the start of a tick.
     pub fn check_disk(&mut self, cx: &mut Context, now: Time) {
         let lull = now.saturating_sub(cx.agent.next_tick() + MAX_TICK_DELAY);
@@ -53,6 +109,7 @@ impl Storage {
     /// Reads the blocks in quarantine again, and asks other nodes for the input among them. A table or a snapshot
     /// with a chunk in quarantine counts as incomplete, and is replaced like any that is missing.
     pub(super) fn retry_reads(&mut self, cx: &mut Context) {
+        self.review_reads(&mut cx.agent);
         // Others restore the copies of a failed disk. To fetch them here as well would load the network for ever.
         let is_given_up = matches!(self.disk.condition(), DiskCondition::Failed { .. })
             && !cx.agent.me.is_some_and(|me| cx.agent.view().roster.is_alive(me));
