@@ -97,3 +97,22 @@ The tuner gave up four nodes in 8 s, for links of 5 to 63 kB/s where 34 to 182 k
 
 So no node is now given up for its link while the usual link seems to carry under 1 MB/s. That bound is a judgement, and not measured.
 The link test still cannot tell delay from a full link, so the same could happen on a rough network that carries more.
+
+## With the tuner paused, and slow reads
+
+2027-01-09, for [C80](bugs/C80-one-slow-link-with-the-tuner.md). The figures are worst delays in the drift model, with the tuner off.
+
+| option | result |
+|---|---|
+| Test links only once output lags by 0.8 s | 2.49 s under heavy state, where a death costs 0.34. So tests begin when output slips, as with the tuner on. |
+| Give up slow processors only if they have state, as with the tuner on | 17.9 s and rising in a corner turn. |
+
+For a disk that reads slowly:
+
+| option | verdict |
+|---|---|
+| Count it as failed | Not built. All its blocks would be copied, and a threshold that is safe for that leaves most slow disks in service. |
+| Have askers hedge more | Not built. They cannot tell a slow disk from an overload, and the node's own tasks would still wait. |
+| **The node fetches the block from its other holder** | The whole test of 1,200 frames takes 6 s, where they did not come in 40. It needs no new message. |
+
+A read that verifies the node's own copy is never hedged. A read is slow beyond 40 ms and its bytes at 20 MB/s, which is a judgement.

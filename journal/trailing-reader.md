@@ -54,7 +54,17 @@ The other parts were not switched off one by one.
 - Recall defined a whole task for each request, before it saw that there was nothing to recall. That took 30% of the event loop in a replay of 50 states. It now looks at the positions first.
 - A search of the spill ran on into the next stream, so once there were copies each miss looked at 64 of them. With 50 states and an absent reader that took 26 to 30% of the event loop. It now stops at the stream's end, as does a search of the results, and takes 4%.
 
+## Checkpoints
+
+Snapshots lie only at the floor, so a crash had the punctual reader wait for a replay of the whole absence ([C86](bugs/C86-one-crash-stops-a-punctual-reader.md)). That is the last row of the table above.
+
+| option | verdict |
+|---|---|
+| A second snapshot near the foremost reader | Not built. It needs new marks in the view, and room for a third snapshot on disks that the absence is filling. |
+| The stand-in computes the chain too | Not built. It doubles the work with state. |
+| **The stand-in copies recent carries from the owner's cache** | A wait of 19 s became 1.8 s. It uses the requests of recall, so nothing is computed for it, and an owner that restarts takes them back in the same way. |
+
 ## What is left
 
 - Copies are single, and do not outlive their process. What a lost node had kept is computed again.
-- Snapshots lie only at the floor, which the absent reader holds back. If a node with state is lost meanwhile, the punctual reader waits for a replay from there. That is the last row above.
+- Checkpoints lie only in caches. The replay still starts at the floor if both nodes of a shard are lost, if the stand-in has no room for a carry, or if the owner is lost before a new plan has its first checkpoint.

@@ -1,8 +1,4 @@
-# C80: One slow link with the tuner off, or one slow disk, stops a program with state
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# C80: One slow link with the tuner off, or one slow disk, stopped a program with state
 
 ## Who found it
 
@@ -10,28 +6,22 @@ An independent test of earlier leads, and one of storage, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### With the tuner off, one slow link stops the stream (U14)
+**The link.** With the tuner off, 0 or 1 of 200 outputs came in 20 s beside a slow link under a node with state. Only a running tuner took shards from a node that crawls.
 
-- **Breaks** P12, P36 and P39. It takes one slow link under a node with state. This is C70, which is listed as fixed.
-- 45 s after the fault, 0 or 1 of 200 outputs came in 20 s. `status` said that the disks were full. 3 of 3.
-- **Cause:** only the tuner takes shards from a node that crawls (controller/plans/tuning.rs).
-- **Fix:** treat such a node as lost, whether or not the tuner is paused. T2 in TESTS.md looks like the same mistake for a slow processor.
-- **Test:** `test_audit_slow_link.py`, 80 s.
+**The disk.** One disk of four took a second for each read, and 176 frames of a backlog came in 40 s. Its node answered pings, and no read took long enough to count as hung. So nobody turned to the other copies.
 
-### One disk that reads slowly makes a program with state crawl
+## Fix
 
-- **Kind.** Other broken promise.
-- **Promises.** P12, P38, P128, P180.
-- **It takes** one ordinary fault. One node of four needs a second for each read, while a backlog lies on the disks.
-- **What happens.** Output falls to one or two frames a second for long stretches. With that node dead, 800 frames came in under 2 s. With it slow, 176 came in 40 s. At half a second a read, 288 came.
-  `status` names no disk. It blames nobody, or the processors. A program without state took 6 s.
-- **Repeats.** 5 of 5.
-- **Cause, from reading.** No read takes the 2 s after which `DiskHealth` speaks up, and the node answers pings.
-  `Puller::tick` (`agent/pull/mod.rs`) never hedges input that the node itself holds, and hedges other input only within a budget of 8% of the answers. `disk_busy` counts only writes, so the tuner sees no slow disk.
-- **Suggested fix, untried.** Have a holder whose queue of reads is long pass the request to its partner. Report the time of reads too.
-- **Test.** `test_storage_slow_reads.py`.
+A paused tuner still has links tested, and gives up a node that crawls once output lags. It has no ordinary switch to fall back on, so it does that for shards without state too, and however old the snapshot is.
+The node stays out of the plan until it has recovered, and a pinned plan then returns.
+
+A node whose reads are slow fetches its input from the other holders. [Slow nodes](../slow-nodes.md#with-the-tuner-paused-and-slow-reads) has the options.
 
 ## Tests
 
-- [test_output_keeps_up_beside_a_slow_link_with_the_tuner_off](../../checks/finds/audit/test_audit_slow_link.py)
-- [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py)
+[test_slow_link_with_state.py](../../tests/switches/test_slow_link_with_state.py), [test_slow_reads.py](../../tests/storage/test_slow_reads.py), and `a_slow_node_costs_no_more_than_a_dead_one` in [the drift model](../../crates/sim/examples/drift/tests.rs), which now also runs with the tuner off.
+
+## Cost
+
+A paused or pinned plan can change while a node crawls, as it does when one dies. Hedged reads take network bandwidth. Speed was not measured.
+Snapshots and spilled results are still read from the slow disk, with the timeouts that they had.

@@ -1,8 +1,4 @@
-# C86: One crash stops a punctual reader for a time that grows with another's absence
-
-## Status
-
-Open. The fixes that are suggested below are untried.
+# C86: One crash stopped a punctual reader for a time that grew with another's absence
 
 ## Who found it
 
@@ -10,14 +6,17 @@ An independent test of earlier leads, at d8f0b98b.
 
 ## How it showed, and its cause
 
-### One crash stops a punctual reader for a time that grows with another's absence (U57)
+The state took half a core. After 40 s of one reader's absence, a crash of the node with state kept the other reader waiting for 19 s, against 1.1 s with both there.
+Snapshots lie only where all have confirmed, so the whole absence was replayed.
 
-- **Breaks** P12 and P120. It takes a reader that is away, and the crash of the node with state. No document says so.
-- The state takes half a core. After 40 s of absence, the punctual reader waited for 19 s. With both there, it waited for 1.1 s. 2 of 2.
-- **Cause:** `move_floor_with_state` in controller/progress/watermarks.rs takes snapshots only where all have confirmed.
-- **Fix:** keep a second snapshot near the foremost reader.
-- **Test:** `test_audit_replay.py`.
+## Fix
+
+While a reader trails, the first two nodes of each shard both keep recent carries in memory. The same case then waited for 1.8 s, in one run. [A reader that was away](../trailing-reader.md#checkpoints) has the options.
 
 ## Tests
 
-- [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py)
+`a_crash_costs_the_punctual_reader_no_replay_of_the_absence` in [trailing.rs](../../crates/sim/tests/main/trailing.rs).
+
+## Cost
+
+While a reader trails, the state crosses the network at most once for each interval between snapshots. Two copies of it lie in the stand-in's cache. No format has changed.

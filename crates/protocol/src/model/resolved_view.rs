@@ -364,9 +364,11 @@ impl ResolvedRun {
 
     /// Whether a snapshot may come to lie at `position`, on disks that are not nearly full.
     pub(crate) fn is_place_for_snapshot(&self, position: Position) -> bool {
-        position
-            .0
-            .is_multiple_of(*self.snapshot_interval.get_or_init(|| snapshot_interval(&self.graph, u64::MAX)))
+        position.0.is_multiple_of(self.snapshot_interval())
+    }
+
+    pub(crate) fn snapshot_interval(&self) -> u64 {
+        *self.snapshot_interval.get_or_init(|| snapshot_interval(&self.graph, u64::MAX))
     }
 
     /// How many tokens an output's stream can give at most, going by the ends and removals that are known.

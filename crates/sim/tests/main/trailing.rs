@@ -75,6 +75,24 @@ fn state_is_not_replayed_for_the_reader_or_for_the_snapshots_that_follow_it() {
     is_computed_once(0..6, |index| away(index, Graph::is_sequential, 15, 20));
 }
 
+/// The first reader's worst delay, if each node in turn crashes after 50 s of the other's absence, or of its presence.
+fn delay_after_a_crash(is_away: bool, down_for: u64) -> Duration {
+    let tally = holds(0..8, |index| {
+        let mut scenario = away(index / NODES as u64, Graph::is_sequential, 60, 10);
+        scenario.faults.retain(|_| is_away);
+        scenario.faults.push(crash(Target::Node(index as usize), 55, down_for));
+        scenario
+    });
+    tally.first_readers_delay
+}
+
+#[test]
+fn a_crash_costs_the_punctual_reader_no_replay_of_the_absence() {
+    let delays = [0, 30].map(|down_for| [true, false].map(|is_away| delay_after_a_crash(is_away, down_for)));
+    println!("DELAYS {delays:?}");
+    assert!(delays.iter().all(|&[away, usual]| away < usual + seconds(2)), "{delays:?}");
+}
+
 #[test]
 fn output_of_retired_plans_is_recalled_from_their_nodes() {
     assert!(is_computed_once(0..6, away_through_switches).switches >= 3 * 6);

@@ -13,6 +13,7 @@
 //! Everything in [`Compute`] can be made again from blocks. It borrows the node's [`Storage`] to get at them.
 
 mod answers;
+mod checkpoints;
 mod kernels;
 mod lookahead;
 mod memory;
@@ -36,6 +37,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_compiler::{Compiled, NodeId};
 
+use self::checkpoints::Checkpoints;
 use self::kernels::Kernels;
 use self::lookahead::Lookahead;
 use self::offers::Offers;
@@ -71,6 +73,7 @@ pub(super) struct Compute {
     spill: Spill,
     trailing: Trailing,
     recall: Recall,
+    checkpoints: Checkpoints,
     tables: Tables,
     kernels: Kernels,
     snapshots: Snapshots,
@@ -89,6 +92,7 @@ impl Compute {
             spill: Spill::new(profile),
             trailing: Trailing::default(),
             recall: Recall::default(),
+            checkpoints: Checkpoints::default(),
             tables: Tables::default(),
             kernels: Kernels::default(),
             snapshots: Snapshots::default(),
@@ -167,6 +171,9 @@ impl Compute {
             Some(Answered { tag: Tag::Recall(number), value, .. }) => {
                 self.recall.arrived(number, value.open())
             }
+            Some(Answered { tag: Tag::Checkpoint, value, .. }) => {
+                self.checkpoints.arrived(cx.agent.now, &mut self.results, value.open())
+            }
             Some(Answered { tag, value, .. }) => {
                 let value = value.within(|excess| self.work.bytes() + excess <= self.room_for_tasks(cx));
                 self.work.arrived(&mut cx.agent, tag, value)
@@ -179,6 +186,7 @@ impl Compute {
     pub fn not_cached(&mut self, agent: &mut Agent, from: NodeId, id: u64) {
         match self.work.puller.tag_of(id) {
             Some(Tag::Recall(number)) => self.recall.give_up(agent, &mut self.work.puller, number),
+            Some(Tag::Checkpoint) => self.checkpoints.give_up(agent, &mut self.work.puller),
             _ => _ = self.work.puller.answer(agent, from, Message::NotCached { id }, Bytes::new(), None),
         }
     }
@@ -279,6 +287,7 @@ impl Compute {
         self.spill.clear();
         self.trailing = Trailing::default();
         self.recall = Recall::default();
+        self.checkpoints = Checkpoints::default();
     }
 
     /// Follows a change of the view from `old`. `is_work_void` says that it has just been cleared for this change.
@@ -308,6 +317,9 @@ impl Compute {
         self.results.follow(&cx.agent.resolved, are_bounds_new || is_amended);
         self.trailing.follow(&cx.agent.resolved);
         self.recall.follow(&cx.agent.resolved);
+        if self.trailing.is_any() {
+            self.checkpoints.follow(&cx.agent);
+        }
         if is_new_run || is_amended || view.subscriptions.changed != old.subscriptions.changed {
             self.work.follow_subscriptions(&cx.agent);
         }
@@ -340,6 +352,9 @@ impl Compute {
         self.resume_blocked(cx, storage);
         self.resume_reviews(cx, storage);
         self.resume_spilled(cx, storage);
+        if self.checkpoints.advance(&mut cx.agent, &mut self.work.puller, &mut self.results) {
+            self.work.review_chains();
+        }
     }
 
     /// Answers those who wait for the blocks that have changed, and asks for the next chunks of snapshots and tables.

@@ -58,6 +58,8 @@ pub(super) enum Tag {
     Trailing(Position),
     /// For a part of a value that another node has kept.
     Recall(u64),
+    /// For carry that the other node of a shard has kept.
+    Checkpoint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -189,6 +189,11 @@ impl Work {
             + (MAX_CARRY_REQUESTS / names).clamp(MIN_STRETCH, wanted) as u64
     }
 
+    /// Call when carry has come into the cache from elsewhere.
+    pub fn review_chains(&mut self) {
+        self.chains.review_all();
+    }
+
     /// Moves the stretches on. Returns whether this node has requests of its own to hear before it goes further.
     pub fn advance_chains(&mut self, agent: &mut Agent, results: &Results) -> bool {
         if self.chains.dirty.is_empty() {
