@@ -105,6 +105,7 @@ The link test still cannot tell delay from a full link, so the same could happen
 | option | result |
 |---|---|
 | Test links only once output lags by 0.8 s | 2.49 s under heavy state, where a death costs 0.34. So tests begin when output slips, as with the tuner on. |
+| Test links below 0.6 of the forecast, as with the tuner on | Under a plan that overloads its links, acknowledgements took over 2 s in the model of scale. With 0.1, 0.25 and 0.4 they did not, and we took the middle one. |
 | Give up slow processors only if they have state, as with the tuner on | 17.9 s and rising in a corner turn. |
 
 For a disk that reads slowly:

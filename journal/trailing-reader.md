@@ -64,6 +64,8 @@ Snapshots lie only at the floor, so a crash had the punctual reader wait for a r
 | The stand-in computes the chain too | Not built. It doubles the work with state. |
 | **The stand-in copies recent carries from the owner's cache** | A wait of 19 s became 1.8 s. It uses the requests of recall, so nothing is computed for it, and an owner that restarts takes them back in the same way. |
 
+None lies within four windows of the floor, so about 10 s of an absence can still be replayed. With one window, 2 of 40 overloaded runs with readers apart stalled in a switch. The 1.8 s were measured with one window. With four, the same case took 1.2 s.
+
 ## What is left
 
 - Copies are single, and do not outlive their process. What a lost node had kept is computed again.

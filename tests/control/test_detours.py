@@ -1,6 +1,9 @@
 """Clients that cannot reach the leader go through a node, or through another controller."""
 
+import time
+
 import numpy as np
+import pytest
 from control_plane import ThreeControllers, through_proxy
 from testbed import Reader, eventually, require
 
@@ -27,7 +30,7 @@ def flowing(reader):
 
 
 def assert_goes_on(reader):
-    due = reader.tokens + 1000 * FRAME
+    due = reader.tokens + 2000 * FRAME
     assert eventually(lambda: reader.tokens > due, 50), (
         f"output stands {(due - reader.tokens) // FRAME} frames short"
     )
@@ -41,6 +44,25 @@ def test_output_goes_on_while_a_source_is_cut_off_from_the_only_controller(bed):
     reader = flowing(Reader(bed.cluster))
     proxy.hold()
     assert_goes_on(reader)
+
+
+@pytest.mark.parametrize("harm", ["cut", "dead"])
+def test_output_without_tables_keeps_up_with_a_source_that_has_lost_the_leader(bed, harm):
+    frame, cluster = 256, bed.start(3)
+    program = retune.Program(frame=frame)
+    program.output("out", program.stage("copy", program.input("x", "i32[lane=4]")))
+    cluster.submit(program)
+    proxy, file = through_proxy(bed)
+    source = retune.Cluster(file).source("x")
+    bed.keep_feeding(np.arange(4 * frame, dtype=np.int32).reshape(-1, 4), times_a_second=100, source=source)
+    reader = Reader(cluster)
+    require(eventually(lambda: reader.tokens > 300 * frame, 20), "output to flow")
+    {"cut": proxy.cut, "dead": bed.processes["controller"].kill}[harm]()
+    before = source.acknowledged
+    time.sleep(12)
+    due = source.acknowledged
+    require(due > before + 800 * frame, "the nodes to go on acknowledging")
+    assert eventually(lambda: reader.tokens >= due, 25), f"output stands at {reader.tokens} of {due}"
 
 
 def test_output_goes_on_while_only_the_nodes_reach_the_leader(bed):

@@ -14,6 +14,7 @@ use std::time::Duration;
 use retune_compiler::{Choices, Epoch, Machines, Proposal, predict};
 
 use self::lessons::{Lessons, structure};
+pub(crate) use self::rescue::MIN_USUAL_LINK;
 use self::search::{Candidate, MODEL_ERROR, change, search};
 use self::shortlist::Shortlist;
 use self::standing::Standing;

@@ -20,7 +20,7 @@ const ROUGHNESS: f64 = 3.0;
 const REPLAY_SECONDS: f64 = 2.0;
 /// If even the usual link seems to carry fewer bytes a second, it is the network's delays that are being timed. Those
 /// make one node after another look slow, and giving each up would only add replays.
-const MIN_USUAL_LINK: f64 = 1e6;
+pub(crate) const MIN_USUAL_LINK: f64 = 1e6;
 
 /// Whether the stream would be rid of this cause without the node's shards.
 fn is_cured_by_leaving(cause: Cause) -> bool {

@@ -22,6 +22,8 @@ use crate::{Epoch, Job, Time};
 
 /// The older one serves readers that are just behind, and stages that look back.
 const CHECKPOINTS: usize = 2;
+/// Readers that are merely apart, as under an overload, stay within so many windows of the floor.
+const NEAR_WINDOWS: u64 = 4;
 /// The parts that are on their way may fill one of so many parts of the memory, unless there is only one.
 const MEMORY_PARTS: usize = 32;
 
@@ -74,7 +76,7 @@ impl Checkpoints {
             return;
         }
         // So near the floor, the snapshot will do.
-        let floor = Position(marks.floor.0.saturating_add(marks.window));
+        let floor = Position(marks.floor.0.saturating_add(NEAR_WINDOWS * marks.window));
         for piece in (0..plan.plan.pieces.len()).filter(|&piece| plan.is_sequential(piece)) {
             let unit = |end: Position| (end.0 / plan.plan.pieces[piece].span).saturating_sub(1);
             for shard in 0..plan.shard_count(piece, unit(newest)) {

@@ -49,7 +49,7 @@ pub(super) struct HedgedReads {
 
 impl HedgedReads {
     pub fn is_idle(&self) -> bool {
-        self.on_disk.is_empty() && self.fetching.is_empty()
+        self.fetching.is_empty()
     }
 
     pub fn is_disk_busy(&self) -> bool {
@@ -135,7 +135,7 @@ mod tests {
             assert!(!reads.begin_fetch(ms(10 * frame + 10), label(99), NodeId(1)));
             reads.end_read(ms(10 * frame + 10), label(frame));
         }
-        assert!(reads.is_idle());
+        assert!(!reads.is_disk_busy());
     }
 
     #[test]
