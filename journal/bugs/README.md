@@ -16,8 +16,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A94](A94-a-clock-that-is-ahead-is-believed.md) | A gateway believes a clock that is ahead, with long heaps or no `sample_rate` |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_an_origin_of_whole_heaps_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
-| [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stops a program with state |  | [test_a_disk_that_reads_slowly_does_not_make_output_crawl](../../checks/finds/storage/test_storage_slow_reads.py) | No fix yet |
-| [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stops a punctual reader for a time that grows with another's absence |  | [test_a_crash_does_not_stop_the_punctual_reader_while_another_is_away](../../checks/finds/audit/test_audit_replay.py) | No fix yet |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
@@ -45,6 +43,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stopped a program with state | with its tests | [test_slow_link_with_state.py](../../tests/switches/test_slow_link_with_state.py) | A paused or pinned plan can change while a node crawls, as it does when one dies |
+| [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stopped a punctual reader for a time that grew with another's absence | with its tests | [trailing.rs](../../crates/sim/tests/main/trailing.rs) | While a reader trails, the state crosses the network at most once for each interval between snapshots |
 | [B71](B71-copy-on-a-drained-node.md) | `status` counted a copy on a drained node as a second one | with its tests | [test_copies_on_a_drained_node.py](../../tests/storage/test_copies_on_a_drained_node.py) | None is known |
 | [B72](B72-old-disk-beside-a-promotion.md) | An old disk of etcd helped to outvote a member that had just been promoted | with its tests | [test_an_old_disk_does_not_help_to_outvote_a_member_that_was_just_promoted](../../tests/control/test_old_etcd_disk.py) | etcd waits for a person in that case, since the guards cannot tell from the ends of the logs whether the promotion took place |
 | [C97](C97-a-source-takes-its-slice-back.md) | A source that had to scan again could take its slice back from its successor | with its tests | [renewal.rs](../../crates/protocol/src/client/source/renewal.rs) | A source that is declared absent while it adopts no longer undoes that by scanning again |
