@@ -116,7 +116,8 @@ def test_a_dump_that_failed_is_tried_again(bed):
     samples, obstacle = feed_one_burst(bed, close=False), obstruct_one_file(bed)
     trigger = Trigger(bed, "--dump", "dumps")
     require(eventually(trigger.printed, 30), "the candidate")
-    assert len(trigger.printed()[0]["files"]) == 7 and "cannot dump" in trigger.warnings()
+    assert len(trigger.printed()[0]["files"]) == 7
+    assert eventually(lambda: "cannot dump" in trigger.warnings(), 5)
     obstacle.rmdir()
     assert eventually(lambda: len(trigger.printed()) == 2, 30)
     bed.cluster.source("antennas").close()

@@ -20,6 +20,9 @@ class CuttableLink:
         self._is_cut = True
         self._end(self._sockets)
 
+    def refuse_new_connections(self):
+        self._is_cut = True
+
     def heal(self):
         self._is_cut = False
 

@@ -44,5 +44,7 @@ def test_every_acknowledged_output_is_exact(bed, host, share):
 
     due = (acknowledged // 256 - 7) // 16
     require(delivered < due, "the output to be behind the input")
+    successor = retune.Cluster(bed.folder / "feed.toml").source("antennas")
+    assert successor.position >= acknowledged
     assert eventually(lambda: reader.tokens >= due, 180), (reader.call.error, bed.waiting_for())
     assert reader.is_exact

@@ -1,0 +1,42 @@
+"""The last acknowledgements of a source that dies before it has told the leader of them."""
+
+import subprocess
+import sys
+
+import pytest
+from durability_kit import kill, restart
+from testbed import Reader, eventually
+
+import retune
+
+GAIN = 'frame = 256\n[inputs]\nx = "f32[lane=4]"\n[tables]\ngains = 1.0\n[stages.gain]\nfrom = "x"\n[outputs]\nout = "gain"\n'
+SOURCE = """
+import os, sys, time, numpy as np, retune
+source = retune.Cluster(sys.argv[1]).source("x")
+print(flush=True)
+input()
+source.send(np.ones((25600, 4), np.float32))
+source.flush()
+time.sleep(1)
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize(
+    "is_heard", [pytest.param(False, marks=pytest.mark.open_bug("C98")), pytest.param(True, id="control")]
+)
+def test_all_that_a_dead_source_had_acknowledged_has_its_output(bed, is_heard):
+    cluster = bed.start(3)
+    (bed.folder / "gain.toml").write_text(GAIN)
+    cluster.submit(retune.Program.load(bed.folder / "gain.toml"))
+    source = subprocess.Popen(
+        [sys.executable, "-c", SOURCE, bed.file], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    )
+    source.stdout.readline()
+    if not is_heard:
+        kill(bed, "controller")
+    source.communicate(b"\n", 60)
+    if not is_heard:
+        restart(bed, "controller")
+    reader = Reader(cluster)
+    assert eventually(lambda: reader.tokens == 25600, 15), bed.waiting_for()
