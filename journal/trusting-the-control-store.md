@@ -14,6 +14,7 @@ The options that lost were judged by reasoning. None was built or timed.
 
 If neither history continues the other, the controller refuses to start. Each may have served clients, and only a person knows which the nodes belong to.
 A copy that cannot be written does not stop commits, or the mirror would double the ways to stop a run. `status` names it.
+So either copy may be the newer, and a start waits for one that hangs. Going on without it after 10 s was tried, and lost a commit.
 
 ## Checksums in etcd
 

@@ -10,9 +10,11 @@ With `controller0` empty, or one `feed` old, the nodes held all 40,960 acknowled
 
 An independent test of the first fix, at 4987c335, found that a hung disk under the mirror stopped every commit, and that rot in a copy went unnoticed until the next start.
 
+The second fix let a start go on without a copy that was 10 s late. An independent test at f4709bd showed that this lost a commit: the late copy was the newer, so the controller led from the old one, and then replaced the newer without comparing them.
+
 ## Fix
 
-`controller --mirror` commits to a second folder. `up` and the Slurm script give it one. A start verifies both files, and takes the one whose history continues the other's. After each commit, and every second, the controller checks that each file still has its name. Every 10 s it verifies both against its memory. I/O runs on other threads, so a hung copy is left behind. It writes a lost or damaged copy anew, and `status` names one that it cannot write. [The design](../trusting-the-control-store.md) has the other options.
+`controller --mirror` commits to a second folder. `up` and the Slurm script give it one. A start verifies both files, and takes the one whose history continues the other's. After each commit, and every second, the controller checks that each file still has its name. Every 10 s it verifies both against its memory. I/O runs on other threads, so commits leave a hung copy behind. A start waits for it, and says so in the log. A readable copy with commits that the controller lacks is never replaced: the controller exits. It writes a lost or damaged copy anew, and `status` names one that it cannot write. [The design](../trusting-the-control-store.md) has the other options.
 
 ## Tests
 
@@ -20,4 +22,4 @@ An independent test of the first fix, at 4987c335, found that a hung disk under 
 
 ## Cost
 
-A commit syncs two files, one after the other. A copy with no mirror is synced twice, since redb otherwise takes damage for a torn write and undoes the last commit. A disk that hangs holds up one commit for 3 s, or a start for 10 s. Commits then have one copy, which `status` says. Speed was not measured.
+A commit syncs two files, one after the other. A copy with no mirror is synced twice, since redb otherwise takes damage for a torn write and undoes the last commit. A disk that hangs holds up one commit for 3 s. Commits then have one copy, which `status` says. It holds up a start for as long as it hangs. A copy that gives an error at a start counts as lost; if it was the newer, nodes refuse the controller until it is back and the other is moved away. Speed was not measured.

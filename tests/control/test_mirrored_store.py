@@ -1,9 +1,11 @@
 """A cluster of `retune up` goes on after the loss of either copy of its control store."""
 
+import fcntl
 import os
 import shutil
 import signal
 import subprocess
+import threading
 
 import numpy as np
 import pytest
@@ -92,3 +94,43 @@ def test_the_copy_of_another_cluster_is_neither_believed_nor_overwritten(cluster
     assert restart(tmp_path, swap).returncode == 0
     with retune.LocalCluster(2, tmp_path / "other", **SMALL):
         pass
+
+
+def test_a_start_waits_for_the_newer_copy_while_it_hangs(cluster, tmp_path):
+    mirror, backup = tmp_path / "cluster/control-mirror/control.redb", tmp_path / "backup"
+
+    def harm():
+        backup.replace(mirror)
+        # A lease makes every other open of the file hang. Its holder gets a signal, here one that is ignored.
+        newer = os.open(tmp_path / "cluster/controller0/control.redb", os.O_RDWR)
+        fcntl.fcntl(newer, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(newer, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        threading.Timer(14, os.close, [newer]).start()
+
+    assert restart(tmp_path, lambda: shutil.copy(mirror, backup)).returncode == 0
+    cluster.feed("x", TOKENS[4096:], close=True)
+    up = restart(tmp_path, harm)
+    assert up.returncode == 0, up.stderr
+    assert np.array_equal(cluster.read("out").all(), TOKENS)
+    assert any("waiting for the disk" in log.read_text() for log in tmp_path.rglob("controller0*.log"))
+
+
+def test_a_copy_with_other_commits_that_turns_up_after_the_start_is_kept(cluster, tmp_path):
+    def unplug():
+        shutil.rmtree(mirror)
+        mirror.symlink_to(tmp_path / "disk")
+
+    def has_refused():
+        return any(
+            "start it again to compare" in log.read_text() for log in tmp_path.rglob("controller0*.log")
+        )
+
+    mirror = tmp_path / "cluster/control-mirror"
+    with retune.LocalCluster(2, tmp_path / "other", **SMALL):
+        pass
+    assert restart(tmp_path, unplug).returncode == 0
+    inode = (tmp_path / "other/control-mirror/control.redb").stat().st_ino
+    (tmp_path / "other/control-mirror").rename(tmp_path / "disk")
+    assert eventually(has_refused, 20)
+    assert (mirror / "control.redb").stat().st_ino == inode
+    assert "different histories" in restart(tmp_path, lambda: None).stderr

@@ -2,9 +2,9 @@
 //!
 //! A commit is reported once every working copy has it. A start takes the copy whose history continues those of all
 //! the others. A copy that is old, damaged or deleted is written anew. The store fails when it has no copy left.
-//! A copy whose disk hangs is left behind while another works, and catches up once its disk answers.
+//! Commits leave a copy whose disk hangs behind while another works, and it catches up once its disk answers.
+//! So either copy may be the newer: a start waits for both, and no copy with commits that we lack is replaced.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,14 +14,13 @@ use retune_protocol::view::{View, check_format};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use super::embedded_file::{RecordMap, StoreFile};
-use super::embedded_replica::{PATIENCE, Replica};
+use super::embedded_file::{RecordMap, StoreFile, is_out_of_reach};
+use super::embedded_replica::{PATIENCE, Replica, UnknownCommits};
 use super::{Backend, Ousted, Records, StoreError};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const SCRUB_EVERY: Duration = Duration::from_secs(10);
-/// How long a start waits for one copy once it has read another. The late one may be the newer.
-const OPEN_PATIENCE: Duration = Duration::from_secs(10);
+const REMIND_EVERY: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Embedded {
@@ -60,42 +59,31 @@ impl Embedded {
         self.replicas.iter().filter(|replica| replica.file.is_some()).count()
     }
 
-    /// What each copy holds. One that cannot be read in time counts as empty.
+    /// What each copy holds, however long its disk takes to answer. One that fails counts as empty.
     async fn open(&mut self) -> Vec<Records> {
-        let mut readings = Vec::new();
-        for replica in &mut self.replicas {
+        let mut copies = vec![Records::new(); self.replicas.len()];
+        // In turn, so that of two controllers that start together, one gets both locks.
+        for (replica, copy) in self.replicas.iter_mut().zip(&mut copies) {
             let ((report, reading), dir) = (oneshot::channel(), replica.dir.clone());
-            readings.push(reading);
             replica.start(move || {
                 std::fs::create_dir_all(&dir)?;
                 let (file, found) = StoreFile::open(&dir)?;
-                report
-                    .send(found)
-                    .map(|()| file)
-                    .map_err(|_| std::io::Error::from(ErrorKind::TimedOut).into())
+                let _ = report.send(found);
+                Ok(file)
             });
-            // In turn, so that of two controllers that start together, one gets both locks.
-            replica.finish(OPEN_PATIENCE).await;
+            replica.finish(PATIENCE).await;
+            while replica.is_busy() {
+                tracing::warn!(
+                    dir = %replica.dir.display(),
+                    "waiting for the disk under a copy of the control store, which may have the newest commits"
+                );
+                replica.finish(REMIND_EVERY).await;
+            }
             if replica.is_in_use() {
                 break;
             }
+            *copy = reading.await.unwrap_or_default();
         }
-        let mut copies = vec![Records::new(); self.replicas.len()];
-        loop {
-            for (copy, reading) in copies.iter_mut().zip(&mut readings) {
-                copy.extend(reading.try_recv().unwrap_or_default());
-            }
-            if copies.iter().any(|it| !it.is_empty()) || !self.replicas.iter().any(Replica::is_busy) {
-                break;
-            }
-            self.finish_jobs(POLL_INTERVAL).await;
-        }
-        // A job that has not reported by now fails, so no file is used whose records were not compared.
-        for (copy, reading) in copies.iter_mut().zip(&mut readings) {
-            reading.close();
-            copy.extend(reading.try_recv().unwrap_or_default());
-        }
-        self.replicas.iter_mut().for_each(Replica::note_commit);
         copies
     }
 
@@ -148,7 +136,7 @@ impl Embedded {
         });
         self.failed.send_replace(failed.collect());
         let has_a_copy = self.has_a_copy();
-        self.first_error(|replica| !has_a_copy || replica.is_in_use())
+        self.first_error(|replica| !has_a_copy || replica.is_in_use() || replica.has_unknown_commits())
     }
 }
 
@@ -167,7 +155,7 @@ fn write_again(dir: &Path, records: &RecordMap) -> Result<StoreFile, redb::Error
     // The file was not locked meanwhile, so another controller may have committed to it.
     match continues(&Records::from_iter(records.clone()), &found) {
         true => file.write(records, true).map(|()| file),
-        false => Err(redb::Error::DatabaseAlreadyOpen),
+        false => Err(UnknownCommits.into()),
     }
 }
 
@@ -178,7 +166,10 @@ fn write_anew(dir: &Path, records: &RecordMap) -> Result<StoreFile, redb::Error>
     }
     match StoreFile::open(dir) {
         Ok((file, found)) if found.is_empty() => file.write(records, true).map(|()| file),
-        Err(reason @ redb::Error::DatabaseAlreadyOpen) => Err(reason),
+        Ok((_, found)) if !continues(&Records::from_iter(records.clone()), &found) => {
+            Err(UnknownCommits.into())
+        }
+        Err(reason) if is_out_of_reach(&reason) => Err(reason),
         // After a failed sync nobody knows what a file holds, even if it reads well.
         _ => StoreFile::replace(dir, records),
     }

@@ -116,6 +116,13 @@ pub fn is_lack_of_room(error: &redb::Error) -> bool {
     matches!(error, redb::Error::Io(error) if [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&error.kind()))
 }
 
+/// Whether `error` keeps a file from being opened that may well be sound.
+pub fn is_out_of_reach(error: &redb::Error) -> bool {
+    is_lack_of_room(error)
+        || matches!(error, redb::Error::DatabaseAlreadyOpen)
+        || matches!(error, redb::Error::Io(error) if error.kind() == ErrorKind::PermissionDenied)
+}
+
 fn identity(metadata: &fs::Metadata) -> (u64, u64) {
     (metadata.dev(), metadata.ino())
 }

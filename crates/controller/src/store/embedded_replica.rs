@@ -14,6 +14,17 @@ pub const PATIENCE: Duration = Duration::from_secs(3);
 
 type Outcome = Result<StoreFile, redb::Error>;
 
+/// The failure of a copy that can be read, and whose history ours does not continue.
+#[derive(Debug, thiserror::Error)]
+#[error("it has commits that this controller lacks")]
+pub struct UnknownCommits;
+
+impl From<UnknownCommits> for redb::Error {
+    fn from(reason: UnknownCommits) -> redb::Error {
+        std::io::Error::other(reason).into()
+    }
+}
+
 pub struct Replica {
     pub dir: PathBuf,
     /// Only while it has every commit.
@@ -90,6 +101,11 @@ impl Replica {
         matches!(self.failure, Some(redb::Error::DatabaseAlreadyOpen))
     }
 
+    pub fn has_unknown_commits(&self) -> bool {
+        let Some(redb::Error::Io(error)) = &self.failure else { return false };
+        error.get_ref().is_some_and(|reason| reason.is::<UnknownCommits>())
+    }
+
     pub fn lacks_room(&self) -> bool {
         self.failure.as_ref().is_some_and(is_lack_of_room)
     }
@@ -101,7 +117,9 @@ impl Replica {
 
     pub fn take_error(&mut self) -> Option<StoreError> {
         let path = self.dir.join(FILE_NAME);
+        let has_unknown_commits = self.has_unknown_commits();
         self.failure.take().map(|reason| match reason {
+            _ if has_unknown_commits => StoreError::UnknownCommits(path),
             redb::Error::DatabaseAlreadyOpen => StoreError::InUse(path),
             reason => StoreError::Embedded { path, reason },
         })

@@ -43,6 +43,11 @@ pub enum StoreError {
          to these nodes"
     )]
     Diverged(Vec<PathBuf>),
+    #[error(
+        "the control store {} has commits that this controller lacks; start it again to compare the copies",
+        .0.display()
+    )]
+    UnknownCommits(PathBuf),
     #[error("cannot use etcd: {0}")]
     Etcd(String),
 }
