@@ -176,3 +176,8 @@ Behind a backlog, plan 2 moves a chain, with its cut far ahead. Its heir overtak
 and `Switcher::commit` drops plan 2, which has no positions left. The heir's chain goes with it, and the old owner must redo 42 units before the reader gets another output.
 
 The cure to try is to put a cut beyond the last plan's while that plan's heirs may lead. More switches would then wait for a place in the view.
+
+## Under the timing of link probes
+
+A draft of [the gate](../switch-gate.md) added a few messages to each switch. Three unmarked tests of `state.rs` then stalled in five seeds, for 518 to 690 ms, and under another draft one seed did for 956 ms.
+They are the tests of readers that are apart, and that of a fourth plan. So those pass by their timing. The stalls were not traced. Seed 41002597 no longer stalls, although its cause is not mended.

@@ -11,7 +11,7 @@ At 25% load a plan was withdrawn for falling 952 ms behind. A round was judged b
 ## Fix
 
 A shadow that was on time at some moment of a round, and waits for no link, gets another round. Peaks that go on until the timeout still withdraw it.
-Of 240 switches on a simulated network with uneven delays, 4 were called off before, and 1 after. The probe of a link can still be misled by such delays.
+Of 240 switches on a simulated network with uneven delays, 4 were called off before, and 1 after. The probe of a link can still be misled by such delays. On real processes, [10 of 275](../switch-gate.md#on-real-processes) are still withdrawn.
 
 ## Tests
 
