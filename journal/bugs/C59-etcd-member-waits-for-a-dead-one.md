@@ -8,7 +8,7 @@ The other three carry on, and `status` names both. If one of those three fails o
 
 **Cause.** `retune etcd` trusts no disk, so a member that restarts is removed, and added again as a learner. etcd allows the removal, but adds nobody while a voter is out of reach.
 
-**Fix.** `retune etcd` runs etcd with `--strict-reconfig-check=false`. It needs no check of its own: it removes only a stopped member, so those who commit the removal are a majority without it.
+**Fix.** `retune etcd` runs etcd with `--strict-reconfig-check=false`. It removes a member only if that does not answer and most other voters do ([C99](C99-a-running-member-is-removed.md)).
 
 **Tests.** `test_one_of_five_members_that_restarts_while_another_is_dead_votes_again` in `tests/control/test_etcd_members.py`.
 

@@ -1,5 +1,9 @@
 # C88: Members of etcd do not start beside a damaged one, or with their log on another disk
 
+## Status
+
+Open for a damaged database, or any other cause that keeps etcd from starting on a sound log. Nothing is lost.
+
 ## Who found it
 
 An independent test of the guards, at d8f0b98b.
@@ -26,7 +30,15 @@ Cause: `set_aside` (controller/src/store/etcd_members.rs), `LogEnd::read` and `s
 ## Fix
 
 A log that fails its checksum counts as a lost disk, unless etcd would take the record for a torn write. `--wal-dir` and `ETCD_WAL_DIR` are refused.
-An independent test at 4987c335 showed the same hang with a damaged database. A guard now tells the others if its etcd ended before there was a majority. After a panic, the other two start without it. After any other exit they do so only if one of them has its whole log, since its disk may be sound.
+
+## What is left, and what was tried
+
+An independent test at 4987c335 showed the same hang with a damaged database. [operations.md](../../docs/operations.md#members-of-etcd) has the way out.
+
+In db74909f a guard told the others if its etcd had failed, and they started without it. That lost a commit ([B73](B73-old-disk-beside-a-failed-start.md)), and was undone.
+A safe fix must keep the failed member from voting on that disk again, before the oldest starts, and must not do so to two members at once.
+
+The marked test is `test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third`.
 
 ## Tests
 

@@ -16,6 +16,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A94](A94-a-clock-that-is-ahead-is-believed.md) | A gateway believes a clock that is ahead, with long heaps or no `sample_rate` |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_an_origin_of_whole_heaps_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
+| [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
 | [C98](C98-last-acknowledgements-of-a-dead-source.md) | The last input of a dead source has no output until its slice is opened again |  | [test_remainders_dead_source.py](../../checks/finds/remainders/test_remainders_dead_source.py) |  |
@@ -46,6 +47,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 |---|---|---|---|---|
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stopped a program with state | with its tests | [test_slow_link_with_state.py](../../tests/switches/test_slow_link_with_state.py) | A paused or pinned plan can change while a node crawls, as it does when one dies |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stopped a punctual reader for a time that grew with another's absence | with its tests | [trailing.rs](../../crates/sim/tests/main/trailing.rs) | While a reader trails, the state crosses the network at most once for each interval between snapshots |
+| [B73](B73-old-disk-beside-a-failed-start.md) | An old disk of etcd voted beside a member whose etcd had failed once | with its tests | [test_old_etcd_disk.py](../../tests/control/test_old_etcd_disk.py) | C88 is open again |
+| [C99](C99-a-running-member-is-removed.md) | `retune etcd` under a wrong name removed a running member | with its tests | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A rejoin must reach most other voters |
 | [B71](B71-copy-on-a-drained-node.md) | `status` counted a copy on a drained node as a second one | with its tests | [test_copies_on_a_drained_node.py](../../tests/storage/test_copies_on_a_drained_node.py) | None is known |
 | [B72](B72-old-disk-beside-a-promotion.md) | An old disk of etcd helped to outvote a member that had just been promoted | with its tests | [test_an_old_disk_does_not_help_to_outvote_a_member_that_was_just_promoted](../../tests/control/test_old_etcd_disk.py) | etcd waits for a person in that case, since the guards cannot tell from the ends of the logs whether the promotion took place |
 | [C97](C97-a-source-takes-its-slice-back.md) | A source that had to scan again could take its slice back from its successor | with its tests | [renewal.rs](../../crates/protocol/src/client/source/renewal.rs) | A source that is declared absent while it adopts no longer undoes that by scanning again |
@@ -82,7 +85,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F40](F40-removing-an-output-drops-a-pinned.md) | Removing an output dropped a pinned plan, and a history dropped a guest whose name came again | with its tests | [test_pinned_plan.py](../../tests/guests/test_pinned_plan.py) | What is left of such a plan is not fused anew |
 | [F41](F41-a-best-effort-reader-misses-output.md) | A best-effort reader missed output too soon, and a host on small disks waited for a best-effort guest | with its tests | [test_best_effort_slack.py](../../tests/guests/test_best_effort_slack.py) | On full disks, a best-effort guest with state is evicted sooner |
 | [F43](F43-sound-plans-are-withdrawn.md) | One peak of lag withdrew a sound plan | with its tests | [rehearsals.rs](../../crates/sim/tests/main/rehearsals.rs) | 1 of 240 is still called off on a network with uneven delays |
-| [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside a damaged one, or with their log on another disk | with its tests | [wal.rs](../../crates/local/src/etcd/wal.rs) | The log must be in the data folder |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes | with its tests | [text.rs](../../crates/cli/src/text.rs) | Speed was not measured |
 | [B66](B66-a-deleted-folder.md) | A node whose folder was deleted went on acknowledging input | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | Two calls of `stat` for each sync |
 | [B68](B68-rot-in-the-journal.md) | Rot in a node's journal went unnoticed until a restart | with its tests | [files.rs](../../crates/store/src/tests/files.rs) | Writes wait for four reads or more each second |

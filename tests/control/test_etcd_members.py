@@ -105,12 +105,41 @@ def test_status_names_a_member_that_ended_just_before_it_was_asked(members, lead
     assert members.states()[f"etcd{victim}"] == "down"
 
 
-def test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third(members):
+def test_a_replacement_that_is_started_under_the_name_of_a_running_member_does_not_remove_it(members):
+    members.update()
+    members.lose_disk(2)
+    members.await_leader()
+    number = members.number(1)
+    members.start(2, name="etcd1")
+    assert members.says(2, "`etcd1` is running")
+    assert members.number(1) == number
+    assert members.ask("get", "--prefix", "retune-rejoining/").stdout == ""
+    members.kill(2)
+    members.start(2)
+    assert members.says(2, "votes again") and members.come_to_vote(0, 1, 2)
+    members.check_update()
+
+
+def cut_power_and_damage_the_first_database(members):
     members.kill_under_a_majority(2)
     members.update()
     members.kill(0, 1)
     with open(members.data / "etcd0/member/snap/db", "r+b") as database:
         database.write(bytes(8192))
     members.start(0, 1, 2)
+
+
+@pytest.mark.open_bug("C88")
+def test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third(members):
+    cut_power_and_damage_the_first_database(members)
     assert eventually(lambda: members.supervise(0) or "votes again" in members.log(0), 60)
+    members.check_update()
+
+
+def test_all_vote_again_once_a_damaged_database_is_moved_away(members):
+    cut_power_and_damage_the_first_database(members)
+    members.bed.processes["etcd0"].wait(60)
+    (members.data / "etcd0/member").rename(members.data / "damaged")
+    members.start(0)
+    assert members.says(0, "votes again") and members.come_to_vote(0, 1, 2)
     members.check_update()

@@ -1,9 +1,14 @@
 """A member of etcd that comes back with an old disk must catch up before it votes, also where `retune up` did not start it."""
 
+import os
+import signal
+import socket
+import subprocess
+
 import pytest
 
 from etcd_kit import Members
-from testbed import eventually
+from testbed import eventually, require
 
 
 @pytest.fixture
@@ -133,4 +138,32 @@ def test_an_old_disk_does_not_help_to_outvote_a_member_that_was_just_promoted(me
     assert members.updates() is None, "a majority has formed without the only member that has the update"
     assert "etcd0 was rejoining" in members.log(1) + members.log(2)
     (members.data / "etcd0/trust-this-disk").touch()
+    members.check_update()
+
+
+def test_an_old_disk_does_not_vote_beside_a_member_whose_etcd_failed_once(members):
+    """Only etcd1 still has the update, and its etcd is slow to start."""
+
+    def etcd_of(index):
+        words = ["ps", "-o", "pid=", "--ppid", str(members.bed.processes[f"etcd{index}"].pid)]
+        return subprocess.run(words, capture_output=True, text=True).stdout
+
+    members.copy_disk(2)
+    require(members.ask("put", "newer", "than the copy").returncode == 0, "a write")
+    read = ["etcdctl", "--endpoints", members.clients[0], "get", "newer"]
+    require(subprocess.run(read, capture_output=True).stdout, "etcd0 to have that write")
+    members.kill_under_a_majority(0)
+    members.update()
+    members.kill(1, 2)
+    members.put_copy_back(2)
+    host, port = members.peers[0].split(":")
+    with socket.create_server((host, int(port))):
+        members.start(0, 1, 2)
+        require(eventually(lambda: etcd_of(1) or members.supervise(0), 60), "etcd1 to start")
+        os.kill(int(etcd_of(1)), signal.SIGSTOP)
+        members.bed.processes["etcd0"].wait(60)
+    members.start(0)
+    assert not eventually(lambda: etcd_of(2), 5), "the old disk has a vote"
+    members.signal(1, signal.SIGCONT)
+    assert members.says(2, "votes again")
     members.check_update()

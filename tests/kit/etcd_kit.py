@@ -36,7 +36,7 @@ class Members:
         self.cluster.submit(retune.Program.load(self.bed.folder / "gain.toml"))
         require(eventually(self.do_all_vote, 60), "all members to vote")
 
-    def start(self, *members, lists=None):
+    def start(self, *members, lists=None, name=None):
         lists = lists or self.first
         for index in members:
             ours = {
@@ -54,7 +54,8 @@ class Members:
             }
             ours, theirs = ([f"--{flag}={value}" for flag, value in it.items()] for it in [ours, theirs])
             (self.bed.folder / f"etcd{index}.log").write_text("")
-            self.bed.spawn(f"etcd{index}", ["setsid", RETUNE, "etcd", f"etcd{index}", *ours, "--", *theirs])
+            words = ["setsid", RETUNE, "etcd", name or f"etcd{index}", *ours, "--", *theirs]
+            self.bed.spawn(f"etcd{index}", words)
             self.running.add(index)
 
     def supervise(self, index):

@@ -29,7 +29,7 @@ pub enum RejoinError {
     Store(#[from] StoreError),
     #[error("etcd has no member `{name}`; it has {known}")]
     Unknown { name: String, known: String },
-    #[error("etcd member `{0}` is running; stop it first")]
+    #[error("etcd member `{0}` is running; stop it first, unless you meant another member")]
     Running(String),
     #[error("an etcd is running on {}; stop it first", .0.display())]
     InUse(PathBuf),
@@ -84,7 +84,7 @@ impl EtcdMembers {
     /// that belong to none count as down.
     pub async fn survey(&mut self) -> Option<(Vec<StoreMember>, Respondents)> {
         let members = self.client.members().await.ok()?;
-        let answering = self.answering(&members).await;
+        let answering = answering(&self.access, &members).await;
         let describe = |member: &Member| StoreMember {
             name: member.label().into(),
             state: match (answering.values().any(|(id, _)| *id == member.id), member.is_learner) {
@@ -123,7 +123,9 @@ impl EtcdMembers {
     pub async fn find_stopped(&mut self, name: &str) -> Result<String, RejoinError> {
         let members = self.retry(async |client| client.members().await).await?;
         match members.iter().find(|member| member.name == name || member.has_peer_url(name)) {
-            Some(member) if self.answering(&members).await.values().any(|(id, _)| *id == member.id) => {
+            Some(member)
+                if answering(&self.access, &members).await.values().any(|(id, _)| *id == member.id) =>
+            {
                 Err(RejoinError::Running(name.into()))
             }
             Some(member) => Ok(member.peer_urls.join(",")),
@@ -169,12 +171,21 @@ impl EtcdMembers {
     pub async fn readmit(&mut self, peer_urls: &str, data_dir: &Path) -> Result<(), RejoinError> {
         check_stopped(data_dir)?;
         let at_data = |reason| RejoinError::Data { path: data_dir.join("member"), reason };
+        let access = self.access.clone();
+        // Before the mark too, which would make a later drop of the running member look like a rejoin.
+        self.retry(async |client| Predecessor::find(client, &access, peer_urls).await)
+            .await?
+            .check_not_running()?;
         self.apply(Operation::put(mark_of(peer_urls), Bytes::new())).await?;
-        self.retry(async |client| match find(client, peer_urls).await? {
-            Some(old) => client.remove_member(old.id).await,
-            None => Ok(()),
+        self.retry(async |client| {
+            let old = Predecessor::find(client, &access, peer_urls).await?;
+            if let Predecessor::Stopped { id } = old {
+                client.remove_member(id).await?;
+            }
+            Ok(old)
         })
-        .await?;
+        .await?
+        .check_not_running()?;
         set_aside(data_dir).map_err(at_data)?;
         self.retry(async |client| match find(client, peer_urls).await? {
             // An earlier try got through, although its answer did not.
@@ -209,19 +220,6 @@ impl EtcdMembers {
             }
         };
         attempt.await.map_err(|status| RejoinError::Refused(status.message().into()))
-    }
-
-    /// Asks at the addresses that we were given and at those that members advertise. Either may be incomplete.
-    /// Returns the member that answers at each.
-    async fn answering(&self, members: &[Member]) -> BTreeMap<String, (u64, EtcdClient)> {
-        let probes = self.access.urls_with(members).into_iter().map(|url| {
-            let access = self.access.only(&url);
-            async move {
-                let mut client = EtcdClient::new(&access).ok()?;
-                Some((url, (client.member_id().await.ok()?, client)))
-            }
-        });
-        probes.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
     }
 
     async fn apply(&mut self, operation: Operation) -> Result<(), RejoinError> {
@@ -273,6 +271,51 @@ fn set_aside(data_dir: &Path) -> io::Result<()> {
     match fs::remove_dir_all(&aside) {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => fs::rename(data, aside),
+    }
+}
+
+/// Asks at the addresses that we were given and at those that members advertise. Either may be incomplete.
+/// Returns the member that answers at each.
+async fn answering(access: &EtcdAccess, members: &[Member]) -> BTreeMap<String, (u64, EtcdClient)> {
+    let probes = access.urls_with(members).into_iter().map(|url| {
+        let access = access.only(&url);
+        async move {
+            let mut client = EtcdClient::new(&access).ok()?;
+            Some((url, (client.member_id().await.ok()?, client)))
+        }
+    });
+    probes.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
+}
+
+/// What a rejoin finds in the place of its member.
+enum Predecessor {
+    Unlisted,
+    Stopped { id: u64 },
+    Running { name: String },
+}
+
+impl Predecessor {
+    /// Fails unless most of the other voters answer. A member that we cannot reach may yet run, and help to commit
+    /// a removal that leaves no majority.
+    async fn find(client: &mut EtcdClient, access: &EtcdAccess, peer_urls: &str) -> Result<Self, Status> {
+        let members = client.members().await?;
+        let Some(old) = members.iter().find(|member| is_at(member, peer_urls)) else {
+            return Ok(Self::Unlisted);
+        };
+        let answering = answering(access, &members).await;
+        let answers = |member: &Member| answering.values().any(|(id, _)| *id == member.id);
+        if answers(old) {
+            return Ok(Self::Running { name: old.label().into() });
+        }
+        let voters = members.iter().filter(|it| !it.is_learner && it.id != old.id);
+        if 2 * voters.clone().filter(|it| answers(it)).count() <= voters.count() {
+            return Err(Status::unavailable("too few of the other members answer"));
+        }
+        Ok(Self::Stopped { id: old.id })
+    }
+
+    fn check_not_running(self) -> Result<(), RejoinError> {
+        if let Self::Running { name } = self { Err(RejoinError::Running(name)) } else { Ok(()) }
     }
 }
 

@@ -7,7 +7,6 @@
 //! While one of three rejoins there are only two voters. If one of those loses its disk, see [`Impasse`].
 
 use std::fs::{self, File};
-use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -40,9 +39,6 @@ const TRUSTED: &str = "trust-this-disk";
 const OTHER_TRUSTED: &str = "trust-the-other-voter";
 /// In the data folder, data in which no log could be read, until the member has caught up without them.
 const UNREAD: &str = "member.unread";
-/// In the data folder, from a [`Failure`] until the member next sees a majority.
-const EXITED: &str = "exited";
-const PANICKED: &str = "panicked";
 
 /// etcd with a vote, or why the member has to wait.
 type Outcome = std::result::Result<Child, String>;
@@ -66,16 +62,6 @@ struct Report {
     log: LogEnd,
     is_running: bool,
     is_rejoining: bool,
-    failure: Option<Failure>,
-}
-
-/// How etcd last ended by itself, before it had seen a majority.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum Failure {
-    /// Its disk may be sound, as when a port is taken.
-    Exit,
-    /// As it does on a damaged database.
-    Panic,
 }
 
 /// Of three members one is rejoining, one is empty, and the third has the newest log. So that one has every commit,
@@ -112,37 +98,11 @@ impl Guard {
         check_stopped(&self.data_dir)?;
         let is_running = AtomicBool::new(false);
         let member = async {
-            let etcd = self.admit(peer_url, &is_running).await?;
+            let mut etcd = self.admit(peer_url, &is_running).await?;
             is_running.store(true, Ordering::Relaxed);
-            self.supervise(etcd).await
+            etcd.wait().await.map_err(at(&self.data_dir))
         };
         tokio::select! { status = member => status, never = self.answer(listener, &is_running) => never }
-    }
-
-    /// Waits for etcd to end. If it fails before there is a majority, the other guards must not count on it.
-    async fn supervise(&self, mut etcd: Child) -> Result<ExitStatus> {
-        let members = EtcdMembers::new(self.access.clone()).map_err(RejoinError::from)?;
-        let majority = async {
-            while !members.has_majority().await {
-                sleep(RETRY_INTERVAL).await;
-            }
-        };
-        let has_failed = tokio::select! { _ = etcd.wait() => true, () = majority => false };
-        let _ = [EXITED, PANICKED].map(|marker| fs::remove_file(self.data_dir.join(marker)));
-        let status = etcd.wait().await.map_err(at(&self.data_dir))?;
-        if has_failed && status.signal().is_none() {
-            // Go exits with 2 after a panic, but so does etcd if it cannot parse its flags.
-            let parsing = self.command("existing", &self.list()).arg("--version").output().await;
-            let has_panicked = status.code() == Some(2) && parsing.is_ok_and(|it| it.status.success());
-            let marker = self.data_dir.join(if has_panicked { PANICKED } else { EXITED });
-            File::create(&marker).map_err(at(&marker))?;
-        }
-        Ok(status)
-    }
-
-    fn failure(&self) -> Option<Failure> {
-        let mut markers = [(EXITED, Failure::Exit), (PANICKED, Failure::Panic)].into_iter();
-        markers.find_map(|(marker, failure)| self.data_dir.join(marker).exists().then_some(failure))
     }
 
     /// Returns etcd once it has a vote.
@@ -363,8 +323,8 @@ impl Guard {
         etcd.args(["--pre-vote", "--name", &self.name, "--initial-cluster", cluster]);
         etcd.args(own.flat_map(|(_, url)| ["--initial-advertise-peer-urls", url]));
         etcd.args(["--snapshot-count", &SNAPSHOT_COUNT.to_string()]);
-        // That check admits no learner while a voter is dead. We need none of it: a learner does not count for a
-        // majority, and we remove only a stopped member, so those who commit its removal are a majority without it.
+        // That check admits no learner while a voter is dead, although a learner does not count for a majority.
+        // `EtcdMembers::readmit` checks removals itself.
         etcd.arg("--strict-reconfig-check=false");
         etcd.args(["--initial-cluster-state", state]).arg("--data-dir").arg(&self.data_dir);
         etcd.args(&self.flags);
@@ -398,13 +358,7 @@ impl Guard {
                 let (dir, is_rejoining) = (self.data_dir.clone(), self.is_rejoining());
                 let is_running = is_running.load(Ordering::Relaxed);
                 let log = spawn_blocking(move || LogEnd::read(&dir)).await.expect("reading a log panicked");
-                let report = Report {
-                    name: self.name.clone(),
-                    log,
-                    is_running,
-                    is_rejoining,
-                    failure: self.failure(),
-                };
+                let report = Report { name: self.name.clone(), log, is_running, is_rejoining };
                 text = toml::to_string(&report).expect("a report always encodes");
                 fresh_until = Instant::now() + READING_LASTS;
             }
@@ -438,14 +392,7 @@ fn must_wait(reports: &[Report], name: &str) -> bool {
     if reports.iter().any(|report| report.is_rejoining) && learner_ahead(reports).is_none() {
         return false;
     }
-    // Of three, both others are needed if one cannot start. They may do without its log if that is lost, or if one has all of it.
-    let (able, failed): (Vec<_>, Vec<_>) = reports.iter().partition(|report| report.failure.is_none());
-    if let ([_, _], [failed]) = (&able[..], &failed[..])
-        && failed.name != name
-        && (matches!(failed.failure, Some(Failure::Panic)) || able.iter().any(|it| it.log >= failed.log))
-    {
-        return false;
-    }
+    // The oldest waits even if another's etcd has failed: that one may start next time, and the two outvote the newest.
     let logs: Vec<LogEnd> = reports.iter().map(|report| report.log).collect();
     let oldest = choose(&logs, |member| reports[member].is_running);
     oldest.is_ok_and(|oldest| oldest.is_some_and(|member| reports[member].name == name))
@@ -461,7 +408,6 @@ mod tests {
             log: LogEnd { term: index.min(2), index },
             is_running: false,
             is_rejoining,
-            failure: None,
         }
     }
 
@@ -479,17 +425,6 @@ mod tests {
         assert_eq!(waiting([0, 0, 0], None), [false; 3]);
         assert_eq!(waiting([90, 50, 90], Some(2)), [false, false, true]);
         assert_eq!(waiting([60, 50, 90], Some(2)), [false, true, true]);
-    }
-
-    #[test]
-    fn the_oldest_does_not_wait_for_one_that_cannot_start_unless_that_may_have_the_only_sound_log() {
-        let waits = |indices: [u64; 3], failure| {
-            let mut reports = [0, 1, 2].map(|member| report(member, indices[member], false));
-            reports[0].failure = Some(failure);
-            must_wait(&reports, "2")
-        };
-        assert!(!waits([91, 90, 50], Failure::Panic) && !waits([90, 90, 50], Failure::Exit));
-        assert!(waits([91, 90, 50], Failure::Exit) && waits([90, 90, 0], Failure::Panic));
     }
 
     #[test]
