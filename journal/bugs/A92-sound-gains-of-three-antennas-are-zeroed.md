@@ -13,10 +13,12 @@ Without it, `_is_detected` took all that one source does not explain for noise, 
 
 ## Fix
 
-With under 12 antennas and no `integrate`, the noise is taken to be at most that of 256 spectra. If even that would take a gain away, `solve_gains` asks for `integrate`.
+With under 12 antennas and no `integrate`, the noise is bounded by the scatter of the powers between channels, or by that of 256 spectra if that is more. If even that would take a gain away, `solve_gains` asks for `integrate`.
 The estimate is also widened for its few degrees of freedom. Without that, 18 of 200 channels of pure noise got gains with three antennas, and with it none did.
 
-The same test of the solver showed that 200 rounds of power iteration left three antennas up to 30% off, and four 9%, with exact visibilities. Gauss-Newton steps now finish the work.
+An independent test found two faults in the first fix. Its bound was always that of 256 spectra, so the noise of 16 got gains in 35 of 80 tries. And one channel with power in only 5 of 64 antennas had the whole call refused.
+
+The first test of the solver also showed that 200 rounds of power iteration left three antennas up to 30% off, and four 9%, with exact visibilities. Gauss-Newton steps now finish the work.
 
 ## Tests
 
@@ -24,4 +26,4 @@ The same test of the solver showed that 200 rounds of power iteration left three
 
 ## Cost
 
-A faint source with few antennas needs `integrate`.
+A faint source with few antennas needs `integrate`. So does a second source, if the channels are few or the band is jagged.

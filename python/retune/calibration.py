@@ -21,7 +21,7 @@ _LEAST_NOISE = 1e-4
 _MANY_ANTENNAS = 12
 """With fewer, a second source that passes for noise can hide the first."""
 _FEWEST_SPECTRA = 256
-"""A correlator of few antennas is taken to sum at least so many, unless its caller says otherwise."""
+"""However smooth the band, the noise may be that of so few."""
 
 
 def calibrate(
@@ -107,10 +107,13 @@ def solve_gains(visibilities: ArrayLike, response: ArrayLike = 1, *, integrate: 
     expected = _for_each_channel(response, (antennas, len(sums)))
 
     gains, lower = np.zeros(expected.shape, np.complex64), np.tril_indices(antennas)
+    powers = sums[:, lower[0] == lower[1], 0].astype(float)
+    refuse_doubt = integrate is None and bool(((powers > 0).sum(axis=1) < _MANY_ANTENNAS).all())
+    most_noise = _most_noise(powers)
     for channel, baselines in enumerate(sums):
         matrix = np.zeros((antennas, antennas), complex)
         matrix[lower] = baselines[:, 0] + 1j * baselines[:, 1]
-        seen = _source_voltages(matrix + np.tril(matrix, -1).conj().T, integrate)
+        seen = _source_voltages(matrix + np.tril(matrix, -1).conj().T, integrate, most_noise, refuse_doubt)
         if (works := seen != 0).any():
             gain = expected[works, channel] / seen[works]
             gains[works, channel] = gain / np.median(np.abs(gain)) * np.exp(-1j * np.angle(gain[0]))
@@ -126,7 +129,23 @@ def _for_each_channel(response: ArrayLike, shape: tuple[int, ...]) -> Array:
     return np.broadcast_to(values[:, None] if values.ndim == 1 else values, shape)
 
 
-def _source_voltages(matrix: Array, integrate: int | None) -> Array:
+def _most_noise(powers: Array) -> float:
+    """A bound on the noise of a coherence, since an antenna's power scatters by at least as much between channels."""
+    both = (powers[1:] > 0) & (powers[:-1] > 0)
+    freedom = int(both.any(axis=1).sum())
+    if not freedom:
+        return np.inf
+    # The median difference of two normal values is 0.95 of their rms, and ignores transmitters and the band's edges.
+    scatter = np.median(np.abs(np.log(powers[1:][both] / powers[:-1][both]))) / 0.95
+    return float(max(_widened(float(scatter), freedom), _FEWEST_SPECTRA**-0.5))
+
+
+def _widened(noise: float, freedom: int) -> float:
+    """With few degrees of freedom, an estimate can be small by chance. This makes that rare."""
+    return float(noise * 1000 ** (1 / freedom))
+
+
+def _source_voltages(matrix: Array, integrate: int | None, most_noise: float, refuse_doubt: bool) -> Array:
     """How the brightest source reaches each antenna, up to a factor, from one channel's correlation matrix.
 
     That is the leading eigenvector, found by power iteration. The measured diagonal is mostly receiver noise,
@@ -148,12 +167,8 @@ def _source_voltages(matrix: Array, integrate: int | None) -> Array:
     # The source's part of the power cannot pass 1, so a bright source is compared with the rest, the noise.
     source = eigenvalue * np.abs(vector) ** 2
     strength = np.sqrt(source / (1 - source).clip(min=_LEAST_NOISE))
-    works = _is_strong(strength * _is_detected(coherence, vector, float(eigenvalue), integrate))
-    if (
-        integrate is None
-        and np.count_nonzero(vector) < _MANY_ANTENNAS
-        and (works != _is_strong(strength)).any()
-    ):
+    works = _is_strong(strength * _is_detected(coherence, vector, float(eigenvalue), integrate, most_noise))
+    if refuse_doubt and (works != _is_strong(strength)).any():
         raise ValueError("so few antennas cannot tell noise from a faint source; give `integrate`")
     voltages = np.where(works, vector * np.sqrt(eigenvalue), 0)
     if 3 <= np.count_nonzero(works) < _MANY_ANTENNAS:
@@ -185,7 +200,9 @@ def _is_strong(strength: Array) -> Array:
     return np.asarray(strength >= _WEAKEST * np.median(strength[strength > 0]))
 
 
-def _is_detected(coherence: Array, vector: Array, eigenvalue: float, integrate: int | None) -> Array:
+def _is_detected(
+    coherence: Array, vector: Array, eigenvalue: float, integrate: int | None, most_noise: float
+) -> Array:
     """Which antennas have more in common with the source than noise alone would give them."""
     antennas = int(np.count_nonzero(vector))
     if integrate is None:
@@ -193,8 +210,7 @@ def _is_detected(coherence: Array, vector: Array, eigenvalue: float, integrate: 
         freedom = max(1, antennas * (antennas - 3) + 1)
         noise = float(np.linalg.norm(residual)) / freedom**0.5
         if antennas < _MANY_ANTENNAS:
-            # With few degrees of freedom, the residual can be small by chance. This factor makes that rarer than 1 in 1,000.
-            noise = min(noise * 1000 ** (1 / freedom), _FEWEST_SPECTRA**-0.5)
+            noise = min(_widened(noise, freedom), most_noise)
     else:
         noise = integrate**-0.5
     shared = coherence @ vector - coherence.diagonal() * vector

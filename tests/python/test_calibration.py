@@ -133,12 +133,12 @@ def test_a_channel_or_most_antennas_with_only_noise_get_no_gain(integrate):
     np.testing.assert_allclose(np.abs(gains.T), 2 * seen[..., 0], rtol=0.2)
 
 
-def visibilities_of_two_sources(antennas, first, second):
-    """256 channels of 2,048 spectra. The sources' amplitudes are in units of each antenna's noise."""
+def visibilities_of_two_sources(antennas, first, second, spectra=2048):
+    """256 channels. The sources' amplitudes are in units of each antenna's noise."""
     rng = np.random.default_rng(0)
 
     def noise(count):
-        return rng.normal(size=(256, count, 2048, 2)) @ [1, 1j]
+        return rng.normal(size=(256, count, spectra, 2)) @ [1, 1j]
 
     def source():
         return np.exp(2j * np.pi * rng.random((256, antennas, 1))) * noise(1)
@@ -170,3 +170,21 @@ def test_the_solver_converges_if_one_of_a_few_antennas_is_the_best_by_far(antenn
     corrected = retune.solve_gains(sums, integrate=10**8)[:, 0] * seen
 
     np.testing.assert_allclose(corrected / corrected[0], 1, atol=1e-4)
+
+
+@pytest.mark.parametrize("antennas", [4, 6, 11])
+@pytest.mark.parametrize("spectra", [16, 32])
+@pytest.mark.parametrize("others", [1, 15])
+def test_the_noise_of_a_few_spectra_is_not_taken_for_a_source(antennas, spectra, others):
+    bright = visibilities_of_two_sources(antennas, 2, 0, spectra)[:others]
+    for channel in visibilities_of_two_sources(antennas, 0, 0, spectra)[:64]:
+        with pytest.raises(ValueError, match="give `integrate`"):
+            retune.solve_gains([channel, *bright])
+
+
+def test_many_antennas_need_no_integrate_for_a_channel_in_which_few_have_power():
+    sums = visibilities_of_two_sources(16, 1, 0, 256)
+    sums[0] = 0
+    sums[0, :15] = visibilities_of_two_sources(5, 0, 0, 256)[0]
+    gains = retune.solve_gains(sums)
+    assert gains[:, 1:].all() and not gains[:, 0].any()
