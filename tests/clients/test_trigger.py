@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 from array_site import ANTENNAS, CHANNELS, INTEGRATE
+from burst_kit import both_searches
 
 import retune
 
@@ -57,8 +58,9 @@ def test_noise_gives_no_candidate_and_python_can_dump_it(site):
         cluster.dump(path, 0)
 
 
-def test_outages_give_no_candidate_and_do_not_hide_a_burst_between_them(site):
-    site.submit("frb", trials=200)
+@both_searches
+def test_outages_give_no_candidate_and_do_not_hide_a_burst_between_them(site, settings, flags):
+    site.submit("frb", trials=200, **{name: json.dumps(value) for name, value in settings.items()})
     samples = retune.Sky(ANTENNAS, 1, [BURST]).samples(3 * LENGTH).copy()
     for start, end, antennas in [
         (300, 400, 8),
@@ -70,7 +72,7 @@ def test_outages_give_no_candidate_and_do_not_hide_a_burst_between_them(site):
         samples[start * SPECTRUM : end * SPECTRUM, :antennas] = 0
     retune.Cluster(site.folder / site.cluster_file).feed("antennas", samples, close=True)
 
-    line, _warning = site.retune("trigger").splitlines()
+    line, _warning = site.retune(" ".join(["trigger", *flags])).splitlines()
     assert_is_the_burst(json.loads(line))
 
 

@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 import pytest
-from burst_kit import BLOCK, SIZES, SPECTRUM, Trigger, brief, burst, is_of, search
+from burst_kit import BLOCK, SIZES, SPECTRUM, Trigger, both_searches, brief, burst, is_of, search
 from testbed import require
 
 import retune
@@ -14,17 +14,18 @@ TRAIN = [burst(3400 + 270 * n, trial=300, amplitude=1.6 + 0.2 * n) for n in rang
 BURSTS = [burst(1950, 80, 1.3), *TRAIN, burst(7900, 450, 0.7), burst(10_000, 150, 2.5)]
 
 
-def test_a_restart_at_every_output_gives_the_candidates_and_dumps_of_an_unbroken_run(bed):
+@both_searches
+def test_a_restart_every_256_spectra_gives_the_candidates_and_dumps_of_an_unbroken_run(bed, settings, flags):
     cluster = bed.start(3, memory="512MiB", disk="1GiB")
-    cluster.submit(search(trials=512), subscriptions=["default", "unbroken", "watcher"], keep=600)
+    cluster.submit(search(trials=512, **settings), subscriptions=["default", "unbroken", "watcher"], keep=600)
     cluster.set_table("gains", np.full((SIZES["antennas"], SIZES["channels"]), 1.25), at=1250 * SPECTRUM)
     samples = retune.Sky(SIZES["antennas"], 1, BURSTS).samples(BLOCKS * BLOCK)
     samples[5300 * SPECTRUM : 5700 * SPECTRUM, :3] = 0
-    options, printed = ["--dump", "dumps", "--slices", "1"], []
+    options, printed = ["--dump", "dumps", "--slices", "1", *flags], []
     watcher, seen = cluster.read("scores", subscription="watcher"), 0
     for block, piece in enumerate(np.split(samples, BLOCKS)):
         cluster.feed("antennas", piece)
-        while seen < 8 * block:
+        while seen < 256 // settings.get("block", 32) * block:
             seen += len(next(watcher))
         trigger = Trigger(bed, *options)
         time.sleep(0.5)
@@ -62,14 +63,14 @@ def test_a_guest_with_short_blocks_finds_a_burst_just_after_a_rise_and_one_just_
     assert len(found) == 3 and all(map(is_of, found, bursts)), brief(found)
 
 
-def after_outages(bed, outages, blocks, **settings):
+def after_outages(bed, outages, blocks, flags, **settings):
     samples = retune.Sky(SIZES["antennas"], 1, []).samples(blocks * BLOCK + SPECTRUM)
     for start, end, antennas in outages:
         samples[start * SPECTRUM : end * SPECTRUM, :antennas] = 0
     cluster = bed.start(3)
     cluster.submit(search(**settings))
     cluster.feed("antennas", samples, close=True)
-    return brief(Trigger(bed).finish())
+    return brief(Trigger(bed, *flags).finish())
 
 
 OUTAGES = {
@@ -81,8 +82,9 @@ OUTAGES = {
 
 @pytest.mark.parametrize("beams", [1, 2, 8])
 @pytest.mark.parametrize("case", OUTAGES)
-def test_an_outage_gives_no_candidate(bed, case, beams):
-    assert after_outages(bed, *OUTAGES[case], beams=beams) == []
+@both_searches
+def test_an_outage_gives_no_candidate(bed, case, beams, settings, flags):
+    assert after_outages(bed, *OUTAGES[case], flags, beams=beams, **settings) == []
 
 
 def test_a_burst_in_a_clean_block_is_found_after_a_small_rise_in_gain(bed):

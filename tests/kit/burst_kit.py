@@ -4,6 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
 from testbed import require
 
 import retune
@@ -18,6 +19,13 @@ BLOCK = 256 * SPECTRUM
 
 def search(**settings):
     return retune.Program.load(PROGRAMS / "frb.toml", **(SIZES | settings))
+
+
+LONG_BLOCKS = dict(block=256, recover=False)
+"""The settings of a search that d8f0b98b began."""
+both_searches = pytest.mark.parametrize(
+    "settings, flags", [({}, []), (LONG_BLOCKS, ["--long-blocks"])], ids=["short_blocks", "long_blocks"]
+)
 
 
 def defines(**settings):
