@@ -79,6 +79,10 @@ impl Controller {
 
     pub(in crate::controller) fn advance_switch(&mut self) {
         self.retire();
+        // The gate waits only for probes that have been asked for, and the nodes may be ready at the first tick.
+        for (link, probe) in self.switcher.probes_due(observed!(self)) {
+            self.callers.send(link, probe);
+        }
         match self.switcher.advance(observed!(self), &mut self.jobs) {
             Advance::Wait => {}
             Advance::Rehearse => {
@@ -94,9 +98,6 @@ impl Controller {
             }
             Advance::Withdraw(flaw) => self.call_off(flaw),
             Advance::Drop(why) => self.drop_switch(why),
-        }
-        for (link, probe) in self.switcher.probes_due(observed!(self)) {
-            self.callers.send(link, probe);
         }
     }
 
