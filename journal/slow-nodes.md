@@ -100,7 +100,7 @@ The link test still cannot tell delay from a full link, so the same could happen
 
 ## With the tuner paused, and slow reads
 
-2027-01-09, for [C80](bugs/C80-one-slow-link-with-the-tuner.md). The figures are worst delays in the drift model, with the tuner off.
+2027-01-09, for [C80](bugs/C80-one-slow-link-with-the-tuner.md). The figures are worst delays in the drift model, with the tuner off. The paused tuner's part was undone, as that page says.
 
 | option | result |
 |---|---|

@@ -1,5 +1,9 @@
 # C80: One slow link with the tuner off, or one slow disk, stopped a program with state
 
+## Status
+
+The disk is fixed. The link is open.
+
 ## Who found it
 
 An independent test of earlier leads, and one of storage, at d8f0b98b.
@@ -12,16 +16,16 @@ An independent test of earlier leads, and one of storage, at d8f0b98b.
 
 ## Fix
 
-A paused tuner still has links tested, and gives up a node that crawls once output lags. It has no ordinary switch to fall back on, so it does that for shards without state too, and however old the snapshot is.
-The node stays out of the plan until it has recovered, and a pinned plan then returns.
+A paused tuner was made to give up a node that crawls. That cured the link's case, and was undone: it broke the promise that a paused plan stays (P36), and moved shards for a hiccup.
+Untried: treat a node whose link crawls as failed, which a paused plan may route round.
 
 A node whose reads are slow fetches its input from the other holders. [Slow nodes](../slow-nodes.md#with-the-tuner-paused-and-slow-reads) has the options.
 
 ## Tests
 
-[test_slow_link_with_state.py](../../tests/switches/test_slow_link_with_state.py), [test_slow_reads.py](../../tests/storage/test_slow_reads.py), and `a_slow_node_costs_no_more_than_a_dead_one` in [the drift model](../../crates/sim/examples/drift/tests.rs), which now also runs with the tuner off.
+[test_slow_reads.py](../../tests/storage/test_slow_reads.py), and for the link [test_audit_slow_link.py](../../checks/finds/audit/test_audit_slow_link.py)
 
 ## Cost
 
-A paused or pinned plan can change while a node crawls, as it does when one dies. Hedged reads take network bandwidth. Speed was not measured.
+Hedged reads take network bandwidth. Speed was not measured.
 Snapshots and spilled results are still read from the slow disk, with the timeouts that they had.

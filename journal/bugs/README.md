@@ -18,6 +18,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_an_origin_of_whole_heaps_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
+| [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off stops a program with state |  | [test_audit_slow_link.py](../../checks/finds/audit/test_audit_slow_link.py) | One fix was undone |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
 | [C98](C98-last-acknowledgements-of-a-dead-source.md) | The last input of a dead source has no output until its slice is opened again |  | [test_remainders_dead_source.py](../../checks/finds/remainders/test_remainders_dead_source.py) |  |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
@@ -45,7 +46,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
-| [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stopped a program with state | with its tests | [test_slow_link_with_state.py](../../tests/switches/test_slow_link_with_state.py) | A paused or pinned plan can change while a node crawls, as it does when one dies |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stopped a punctual reader for a time that grew with another's absence | with its tests | [trailing.rs](../../crates/sim/tests/main/trailing.rs) | While a reader trails, the state crosses the network at most once for each interval between snapshots |
 | [B73](B73-old-disk-beside-a-failed-start.md) | An old disk of etcd voted beside a member whose etcd had failed once | with its tests | [test_old_etcd_disk.py](../../tests/control/test_old_etcd_disk.py) | C88 is open again |
 | [C99](C99-a-running-member-is-removed.md) | `retune etcd` under a wrong name removed a running member | with its tests | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A rejoin must reach most other voters |

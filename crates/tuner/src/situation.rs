@@ -21,7 +21,7 @@ pub struct Situation<'a> {
     pub delivered: u64,
     /// Whether consumers would take more output than they get.
     pub wanted: bool,
-    /// The tuner goes on measuring while it is paused, and only gives up on nodes that crawl.
+    /// The tuner goes on measuring while it is paused, and decides nothing.
     pub paused: bool,
 }
 

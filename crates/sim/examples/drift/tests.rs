@@ -20,14 +20,9 @@ const SECONDS_TO_NOTICE: f64 = 2.0;
 
 /// Node 0 has a shard of every piece that has any. `rate` is a load that the other four can carry.
 fn a_slow_node_costs_no_more_than_a_dead_one(program: &str, layout: &str, rate: f64) {
-    [true, false].into_iter().for_each(|tuner| compare_slow_with_dead(program, layout, rate, tuner));
-}
-
-fn compare_slow_with_dead(program: &str, layout: &str, rate: f64, tuner: bool) {
     let harmed = |harm: &str| {
-        let cluster = format!(
-            "cluster = {{ nodes = 5, core_share = 0.25, disk = '300MB', plan = '{layout}', tuner = {tuner} }}"
-        );
+        let cluster =
+            format!("cluster = {{ nodes = 5, core_share = 0.25, disk = '300MB', plan = '{layout}' }}");
         let figures =
             run(&format!("{program}\n{cluster}\nload = {{ warm_up = 5, hold = 30 }}\n{harm}"), Some(rate));
         let worst = |times| figures.course.quantile(times, 1.0, |it| it.delay);
@@ -45,7 +40,7 @@ fn compare_slow_with_dead(program: &str, layout: &str, rate: f64, tuner: bool) {
     for harm in faults.chain([0.05, 0.2].map(slowdown)) {
         let (worst, last, why) = harmed(&harm);
         let story = format!(
-            "tuner = {tuner}, {harm}: {worst:.2} s, and at last {last:.2} s; a death costs {dead_worst:.2} and {dead_last:.2}"
+            "{harm}: {worst:.2} s, and at last {last:.2} s; a death costs {dead_worst:.2} and {dead_last:.2}"
         );
         println!("{story}");
         if worst > dead_worst + SECONDS_TO_NOTICE || last > dead_last + 0.25 {

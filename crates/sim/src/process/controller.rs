@@ -47,7 +47,6 @@ impl Shell for ControllerShell {
                         seed,
                         turn.now,
                     )
-                    .keeping_slow_nodes(turn.world.scenario.keeps_slow_nodes)
                     .with_identity(identity(turn.world, turn.pid), 1),
                 ));
             }

@@ -146,7 +146,16 @@ fn gaps_are_filled_although_fillers_and_leaders_die() {
     let cut = |node| (700, Fault::CutLink(Target::Source(0), Target::Node(node), ms(2000)));
     let with_cuts: Vec<_> = (0..4).map(cut).chain(faults[3..].iter().copied()).collect();
     let cut_off = holds(0..24, |seed| with(Scenario::without_faults(seed, Some(7), true), None, &with_cuts));
-    assert!(tally.most_fills.max(cut_off.most_fills) > 1, "no source ever left a gap");
+    // Given time, a source sends those to other nodes. So these cuts come one to two frames before its death.
+    let cut_late = holds(0..96, |seed| {
+        let cut = |node| (1340 - seed % 60, Fault::CutLink(Target::Source(0), Target::Node(node), ms(8000)));
+        let faults = Vec::from_iter((0..4).map(cut).chain(faults[3..].iter().copied()));
+        with(Scenario::without_faults(seed, Some(7), true), None, &faults)
+    });
+    assert!(
+        tally.most_fills.max(cut_off.most_fills).max(cut_late.most_fills) > 1,
+        "no source ever left a gap"
+    );
 }
 
 #[test]

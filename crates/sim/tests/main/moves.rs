@@ -55,20 +55,6 @@ fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
 }
 
 #[test]
-fn a_slow_owner_that_returns_from_a_drain_does_not_hold_back_a_paused_plan() {
-    let tally = holds(0..16, |index| {
-        let (mut scenario, node) = (slice_beside_a_slow_node(index), index as usize % 4);
-        let workload = &mut scenario.programs[0];
-        workload.readings.truncate(1);
-        (workload.switches, workload.left_out) = (vec![ms(500)], Vec::new());
-        let faults = [(6000, Fault::SlowNode(node, 30, ms(60_000))), (7000, Fault::Drain(node, ms(60_000)))];
-        let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).into();
-        Scenario { faults, is_calm: false, has_short_delays: true, keeps_slow_nodes: false, ..scenario }
-    });
-    assert!(tally.worst_delay < ms(2500), "{:?}", tally.worst_delay);
-}
-
-#[test]
 fn a_slow_owner_need_not_reach_the_cut() {
     let tally = holds(0..32, slowed);
     assert!(tally.switches == 2 * tally.seeds && tally.mirrored_tasks > 100, "{tally:?}");

@@ -14,7 +14,6 @@ use std::time::Duration;
 use retune_compiler::{Choices, Epoch, Machines, Proposal, predict};
 
 use self::lessons::{Lessons, structure};
-pub(crate) use self::rescue::MIN_USUAL_LINK;
 use self::search::{Candidate, MODEL_ERROR, change, search};
 use self::shortlist::Shortlist;
 use self::standing::Standing;
@@ -68,8 +67,6 @@ struct Asked {
     /// Positions a second, of the old plan and of the new.
     before: f64,
     expected: f64,
-    /// A paused tuner does not tell how a switch turned out.
-    was_paused: bool,
 }
 
 impl Switching {
@@ -96,7 +93,7 @@ impl Switching {
             interruption = self.untold.take().map(|_| "another plan came");
             if let Some(asked) = asked {
                 self.cost = Some(f64::midpoint(self.cost(), since(at.now, asked.time)).max(FIRST_COST / 2.0));
-                self.untold = Some(asked).filter(|asked| !asked.was_paused);
+                self.untold = Some(asked);
             }
         }
         if flow.demand() > 0.0 {
@@ -135,8 +132,7 @@ impl Switching {
         let standing = Standing::new(at, model, flow);
         let decision =
             |action, why| Decision { action, reason: format!("{}. {why}", standing.describe(at, model)) };
-        let is_held = at.paused || at.now < self.held_until;
-        if (!is_held || standing.is_lagging)
+        if (at.now >= self.held_until || standing.is_lagging)
             && let Some((proposal, slow)) = rescue::abandon(at, model, &standing)
         {
             let rate = model.rate_text(self.ask(at, &standing, &proposal));
@@ -144,7 +140,7 @@ impl Switching {
                 format!("The slow nodes give up their shards at once, and the plan should then carry {rate}");
             return Some(decision(Action::Abandon(Box::new(proposal), slow), why));
         }
-        if at.paused || !self.is_settled(at.now) {
+        if !self.is_settled(at.now) {
             return None;
         }
         if let Some(reason) = self.outcome(at, model, &standing) {
@@ -173,13 +169,7 @@ impl Switching {
     fn ask(&mut self, at: &Situation, standing: &Standing, Proposal { compiled, .. }: &Proposal) -> f64 {
         let expected = predict(compiled, &standing.machines).positions_per_second;
         let before = standing.limit().min(standing.modelled);
-        self.asked = Some(Asked {
-            time: at.now,
-            structure: structure(compiled),
-            before,
-            expected,
-            was_paused: at.paused,
-        });
+        self.asked = Some(Asked { time: at.now, structure: structure(compiled), before, expected });
         expected
     }
 

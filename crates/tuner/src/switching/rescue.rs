@@ -20,7 +20,7 @@ const ROUGHNESS: f64 = 3.0;
 const REPLAY_SECONDS: f64 = 2.0;
 /// If even the usual link seems to carry fewer bytes a second, it is the network's delays that are being timed. Those
 /// make one node after another look slow, and giving each up would only add replays.
-pub(crate) const MIN_USUAL_LINK: f64 = 1e6;
+const MIN_USUAL_LINK: f64 = 1e6;
 
 /// Whether the stream would be rid of this cause without the node's shards.
 fn is_cured_by_leaving(cause: Cause) -> bool {
@@ -51,13 +51,12 @@ pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Opt
     let pieces = at.plan.plan.pieces.iter().enumerate().filter(|&(index, _)| at.plan.is_sequential(index));
     let mut with_state = pieces.flat_map(|(_, piece)| piece.crew.teams()).flat_map(|team| &team.shards);
     let has_state = with_state.any(|shard| slow.binary_search(&shard.nodes[0]).is_ok());
-    // A paused tuner has no ordinary switch to fall back on.
-    if has_state && !at.paused && replay > REPLAY_SECONDS * expected / standing.modelled {
+    if has_state && replay > REPLAY_SECONDS * expected / standing.modelled {
         return None;
     }
     // A full link would hold up the state that it must hand over, and delivers well below its rate.
     let is_worth_it = match causes.into_iter().all(Cause::is_processor) {
-        true => (has_state || at.paused) && expected > CRAWL * standing.modelled,
+        true => has_state && expected > CRAWL * standing.modelled,
         false if expected > LARGE_CHANGE * standing.modelled => true,
         false => {
             standing.is_lagging

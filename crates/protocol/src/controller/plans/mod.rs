@@ -60,8 +60,6 @@ pub struct Switcher {
     tuner: Option<Tuner>,
     deliberation: Option<Deliberation>,
     link_tests: LinkTests,
-    /// See [`Controller::keeping_slow_nodes`](super::Controller::keeping_slow_nodes).
-    keeps_slow_nodes: bool,
 }
 
 impl Switcher {

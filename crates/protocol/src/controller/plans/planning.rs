@@ -123,14 +123,10 @@ impl Switcher {
         let is_ready = |node| {
             !seen.is_quiet(node) && seen.report(node).is_some_and(|report| report.prepared >= present.epoch)
         };
-        // With the tuner paused, no later plan would follow the recovery of a node that it has given up.
-        let still_crawls = |node: NodeId| {
-            !seen.view().plans.tune && seen.view().roster[node].shrunk.0 > 0 && self.blame(node).is_some()
-        };
         let basis = &seen.view().plans.basis;
         self.eligible(seen)
             .into_iter()
-            .filter(|&node| basis.binary_search(&node).is_ok() || (is_ready(node) && !still_crawls(node)))
+            .filter(|&node| basis.binary_search(&node).is_ok() || is_ready(node))
             .collect()
     }
 

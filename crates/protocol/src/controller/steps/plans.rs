@@ -271,10 +271,7 @@ impl Controller {
 
     fn heed_switch(&mut self, approved: Approved) {
         self.propose(approved);
-        // A pinned plan returns with the nodes that were given up.
-        if self.view().plans.tune {
-            edit!(self, plans).target = Target::Best;
-        }
+        edit!(self, plans).target = Target::Best;
     }
 
     /// Drops the switch that is under way if a node could not build its kernels, and tells whoever asked for it.
