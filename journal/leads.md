@@ -26,3 +26,11 @@ Suspected faults that were tried, and why they are none.
 - **The salvage file is synced only when it is closed.** A packet now counts as salvaged once it is synced: [test_salvage_file.py](../tests/gateway/test_salvage_file.py).
 
 Not yet traced: beyond its usual seeds, the gateway's simulation breaks "nothing from the past" at 13305, 13337 and 21614, in 3 of 16,500 runs. Set `GATEWAY_SEEDS` to replay them.
+
+## Not yet followed
+
+- `dump` had not returned after 170 s with all nodes dead. It was seen once.
+- After hundreds of terms, a viewer or a command that was away can be refused as if the store had gone back.
+- etcd also exits with 2 on SIGQUIT or for lack of memory, which its guard takes for a lost log. This is from reading.
+- Guests and joining nodes do not pass the gate of switches.
+- On crowded cores, `bench::switches` once had a sound plan called off for a lag of 653 ms.
