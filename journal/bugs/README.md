@@ -10,6 +10,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [B74](B74-bursts-in-an-excess-are-missed.md) | Bursts inside an excess of power, or faint beside bright ones, are missed |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
+| [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | No fix was tried |
+| [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
 | [A96](A96-a-file-fed-during-a-replacement.md) | A replacement that is under way is not compared with files fed meanwhile |  | [test_remainders_unpack.py](../../checks/finds/remainders/test_remainders_unpack.py) | No fix yet |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
