@@ -129,10 +129,11 @@ def cut_power_and_damage_the_first_database(members):
     members.start(0, 1, 2)
 
 
-@pytest.mark.open_bug("C88")
+@pytest.mark.open_bug("C88", shows="etcd0 does not vote")
 def test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third(members):
     cut_power_and_damage_the_first_database(members)
-    assert eventually(lambda: members.supervise(0) or "votes again" in members.log(0), 60)
+    votes = eventually(lambda: members.supervise(0) or "votes again" in members.log(0), 60)
+    assert votes, "etcd0 does not vote"
     members.check_update()
 
 

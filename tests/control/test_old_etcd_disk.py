@@ -109,7 +109,9 @@ def test_an_empty_member_does_not_help_to_outvote_one_that_was_just_promoted(mem
     members.check_update()
 
 
-@pytest.mark.parametrize("does_a_person_help", [True, pytest.param(False, marks=pytest.mark.open_bug("C60"))])
+@pytest.mark.parametrize(
+    "does_a_person_help", [True, pytest.param(False, marks=pytest.mark.open_bug("C60", shows="etcd2 does not vote"))]
+)
 def test_a_disk_is_lost_just_as_another_member_removes_itself(members, does_a_person_help):
     """etcd0 has not heard that its removal went through. The help is that of docs/operations.md."""
     members.kill_under_a_majority(0)
@@ -123,7 +125,8 @@ def test_a_disk_is_lost_just_as_another_member_removes_itself(members, does_a_pe
     members.start(0, 2)
     if does_a_person_help:
         vouch_for_the_other_voter(members)
-    assert eventually(lambda: members.supervise(0) or "votes again" in members.log(2), 60 if does_a_person_help else 20)
+    votes = eventually(lambda: members.supervise(0) or "votes again" in members.log(2), 60 if does_a_person_help else 20)
+    assert votes, "etcd2 does not vote"
     members.check_update()
 
 

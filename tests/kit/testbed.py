@@ -290,6 +290,14 @@ class Testbed:
         """Call it last, so that lateness which the witness excuses has hidden nothing."""
         assert_in_time(not self._long_waits, "; ".join(self._long_waits))
 
+    def assert_gets(self, reader, tokens, seconds):
+        """That the reader is stuck comes last, so that a mark which excuses it hides no wrong token or error."""
+        has_all = eventually(lambda: reader.tokens >= tokens, seconds)
+        assert reader.is_exact
+        reader.call.result()
+        assert not self.crashed()
+        assert has_all, f"stuck at {reader.tokens}: {self.waiting_for()}"
+
     def nodes(self):
         return {node["name"]: node for node in self.cluster.status()["nodes"]}
 

@@ -1,5 +1,6 @@
 """The worst attacks of `checks/rights`, by callers that each have one right."""
 
+import math
 import os
 import resource
 import sys
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+import retune
 from testbed import Call, require
 
 sys.path.append(str(Path(__file__).parents[2] / "checks" / "rights"))
@@ -53,7 +55,7 @@ def test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output(vict
 
 
 @pytest.mark.timed(anywhere=True)
-@pytest.mark.open_bug("D23", timing=True)
+@pytest.mark.open_bug("D23", shows="a new caller was kept out", timing=True)
 def test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out(victim):
     def seconds_for_a_new_callers_order():
         began = time.monotonic()
@@ -67,13 +69,16 @@ def test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out(v
     time.sleep(20)
     try:
         attacked = seconds_for_a_new_callers_order()
+    except retune.Unreachable:
+        attacked = math.inf
     finally:
         flood.ends_within(60)
     print(calm, attacked, flood.result(), sep="\n")
-    assert attacked <= calm + SLACK_SECONDS
+    assert flood.result()["wrong"] == 0
+    assert attacked <= calm + SLACK_SECONDS, "a new caller was kept out"
 
 
-@pytest.mark.open_bug("D24", timing=True)
+@pytest.mark.open_bug("D24", shows="a node went beyond its memory", timing=True)
 def test_nodes_keep_to_their_memory_under_all_rights_at_once(victim):
     victim.start(f"{MEMORY_MIB}MiB")
     calm = measure(victim, [], 45)
@@ -87,4 +92,4 @@ def test_nodes_keep_to_their_memory_under_all_rights_at_once(victim):
     attacked = measure(victim, attacks, 40)
     print(calm, attacked, sep="\n")
     assert attacked["wrong"] == 0
-    assert attacked["node_mib"] <= MEMORY_MIB
+    assert attacked["node_mib"] <= MEMORY_MIB, "a node went beyond its memory"

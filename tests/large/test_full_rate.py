@@ -1,11 +1,11 @@
 """The Kestrel Array sends 40 GB/s. No one machine can take that, so this says only how far the one at hand falls short."""
 
-import json
 import subprocess
 from pathlib import Path
 
 import pytest
 
+from bench_report import judged_report
 from testbed import RETUNE
 
 SCENARIO = Path(__file__).parents[2] / "bench/machines/telescope.toml"
@@ -13,7 +13,7 @@ ARRAY_BYTES_A_SECOND = 40e9
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("F10", timing=True)
+@pytest.mark.open_bug("F10", shows=r"\S+ GB/s came through", timing=True)
 def test_the_standard_chain_keeps_up_with_the_whole_array(tmp_path):
     """It has all the antennas, channels and beams, on two nodes in place of 200. The sources send as fast as output comes."""
     scenario = tmp_path / "scenario.toml"
@@ -23,5 +23,5 @@ def test_the_standard_chain_keeps_up_with_the_whole_array(tmp_path):
     )
     words = [RETUNE, "bench", scenario, "--rate=flat-out", "--hold=3", "--seed=1", "--json", "--records", tmp_path / "records"]
     done = subprocess.run(words, capture_output=True, text=True)
-    rate = json.loads(done.stdout)["trials"][-1]["delivered_rate"]
+    rate = judged_report(done, but_for=[])["trials"][-1]["delivered_rate"]
     assert rate >= ARRAY_BYTES_A_SECOND, f"{rate / 1e9:.3f} GB/s came through"

@@ -32,18 +32,18 @@ late = "again"
 """
 
 
-@pytest.mark.open_bug("C57", timing=True)
+@pytest.mark.open_bug("C57", shows="the nodes peaked at", timing=True)
 def test_a_loop_that_is_fed_at_full_speed_stays_within_memory(tmp_path):
     (tmp_path / "loop.toml").write_text(PROGRAM)
     tokens = np.random.default_rng(0).random((4096, 17, 16))
     with retune.LocalCluster(nodes=3, memory=f"{MEMORY_MIB}MiB", disk="300MiB", cores=1) as cluster:
         cluster.submit(retune.Program.load(tmp_path / "loop.toml"))
-        for output in ["early", "late"]:
-            Reader(cluster, output)
+        readers = [Reader(cluster, output) for output in ["early", "late"]]
         source, end = cluster.source("x"), time.monotonic() + 20
         while time.monotonic() < end:
             source.send(tokens)
         lines = [line for node in cluster.status()["nodes"] for line in open(f"/proc/{node['pid']}/status")]
+        assert all(it.tokens and not it.call.error for it in readers)
         cluster.stop(discard_unread=True)
     peaks = [int(line.split()[1]) // 1024 for line in lines if line.startswith("VmHWM")]
     assert max(peaks) <= MEMORY_MIB, f"the nodes peaked at {peaks} MiB"

@@ -18,7 +18,7 @@ def enter_a_session_of_its_own():
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G13", timing=True)
+@pytest.mark.open_bug("G13", shows="output stalled for", timing=True)
 def test_switches_do_not_stall_on_starved_cores(bed):
     enter_a_session_of_its_own()
     cores = sorted(os.sched_getaffinity(0))[:2]

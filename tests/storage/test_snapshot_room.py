@@ -25,10 +25,8 @@ def submit(cluster, frames):
     return tokens, tokens.cumsum(axis=0, dtype=np.uint32)
 
 
-def read_all(bed, expected):
-    reader = Reader(bed.cluster, expected=expected)
-    assert eventually(lambda: reader.tokens == len(expected), 90), f"stuck at {reader.tokens}: {bed.waiting_for()}"
-    assert reader.is_exact
+def read_all(bed, expected, seconds=90):
+    bed.assert_gets(Reader(bed.cluster, expected=expected), len(expected), seconds)
 
 
 def test_the_stream_goes_on_after_a_restart_with_less_disk_than_the_backlog_takes(bed):
@@ -66,7 +64,7 @@ def test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system(bed
     read_all(bed, expected)
 
 
-@pytest.mark.open_bug("C54", timing=True)
+@pytest.mark.open_bug("C54", shows="stuck at", timing=True)
 def test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots(bed):
     allow(240)
     delay, cluster = 70, start_on_own_file_systems(bed, "--disk", "130MiB")
@@ -81,5 +79,6 @@ def test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four
     tokens = np.random.default_rng(0).integers(0, 2**32, (500, LANES), np.uint32)
     Call(cluster.feed, "x", tokens)
     require(eventually(lambda: "full" in str(cluster.status()["waiting_for"]), 60), "the disks to fill")
-    reader = Reader(cluster)
-    assert eventually(lambda: reader.tokens == len(tokens), 25), f"stuck at {reader.tokens}: {bed.waiting_for()}"
+    expected = tokens.cumsum(axis=0, dtype=np.uint32)
+    expected[delay:] += expected[:-delay].copy()
+    read_all(bed, expected, 25)

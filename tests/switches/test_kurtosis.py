@@ -9,9 +9,10 @@ from pathlib import Path
 
 import pytest
 
+from bench_report import SWITCH_STALL_PROMISE, failures, judged_report
 from witness import assert_in_time
 
-SWITCH_STALL_PROMISE, SWITCH_STALL_SECONDS = 3, 0.5
+SWITCH_STALL_SECONDS = 0.5
 
 
 def events(record, kind):
@@ -30,17 +31,18 @@ def longest_gap(trial, start, end):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G8", timing=True, only_late=True)
+@pytest.mark.open_bug("G8", shows="a switch stalled", timing=True)
 def test_forced_switches_of_kurtosis_do_not_stall(tmp_path):
     scenario = Path(__file__).with_name("kurtosis.toml")
     options = ["--seed", "1", "--json", "--records", tmp_path / "records", "--scratch", tmp_path]
     bench = subprocess.run([os.environ["RETUNE"], "bench", scenario, *options], capture_output=True, text=True)
-    assert bench.stdout, bench.stderr
-    report = json.loads(bench.stdout)
-    broken = [it for it in report["promises"] if it["outcome"] == "broken"]
-    assert not [it for it in broken if it["number"] != SWITCH_STALL_PROMISE]
+    # A slow machine can have a switch withdrawn. Only the witness may excuse that.
+    withdrawn = ["requested switches not completed", "requests that failed"]
+    report = judged_report(bench, but_for=[SWITCH_STALL_PROMISE, *withdrawn])
+    failed = failures(report)
+    assert_in_time(set(failed) <= {SWITCH_STALL_PROMISE}, f"{failed}\n{bench.stderr}")
 
-    unmet = [it for it in report["expectations"] if not it["met"]]
     stalled = [it["judged"] for it in report["switches"] if it["stall"] > SWITCH_STALL_SECONDS]
     gaps = [longest_gap(tmp_path / "records/trial0", **judged) for judged in stalled]
-    assert_in_time(bench.returncode == 0, f"{broken + unmet}\n{bench.stderr}", *gaps)
+    assert_in_time(not failed, f"a switch stalled: {failed}", *gaps)
+    assert bench.returncode == 0, bench.stderr

@@ -43,7 +43,7 @@ def run_search(bed, layouts):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("E11", timing=True)
+@pytest.mark.open_bug("E11", shows=r"`\w+` stalled for", timing=True)
 def test_switches_do_not_stall_large_state_in_tight_memory(bed):
     """scenarios/switches/large-state-layouts.toml at a quarter of its size, near the limit of its slower plans."""
     run_search(bed, ["corner-turn", "unfused", "dealt"])

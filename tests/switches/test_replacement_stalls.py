@@ -34,7 +34,7 @@ def test_a_replacement_with_slow_frames_does_not_stall(bed):
     replace(bed, 1.0, "grind")
 
 
-@pytest.mark.open_bug("E20", timing=True, only_late=True)
+@pytest.mark.open_bug("E20", shows=r"stall \d", timing=True)
 def test_nor_does_one_whose_cost_the_compiler_cannot_know(bed):
     replace(bed, 1.0, "search")
 

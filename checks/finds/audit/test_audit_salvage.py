@@ -41,13 +41,14 @@ def late_heaps_left_out(bed, *, repeats=(), loses=(), fills=False):
     require(counts["packets"] == HEAPS * ANTENNAS + len(repeats) - len(loses), "every packet to arrive")
     require(bool(counts["overflowed"]) == fills, "the buffer to fill only if it should")
     dump = stored(bed, "antennas", 0, LATE.stop * HEAP, "--salvage", gateway.salvage)
+    assert ((dump == SAMPLES[: len(dump)]) | (dump == 0)).all()
     is_right = (dump == SAMPLES[: len(dump)])[:, 0].reshape(LATE.stop, -1).all(axis=1)
     return sum(not is_right[number] for number in LATE if number not in loses)
 
 
-@pytest.mark.open_bug("B63")
+@pytest.mark.open_bug("B63", shows="late heaps are left out")
 def test_one_lost_packet_keeps_no_other_late_samples_out_of_a_dump(bed):
-    assert late_heaps_left_out(bed, loses=[290]) == 0
+    assert late_heaps_left_out(bed, loses=[290]) == 0, "late heaps are left out"
 
 
 def test_control_nothing_is_repeated_or_lost(bed):

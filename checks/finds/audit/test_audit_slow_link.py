@@ -15,7 +15,7 @@ def judge(bed, monkeypatch, tune):
     original.judge(bed, has_state=True)
 
 
-@pytest.mark.open_bug("C80")
+@pytest.mark.open_bug("C80", shows=r"\d+ of \d+ outputs came")
 def test_output_keeps_up_beside_a_slow_link_with_the_tuner_off(bed, monkeypatch):
     judge(bed, monkeypatch, tune=False)
 

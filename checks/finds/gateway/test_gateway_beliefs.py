@@ -36,14 +36,14 @@ def wrong_positions(bed, telescope):
     return audit(bed, telescope)[1].sum()
 
 
-@pytest.mark.open_bug("A94")
+@pytest.mark.open_bug("A94", shows="the clock was believed")
 def test_a_long_heap_of_a_clock_that_is_ahead_is_not_believed(bed):
-    assert wrong_positions(bed, Ahead(heap=32768)) == 0
+    assert wrong_positions(bed, Ahead(heap=32768)) == 0, "the clock was believed"
 
 
-@pytest.mark.open_bug("A94")
+@pytest.mark.open_bug("A94", shows="the clock was believed")
 def test_a_clock_that_is_ahead_is_not_believed_without_a_sample_rate(bed):
-    assert wrong_positions(bed, WithoutRate()) == 0
+    assert wrong_positions(bed, WithoutRate()) == 0, "the clock was believed"
 
 
 def test_control_with_short_heaps_and_a_sample_rate(bed):
@@ -56,7 +56,7 @@ def wrong_descriptors():
     return bytes(next(iter(spead2.send.PacketGenerator(items.get_heap(), 1 << 30, 9000))))
 
 
-@pytest.mark.open_bug("A95")
+@pytest.mark.open_bug("A95", shows="its samples are flagged as real")
 def test_samples_are_not_misread_before_their_first_descriptors(bed):
     telescope = Plain().submit(bed)
     array = Array(bed, telescope, to(gateway := start(bed, "gateway", telescope)))
@@ -64,10 +64,10 @@ def test_samples_are_not_misread_before_their_first_descriptors(bed):
     array.sockets[0].sendto(wrong_descriptors(), gateway.address)
     await_flags(bed, telescope, 3 * telescope.rate)
     require(stop(gateway)["misdescribed"], "the sender to be refused")
-    assert not audit(bed, telescope)[0][:, 0].any()
+    assert not audit(bed, telescope)[0][:, 0].any(), "its samples are flagged as real"
 
 
-@pytest.mark.open_bug("A95")
+@pytest.mark.open_bug("A95", shows="refused senders were heard")
 def test_the_refusals_of_300_senders_outlive_a_restart(bed):
     telescope = Plain(antennas=300, heap=64).submit(bed)
     senders = [socket.socket(type=socket.SOCK_DGRAM) for _ in telescope.lanes]
@@ -77,4 +77,4 @@ def test_the_refusals_of_300_senders_outlive_a_restart(bed):
             sender.sendto(packet_of(lane), gateway.address)
             time.sleep(0.002)
         time.sleep(1)
-        assert stop(gateway)["heaps"] == 0
+        assert stop(gateway)["heaps"] == 0, "refused senders were heard"

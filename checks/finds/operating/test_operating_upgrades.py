@@ -29,7 +29,7 @@ def restart_one_node(folder, release):
         assert release == OLD or "version" in said, f"the node did not say why it stayed out: {said}"
 
 
-@pytest.mark.open_bug("F38")
+@pytest.mark.open_bug("F38", shows="the node (never joined, but its folder|did not say why)")
 def test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why(tmp_path):
     restart_one_node(tmp_path, NEW)
 
@@ -66,7 +66,7 @@ def go_on_in_the_same_memory(folder, release):
         assert max(peaks) <= allowed + 25, f"nodes with --memory {allowed}MiB took {peaks} MiB"
 
 
-@pytest.mark.open_bug("C90")
+@pytest.mark.open_bug("C90", shows="nodes with --memory")
 def test_a_stored_run_stays_within_the_memory_that_it_had(tmp_path):
     go_on_in_the_same_memory(tmp_path, NEW)
 

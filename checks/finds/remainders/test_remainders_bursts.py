@@ -16,36 +16,47 @@ def candidates(bed, powers, masks=()):
     return brief(Trigger(bed).finish())
 
 
-def cases(bug, control):
-    return [bug, pytest.param(control, id="control")]
+def assert_found_at(bed, powers, times):
+    found = [it["time"] for it in candidates(bed, powers)]
+    assert all(pytest.approx(it, abs=4) in times for it in found)
+    assert len(found) >= len(times), "a burst is missed"
+    assert found == pytest.approx(times, abs=4)
 
 
-@pytest.mark.parametrize("gain", cases(pytest.param(1.1, marks=pytest.mark.open_bug("B74")), 1.0))
+def cases(value, mark, control):
+    return [pytest.param(value, marks=mark), pytest.param(control, id="control")]
+
+
+@pytest.mark.parametrize("gain", cases(1.1, pytest.mark.open_bug("B74", shows="a burst is missed"), 1.0))
 def test_a_burst_just_after_a_rise_in_gain_is_found(bed, gain):
     powers = sky([(sweep(end=2250, dm=50, width=4), 30)])
     powers[2048:] *= gain
-    assert [it["time"] for it in candidates(bed, powers)] == pytest.approx([2250], abs=4)
+    assert_found_at(bed, powers, [2250])
 
 
-@pytest.mark.parametrize("snr", cases(pytest.param(300, marks=pytest.mark.open_bug("B74")), 20))
+@pytest.mark.parametrize("snr", cases(300, pytest.mark.open_bug("B74", shows="a burst is missed"), 20))
 def test_a_faint_burst_beside_a_bright_one_is_found(bed, snr):
     powers = sky([(sweep(end=2000, dm=200, width=8), snr), (sweep(end=2060, dm=200, width=4), 16)])
-    assert [it["time"] for it in candidates(bed, powers)] == pytest.approx([2000, 2060], abs=4)
+    assert_found_at(bed, powers, [2000, 2060])
 
 
-@pytest.mark.parametrize("channels", cases(pytest.param(16, marks=pytest.mark.open_bug("A97")), 0))
+@pytest.mark.parametrize("channels", cases(16, pytest.mark.open_bug("A97", shows="false candidates"), 0))
 def test_top_channels_that_drop_out_give_no_candidate(bed, channels):
     powers = sky([], 8192)
     for start, length in [(1100, 100), (2800, 300), (4500, 600), (6500, 200)]:
         powers[start : start + length, :, :channels] = 0
-    assert candidates(bed, powers) == []
+    assert candidates(bed, powers) == [], "false candidates"
 
 
-@pytest.mark.parametrize("is_masked", cases(pytest.param(False, marks=pytest.mark.open_bug("A98")), True))
+@pytest.mark.parametrize(
+    "is_masked", cases(False, pytest.mark.open_bug("A98", shows="its snr is too low"), True)
+)
 def test_dead_channels_do_not_lower_the_snr(bed, is_masked):
     where = sweep(end=2401, dm=200, width=8)
     powers = sky([(where, 40)])
     is_alive = np.arange(powers.shape[-1]) % 2 == 0
     powers[..., ~is_alive] = 0
-    found = candidates(bed, powers, [(0, is_alive)] if is_masked else [])
-    assert [it["snr"] for it in found] == pytest.approx([matched_filter(powers, where, is_alive)], rel=0.15)
+    [found] = candidates(bed, powers, [(0, is_alive)] if is_masked else [])
+    ratio = found["snr"] / matched_filter(powers, where, is_alive)
+    assert ratio <= 1.15
+    assert ratio >= 0.85, "its snr is too low"

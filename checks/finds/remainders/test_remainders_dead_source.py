@@ -3,9 +3,10 @@
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 from durability_kit import kill, restart
-from testbed import Reader, eventually
+from testbed import Reader
 
 import retune
 
@@ -23,7 +24,11 @@ os._exit(0)
 
 
 @pytest.mark.parametrize(
-    "is_heard", [pytest.param(False, marks=pytest.mark.open_bug("C98")), pytest.param(True, id="control")]
+    "is_heard",
+    [
+        pytest.param(False, marks=pytest.mark.open_bug("C98", shows="stuck at")),
+        pytest.param(True, id="control"),
+    ],
 )
 def test_all_that_a_dead_source_had_acknowledged_has_its_output(bed, is_heard):
     cluster = bed.start(3)
@@ -38,5 +43,4 @@ def test_all_that_a_dead_source_had_acknowledged_has_its_output(bed, is_heard):
     source.communicate(b"\n", 60)
     if not is_heard:
         restart(bed, "controller")
-    reader = Reader(cluster)
-    assert eventually(lambda: reader.tokens == 25600, 15), bed.waiting_for()
+    bed.assert_gets(Reader(cluster, expected=np.ones((25600, 4), np.float32)), 25600, 15)

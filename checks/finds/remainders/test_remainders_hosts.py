@@ -2,16 +2,14 @@
 
 import pytest
 from small_host_kit import join_halfway
-from testbed import eventually
 
 
 def join_and_finish(bed, host):
     reader, length = join_halfway(bed, host)
-    assert eventually(lambda: reader.tokens >= length, 30), f"stuck at {reader.tokens}: {bed.waiting_for()}"
-    assert reader.is_exact
+    bed.assert_gets(reader, length, 30)
 
 
-@pytest.mark.open_bug("C93")
+@pytest.mark.open_bug("C93", shows="stuck at")
 def test_a_small_node_of_a_second_host_does_not_stop_the_stream(bed):
     join_and_finish(bed, "b")
 

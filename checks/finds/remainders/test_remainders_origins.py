@@ -21,7 +21,7 @@ def one_gateway(bed, *options):
     return gateway
 
 
-@pytest.mark.open_bug("A81")
+@pytest.mark.open_bug("A81", shows=r"\d+ of \d+ positions are wrong")
 def test_a_first_gateway_that_lacks_an_origin_of_whole_heaps_misplaces_nothing(bed):
     one_gateway(bed)
 

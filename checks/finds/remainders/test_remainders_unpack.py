@@ -15,7 +15,7 @@ outputs.y = "unpack"
 """
 
 
-@pytest.mark.open_bug("A96")
+@pytest.mark.open_bug("A96", shows="both succeeded")
 def test_a_waiting_replacement_and_a_feed_that_it_misreads_do_not_both_succeed(bed):
     shell, frames = Shell.of_cluster(bed, 3), vdif_frames(voltages(60 * SAMPLES, 1)).values()
     shell.write("x.vdif", (frame[:15] + bytes([1 << 2]) + frame[16:] for frame in frames))
@@ -27,4 +27,4 @@ def test_a_waiting_replacement_and_a_feed_that_it_misreads_do_not_both_succeed(b
     replace = shell.start(f"replace next.toml --at {30 * SAMPLES}")
     time.sleep(0.3)
     is_fed, _ = shell.tries("feed x --slice antenna=0 --from x.vdif")
-    assert replace.wait(50) or not is_fed
+    assert replace.wait(50) or not is_fed, "both succeeded"

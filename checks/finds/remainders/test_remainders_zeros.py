@@ -17,12 +17,13 @@ def restarts(bed, value):
         array.send_to(gateway := start(bed, f"gateway{number}", telescope))
     await_flags(bed, telescope, array.sent)
     array.send_to()
-    flags = audit(bed, telescope)[0]
+    flags, is_wrong = audit(bed, telescope)
+    assert not is_wrong.any()
     unflagged = np.flatnonzero(flags[:, [0, 2, 3]].all(axis=1) & (flags[:, 1] == 0))
     assert not len(unflagged), f"{len(unflagged)} stretches of antenna 1 arrived, but are flagged as missing"
 
 
-@pytest.mark.open_bug("A89", timing=True)
+@pytest.mark.open_bug("A89", shows=r"\d+ stretches of antenna 1 arrived", timing=True)
 def test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed(bed):
     restarts(bed, 0)
 

@@ -13,6 +13,7 @@ pytestmark = pytest.mark.timed
 
 def judge(watch, *arguments):
     stall = watch.through(*arguments)
+    watch.call.result()
     require(watch.late < 0.15, "the machine not to pause")
     assert stall <= 0.5, f"output stalled for {stall:.2f} s"
 
@@ -30,7 +31,7 @@ def search(bed, layout, has_slow_reader):
     judge(watch, "switch", layout and (lambda: cluster.switch(layout)), 1 / 15, 3 if layout else 7)
 
 
-@pytest.mark.open_bug("E11", timing=True, only_late=True)
+@pytest.mark.open_bug("E11", shows="output stalled for", timing=True)
 def test_a_switch_of_search_beside_a_slow_reader(bed):
     search(bed, "unfused", True)
 
