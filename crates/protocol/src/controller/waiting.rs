@@ -9,6 +9,7 @@ use super::ingest::disks::{are_disks_filled, hosts_too_small};
 use super::membership::doubts::last_holders;
 use super::observed::Observed;
 use super::progress::eviction::late_state;
+use crate::client::consumer::unit_end;
 use crate::machine::ms;
 use crate::model::frames::{fed_elements, input_position, input_shape, input_width, position_bytes};
 use crate::model::kept_input::KeptInput;
@@ -29,7 +30,10 @@ pub(super) fn delay_of(seen: Observed, run: &ResolvedRun, subscription: &Subscri
     if next >= run.length(stream) {
         return Duration::ZERO;
     }
-    seen.flow().arrivals.age(seen.now, run.graph.position_of(stream, next))
+    // Output comes in whole units, so none of a unit is due before all its input has come.
+    let ends = run.plans.values().map(|it| unit_end(&run.graph, &it.plan, stream, next));
+    let last = ends.fold(next + 1, u64::max).min(run.length(stream)) - 1;
+    seen.flow().arrivals.age(seen.now, run.graph.position_of(stream, last))
 }
 
 /// The nodes that are down and may have taken a block's last copy with them, unless given up beyond `standing`.
