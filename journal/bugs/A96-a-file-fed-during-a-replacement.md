@@ -1,9 +1,5 @@
 # A96: A replacement that is under way is not compared with files fed meanwhile
 
-## Status
-
-Open. The fix that is suggested below is untried.
-
 ## Who found it
 
 An independent test of the fix of [A91](A91-a-replacement-misreads-a-running-source.md), at 7803c34b.
@@ -15,8 +11,11 @@ The client of `replace` checks the slices' records once, before its request, and
 
 ## Fix
 
-Send a digest of the records' packings with the request, and commit only if that still holds. The controller cannot read a record today.
+The leader orders records and amendments, so the check has moved there from the client. It runs when a guest is proposed, and again in the step that commits it, or a removal.
+A feed or a gateway checks the program again once its record is committed, before it sends a new sample. Whichever comes second is refused.
+
+A digest of the records in the request was not built: each new file changes it, so a loop of short feeds could have starved `replace`.
 
 ## Tests
 
-- [test_remainders_unpack.py](../../checks/finds/remainders/test_remainders_unpack.py)
+`test_a_waiting_replacement_and_a_feed_that_it_misreads_do_not_both_succeed` in [test_replaced_unpack.py](../../tests/guests/test_replaced_unpack.py)

@@ -1,5 +1,6 @@
 """A replacement that unpacks VDIF against the headers of a source that is already running."""
 
+import signal
 import socket
 import time
 
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 from edge_tools import mark
 from files_kit import RATE, SAMPLES, Shell, flags, vdif_frames, voltages
-from testbed import Reader, eventually, free_port, require
+from testbed import Call, Reader, eventually, free_port, require
 
 CHANGE, END = 30, 60
 PROGRAM = f"""frame = {SAMPLES}
@@ -70,8 +71,8 @@ def test_control_with_the_coding_of_the_headers(bed, source):
     assert replace_behind(bed, source, "odd")
 
 
-def submit_odd(bed, program=PROGRAM):
-    shell = Shell.of_cluster(bed)
+def submit_odd(bed, program=PROGRAM, *nodes):
+    shell = Shell.of_cluster(bed, *nodes)
     (bed.folder / "first.toml").write_text(program % "odd")
     (bed.folder / "next.toml").write_text(program.replace("bits = 2", "bits = 4") % "offset")
     shell.does("submit first.toml")
@@ -114,3 +115,32 @@ def test_no_guest_is_added_to_misread_input_that_is_kept(bed):
     shell.write("x.vdif", two_bit_frames(voltages(END * SAMPLES, 1)))
     shell.does("feed x --from x.vdif")
     assert "would misread" in shell.tries(f"add next.toml --at {CHANGE * SAMPLES}")[1]
+
+
+@pytest.mark.parametrize("head_start", [0, 0.02, 0.05, 0.3])
+def test_a_waiting_replacement_and_a_feed_that_it_misreads_do_not_both_succeed(bed, head_start):
+    shell = submit_odd(bed, PROGRAM.replace("antenna=1", "antenna=2"), 3)
+    shell.write("x.vdif", two_bit_frames(voltages(END * SAMPLES, 1)))
+    bed.signal(["n0"], signal.SIGSTOP)
+    Call(lambda: (time.sleep(4), bed.signal(["n0"], signal.SIGCONT)))
+    replace = shell.start(f"replace next.toml --at {CHANGE * SAMPLES}")
+    time.sleep(head_start)
+    is_fed, said = shell.tries("feed x --slice antenna=0 --from x.vdif")
+    assert (replace.wait(50) == 0) != is_fed
+    assert "would misread" in (replace.stdout.read() if is_fed else said)
+
+
+def test_a_guest_that_takes_over_by_a_discard_keeps_its_bits_and_then_guards_the_input(bed):
+    shell, values = submit_odd(bed, PROGRAM), voltages(END * SAMPLES, 1)
+    frames = two_bit_frames(values)
+    shell.write("a.vdif", frames[:CHANGE])
+    shell.write("b.vdif", frames[CHANGE:])
+    shell.does("add next.toml --name guest --at 0")
+    shell.does("feed x --from a.vdif --flags arrived")
+    before = next(bed.cluster.read("guest.y", subscription="before")).copy()
+    for output in "y", "flags":
+        shell.does(f"remove {output} --discard-unread")
+    is_fed, said = shell.tries("feed x --from b.vdif --flags arrived")
+    assert not is_fed and "unpack" in said
+    shell.does("feed x --close")
+    assert np.array_equal(bed.cluster.read("guest.y").all()[: len(before)], before)

@@ -12,7 +12,6 @@ use tokio::task::JoinSet;
 
 use crate::client::unexpected;
 use crate::endpoint::find_input;
-use crate::record::check_sources;
 use crate::submit::{first_versions, held_outputs};
 use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 
@@ -106,16 +105,6 @@ impl Client {
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;
 
         let client = self.for_run(run);
-        if replaces {
-            let replaced = |from| {
-                let joined = join(from)?;
-                let ends = joined.handovers(id, from);
-                Ok(ends.iter().fold(joined, |graph, (&at, outputs)| graph.with_removal(outputs, at)))
-            };
-            check_sources(&client, at, replaced).await?;
-        } else {
-            check_sources(&client, at, |from| join(at.unwrap_or(from.max(host.last_arrival())))).await?;
-        }
         let tables = client.stage_tables(run, guest, host.tables.len()).await?;
         let addition = Addition {
             id,
@@ -161,11 +150,6 @@ impl Client {
     ///
     /// With `discard_unread` they may end in the past, by default where their input has been freed already.
     pub async fn remove(&self, name: &str, at: Option<Position>, discard_unread: bool) -> Result<Position> {
-        // A guest may take over as the main program. But nothing may keep an operator from discarding an output.
-        if !discard_unread {
-            let graph = self.graph().await?;
-            check_sources(self, at, |at| Ok(graph.with_removal(&graph.outputs_called(name), at))).await?;
-        }
         match self.request(Request::Remove { name: name.into(), at, discard_unread }).await? {
             Reply::Amended { at } => Ok(at),
             other => Err(unexpected(other)),

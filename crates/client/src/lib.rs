@@ -51,6 +51,7 @@ pub use endpoint::{check_slice, find_input, find_output};
 pub use error::{Error, Result};
 pub use feed::{Feed, FeedOptions, FeedPosition, Flags, close_input};
 pub use history::SavedHistory;
+pub use record::check_notes;
 pub use recording::{Format, Recording, RecordingEvent, SpeadOptions, Transport};
 pub use retriever::{Retrieval, Retriever};
 pub use retune_net::ClusterFile;

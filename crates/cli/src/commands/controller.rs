@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use miette::{IntoDiagnostic, Report, Result, bail};
+use retune_client::check_notes;
 use retune_client::{Client, ClusterFile};
 use retune_controller::store::Store;
 use retune_net::{Listener, Security};
@@ -78,7 +79,7 @@ impl Controller {
             let controllers = file.controllers.clone();
             let shut_out = start_fillers(file, known_address.clone());
             tokio::select! {
-                Err(error) = retune_controller::serve(listener, security, known_address, controllers, store) => {
+                Err(error) = retune_controller::serve(listener, security, known_address, controllers, store, check_notes) => {
                     Err(error).into_diagnostic()
                 }
                 Ok(why) = shut_out => Err(why),

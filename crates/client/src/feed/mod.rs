@@ -213,13 +213,13 @@ impl Feed {
         self.placement.tokens.end.saturating_sub(self.source.position())
     }
 
-    /// The other slices' records are read again after this one is written, so of two feeds that start at once, one sees the other.
+    /// The other slices' records and the program are read again after this record is written. So of a feed and another
+    /// feed or a `replace` that start at once, one sees the other.
     async fn claim(&mut self, record: Record) -> Result<()> {
         let earlier = self.source.record().clone();
         self.source.keep(record).await?;
-        let Err(error) = self.placement.check_beside(&Holdings::of(&self.source).neighbours) else {
-            return Ok(());
-        };
+        let beside = self.placement.check_beside(&Holdings::of(&self.source).neighbours);
+        let Err(error) = beside.and_then(|()| self.check_programs()) else { return Ok(()) };
         self.source.keep(earlier).await?;
         Err(error)
     }

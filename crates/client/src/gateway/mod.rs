@@ -136,6 +136,7 @@ impl Gateway {
             placement: Placement::new(&coverage, &options, &layout, &stated, &expected),
             senders: Senders::default(),
             packing,
+            present,
             is_unused: false,
             zeros_file,
             coverage,

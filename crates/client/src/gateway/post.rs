@@ -12,7 +12,7 @@ use super::Role;
 use super::coverage::Coverage;
 use super::placement::{Placement, binding};
 use super::zeros_file::ZerosFile;
-use crate::record::{Record, Senders};
+use crate::record::{Record, Senders, check_packing};
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
 
 /// The sources of a gateway that has been deposed say so within this time.
@@ -29,6 +29,8 @@ pub(super) struct Post {
     /// What it puts in its slice's record.
     pub senders: Senders,
     pub packing: Option<Packed>,
+    /// The token that the stream had reached when this gateway started.
+    pub present: u64,
     /// Whether the slice had no samples and no other gateway when this one started.
     pub is_unused: bool,
     pub zeros_file: ZerosFile,
@@ -87,7 +89,10 @@ impl Post {
             source.keep(earlier).await?;
             return Err(error);
         }
-        Ok(())
+        // The program may have been replaced before the record was there to prevent that.
+        self.packing.zip(source.latest_graph()).map_or(Ok(()), |(packing, (_, graph))| {
+            check_packing(&graph, samples.input, packing, self.present.max(source.position())..u64::MAX)
+        })
     }
 
     /// Fences whoever had them.

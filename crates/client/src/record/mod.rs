@@ -17,7 +17,8 @@ use retune_protocol::view::{ClusterVersion, SourceEntry, View};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::log::{Digest, FeedLog, File, Hashing, Place, digest};
-pub(crate) use self::packed::{PackedSamples, check_packing, check_sources};
+pub use self::packed::check_notes;
+pub(crate) use self::packed::{PackedSamples, check_packing};
 pub(crate) use self::pending::{PendingFlags, PendingFlagsWriter};
 pub(crate) use self::scan::{Scan, Tuning};
 use crate::{Error, Result};

@@ -1,14 +1,16 @@
 //! How a slice's samples are packed, so that no program takes over whose `unpack` would misread them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use retune_formats::{Packed, Stated};
+use retune_formats::{Expected, Packed, Stated};
 use retune_graph::{Graph, Position};
+use retune_protocol::controller::NotedSlice;
 use retune_stages::expected_of;
 use serde::{Deserialize, Serialize};
 
 use super::Record;
-use crate::{Client, Error, Result};
+use crate::{Error, Result};
 
 /// Neighbours of one packing count as one, and only those that no program has read yet matter.
 const MAX_FILES: usize = 8;
@@ -41,57 +43,64 @@ impl PackedSamples {
     }
 }
 
+/// What the main programs of an input expect, each with its first position.
+struct Mains<'a> {
+    graph: &'a Graph,
+    input: usize,
+    expected: Vec<(Position, Expected)>,
+}
+
+impl Mains<'_> {
+    fn from(graph: &Graph, input: usize, first: Position) -> Mains<'_> {
+        let starts = graph.mains_from(input, first).into_iter().map(|main| main.from.max(first));
+        let expected = starts.map(|at| (at, expected_of(graph, input, at, &Stated::default()))).collect();
+        Mains { graph, input, expected }
+    }
+
+    fn check(&self, packing: Packed, tokens: Range<u64>) -> std::result::Result<(), String> {
+        let token = |at| self.graph.input_before(self.input, at);
+        let ends = self.expected.iter().skip(1).map(|next| token(next.0)).chain([u64::MAX]);
+        let mut readers = (self.expected.iter().zip(ends))
+            .filter(|((at, _), end)| token(*at).max(tokens.start) < tokens.end.min(*end));
+        readers.try_for_each(|((at, expected), _)| {
+            let name = &self.graph.inputs[self.input].name;
+            packing.check(expected).map_err(|why| {
+                format!("from position {}, an `unpack` would not fit a source of `{name}`: {why}", at.0)
+            })
+        })
+    }
+}
+
 /// Refuses if a main program of these tokens would misread them.
 pub(crate) fn check_packing(graph: &Graph, input: usize, packing: Packed, tokens: Range<u64>) -> Result<()> {
-    if tokens.is_empty() {
-        return Ok(());
-    }
     let first = graph.position_of(graph.inputs[input].stream, tokens.start);
-    let starts = graph.mains_from(input, first).into_iter().map(|main| main.from.max(first));
-    starts.filter(|&at| graph.input_before(input, at) < tokens.end).try_for_each(|at| {
-        let verdict = packing.check(&expected_of(graph, input, at, &Stated::default()));
-        let name = &graph.inputs[input].name;
-        verdict.map_err(|why| {
-            Error::Invalid(format!(
-                "from position {}, an `unpack` would not fit a source of `{name}`: {why}",
-                at.0
-            ))
-        })
-    })
+    Mains::from(graph, input, first).check(packing, tokens).map_err(Error::Invalid)
 }
 
 /// Refuses an amendment that would have samples misread which are stored, or which a running source is about to send.
-/// `amended` gives the graph if it takes effect at a position, which is `at`, or else no sooner than the input's end.
-pub(crate) async fn check_sources(
-    client: &Client,
-    at: Option<Position>,
-    amended: impl FnOnce(Position) -> Result<Graph>,
-) -> Result<()> {
-    let (status, graph, view) = (client.status().await?.run, client.graph().await?, client.view());
-    let sources = Vec::from_iter(view.sources.iter().enumerate().map(|(id, entry)| {
-        let status = status.as_ref().and_then(|it| it.sources.get(id));
-        let stored = status.map_or(0, |it| it.acknowledged).max(entry.acknowledged);
-        let is_running = status.is_none_or(|it| it.connected) && !entry.is_absent;
-        (entry.input, Record::parse(&entry.note).packed, stored, is_running)
-    }));
-    if sources.iter().all(|it| it.1 == PackedSamples::default()) {
-        return Ok(());
-    }
-    let reached = sources.iter().map(|it| graph.position_of(graph.inputs[it.0].stream, it.2)).min();
-    let from = at.or(reached).unwrap_or_default();
-    let amended = amended(from)?;
-    for (input, packed, stored, is_running) in sources {
-        let first = graph.input_before(input, from);
-        let end = view.input_end(input).min(if is_running { u64::MAX } else { stored });
+pub fn check_notes(
+    running: &Graph,
+    amended: &Graph,
+    from: Position,
+    slices: &[NotedSlice],
+) -> std::result::Result<(), String> {
+    let mut by_input = BTreeMap::new();
+    for &NotedSlice { input, note, stored, end } in slices {
+        let packed = Record::parse(note).packed;
+        if packed == PackedSamples::default() {
+            continue;
+        }
         let after_files = packed.files.last().map_or(0, |it| it.1.end);
-        // A gateway has checked the frames that it stored against the program of their position.
-        let frames = packed.packets.filter(|&it| it == Packed::AnyVdif).and_then(|_| {
-            let expected = expected_of(&graph, input, from, &Stated::default());
-            Some((Packed::vdif_for(expected.unpackings.first()?), after_files..stored))
+        let (mains, frames) = by_input.entry(input).or_insert_with(|| {
+            // A gateway has checked the frames that it stored against the program of their position.
+            let present = expected_of(running, input, from, &Stated::default());
+            (Mains::from(amended, input, from), present.unpackings.first().map(Packed::vdif_for))
         });
+        let frames =
+            frames.filter(|_| packed.packets == Some(Packed::AnyVdif)).map(|it| (it, after_files..stored));
         let packets = packed.packets.map(|it| (it, after_files..u64::MAX));
         for (packing, tokens) in packed.files.into_iter().chain(frames).chain(packets) {
-            check_packing(&amended, input, packing, tokens.start.max(first)..tokens.end.min(end))?;
+            mains.check(packing, tokens.start..tokens.end.min(end))?;
         }
     }
     Ok(())

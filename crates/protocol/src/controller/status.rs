@@ -13,7 +13,6 @@ use crate::Epoch;
 use crate::model::frames::position_bytes;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::view::{GuestEnd, Member, Standing, State};
-use crate::wire::report::ClientReport;
 use crate::wire::status::{
     Decision, HistorySubscriptionStatus, NodeStatus, OtherAxes, OutputStatus, PlanStatus, RunStatus,
     SourceStatus, Status, StoreMember, SubscriptionStatus,
@@ -150,11 +149,7 @@ impl Controller {
             acknowledged: self.observed().acknowledged(run, id),
             end: source.end,
             absent: source.is_absent,
-            connected: !source.is_absent
-                && self
-                    .observed()
-                    .clients()
-                    .any(|report| matches!(report, ClientReport::Source(report) if report.source == id)),
+            connected: self.observed().is_source_connected(id),
         });
         let subscriptions = view.subscriptions.iter().map(|subscription| SubscriptionStatus {
             name: subscription.name.clone(),

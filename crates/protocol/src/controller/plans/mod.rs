@@ -20,6 +20,7 @@ mod refusals;
 pub mod rehearsal;
 pub mod replacing;
 mod retirement;
+pub mod source_notes;
 pub mod switch;
 pub mod tuning;
 

@@ -72,6 +72,11 @@ impl<'a> Observed<'a> {
         consumers.map(|(consumer, _)| consumer).find(|it| it.output == subscription.output)
     }
 
+    pub fn is_source_connected(self, source: usize) -> bool {
+        !self.view().sources[source].is_absent
+            && self.clients().any(|report| matches!(report, ClientReport::Source(it) if it.source == source))
+    }
+
     /// With the stream that it reads, if the report is that of a consumer of this run.
     fn as_consumer(self, report: &'a ClientReport) -> Option<(&'a ConsumerReport, StreamId)> {
         let (ClientReport::Consumer(consumer), Some(run)) = (report, &self.log.draft.run) else {

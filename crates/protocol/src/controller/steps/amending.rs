@@ -53,6 +53,10 @@ impl Controller {
         };
         let (amending, baggage) =
             self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?;
+        if let Amendment::Add(guest) = &amending.amendment {
+            let joined = &amending.approved.plan.graph;
+            self.source_notes.check_guest(self.observed(), joined, guest, baggage.replaces)?;
+        }
         pending.attempts += 1;
         (pending.polled, pending.finished) = (None, None);
         self.propose_amendment(amending, Some(baggage));
@@ -168,6 +172,8 @@ impl Controller {
             return Err(format!("the tables of `{}` are no longer on two nodes", guest.name).into());
         }
         check_room_to_subscribe(self.observed(), &subscriptions)?;
+        let joined = &self.observed().running().plans[&self.view().plans.last_epoch].graph;
+        self.source_notes.check_guest(self.observed(), joined, guest, replaces)?;
         for entry in edit!(self, tables).iter_mut().filter(|entry| tables.contains(&entry.update)) {
             entry.from = Some(Position(0));
         }
@@ -216,6 +222,8 @@ impl Controller {
         };
         check_inputs_stay_read(&graph, &outputs, wanted, discard_unread)?;
         if !discard_unread {
+            // A guest may take over as the main program.
+            self.source_notes.check(self.observed(), &graph.with_removal(&outputs, wanted), wanted)?;
             match self.check_ends(&Ends::from([(wanted, outputs.clone())]))? {
                 Verdict::Clear => {}
                 Verdict::Undecided => {

@@ -1,0 +1,60 @@
+//! Compares an amendment with what the sources' notes say that they hold.
+//!
+//! The leader orders notes and amendments. It checks an amendment in the step that commits it, and a source checks the
+//! program after its note is committed. So whichever of the two comes second meets the other.
+
+use retune_graph::{Graph, Position};
+
+use crate::controller::observed::Observed;
+use crate::model::view::GuestEntry;
+use crate::wire::request::RequestError;
+
+/// A slice of an input. Only clients know the form of its note.
+pub struct NotedSlice<'a> {
+    pub input: usize,
+    pub note: &'a str,
+    pub stored: u64,
+    /// The end of what is stored, or of what its source may yet send if it has one.
+    pub end: u64,
+}
+
+/// Says why an amended program must not read these slices from a position on.
+pub type CheckNotes = fn(running: &Graph, amended: &Graph, Position, &[NotedSlice]) -> Result<(), String>;
+
+pub struct SourceNotes(pub CheckNotes);
+
+impl Default for SourceNotes {
+    fn default() -> SourceNotes {
+        SourceNotes(|_, _, _, _| Ok(()))
+    }
+}
+
+impl SourceNotes {
+    /// `joined` has the guest, but not yet the ends of what it replaces.
+    pub fn check_guest(
+        &self,
+        seen: Observed,
+        joined: &Graph,
+        guest: &GuestEntry,
+        replaces: bool,
+    ) -> Result<(), RequestError> {
+        let ends = joined.handovers(guest.id, guest.from).into_iter().filter(|_| replaces);
+        let amended = ends.fold(joined.clone(), |graph, (at, outputs)| graph.with_removal(&outputs, at));
+        self.check(seen, &amended, guest.from)
+    }
+
+    pub fn check(&self, seen: Observed, amended: &Graph, from: Position) -> Result<(), RequestError> {
+        let view = seen.view();
+        let slices = Vec::from_iter(view.sources.iter().enumerate().map(|(id, entry)| {
+            let stored = seen.acknowledged(seen.running(), id).max(entry.acknowledged);
+            let end = if seen.is_source_connected(id) { u64::MAX } else { stored };
+            NotedSlice {
+                input: entry.input,
+                note: &entry.note,
+                stored,
+                end: end.min(view.input_end(entry.input)),
+            }
+        }));
+        Ok(self.0(&seen.running().graph, amended, from, &slices)?)
+    }
+}
