@@ -284,3 +284,26 @@ def test_a_best_effort_look_at_the_fault_frees_nothing(bed):
     cluster.add(program(bed), "look", at=FAILS_AT, best_effort=True)
     time.sleep(4)
     assert_a_mend_gets_all(bed, FAILS_AT)
+
+
+@pytest.mark.parametrize("how", ["joined", "joined_at_its_start", "next_scan"])
+def test_a_program_that_starts_inside_a_failed_firing_frees_none_of_it(bed, how):
+    cluster, first = bed.start(3), 16 * FRAME
+    cluster.submit(program(bed))
+    stage = FRAGILE.replace('Read(i32["lane"]', f'Read(i32["lane"], pop={first}')
+    (bed.folder / "long.py").write_text(stage.replace(str(DATA[FAILS_AT, 0]), str(DATA[first, 0])))
+    cluster.replace(program(bed, "long.py:fragile"), "scan2", at=0)
+    if how == "next_scan":
+        cluster.replace(program(bed), "other", at=2 * first - FRAME)
+    else:
+        at = first + 8 * FRAME * (how == "joined")
+        cluster.add(program(bed, 'accumulate"\noverflow = "wrap'), "other", at=at)
+    scan = Reader(cluster, "scan2.out")
+    Reader(cluster, "other.out")
+    cluster.feed("x", DATA)
+    require(scan.call.ends_within(30) and isinstance(scan.call.error, retune.StageFault), "the fault")
+    assert not eventually(lambda: floor(bed) >= 2 * first, 6)
+    kept = np.load(cluster.dump(bed.folder / "kept.npy", first, 2 * first))
+    assert np.array_equal(kept, DATA[first : 2 * first])
+    cluster.remove("scan2", discard_unread=True)
+    assert eventually(lambda: floor(bed) >= 2 * first, 30)

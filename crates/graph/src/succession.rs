@@ -35,7 +35,21 @@ pub struct Takeover {
 #[derive(Clone, Copy)]
 struct Outputs<'a>(&'a [&'a Endpoint]);
 
+/// Why a program would take over. Of those that would at one position, the first kind does.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// The old outputs were ended for it.
+    Heir,
+    /// It takes over at its start, whatever has become of the program that it was to replace.
+    Replacement,
+    Left,
+}
+
 impl Outputs<'_> {
+    fn guest(self) -> Option<u64> {
+        self.0[0].life.guest
+    }
+
     fn from(self) -> Position {
         self.0[0].life.from
     }
@@ -119,17 +133,19 @@ impl Graph {
             let Some(place) = waiting.iter().position(|it| it.0[0].life.guest == Some(guest)) else {
                 continue;
             };
-            let end = present.insert(waiting.remove(place)).end();
+            let end = self.hand_over(&mut present, &mut waiting, place).end();
             mains.push(MainProgram { guest: Some(guest), from, end });
         }
-        while let Some(&MainProgram { from: since, end: Some(end), .. }) = mains.last() {
+        while let Some(&MainProgram { from: since, end, .. }) = mains.last() {
             // An heir takes over at its own start, although the old outputs need later input for their last tokens.
-            let heir = present.and_then(|old| self.heir(old, since..=end, &waiting));
-            let takeover = |place: usize, next: Outputs| {
-                let is_heir = heir == Some(place);
-                let from = if is_heir { next.from() } else { next.from().max(end) };
-                // It also comes before an older guest that is merely left at that position.
-                (is_heir || next.outlast(end)).then_some((from, !is_heir))
+            let heir = present.zip(end).and_then(|(old, end)| self.heir(old, since..=end, &waiting));
+            let takeover = |place: usize, next: Outputs| match end {
+                _ if heir == Some(place) => Some((next.from(), Claim::Heir)),
+                _ if self.is_replacement(next.guest()) && next.from() >= since => {
+                    Some((next.from(), Claim::Replacement))
+                }
+                Some(end) if next.outlast(end) => Some((next.from().max(end), Claim::Left)),
+                _ => None,
             };
             let next = waiting
                 .iter()
@@ -137,10 +153,33 @@ impl Graph {
                 .filter_map(|(place, &it)| Some((takeover(place, it)?, place)))
                 .min();
             let Some(((from, _), place)) = next else { break };
-            let next = *present.insert(waiting.remove(place));
-            mains.push(MainProgram { guest: next.0[0].life.guest, from, end: next.end() });
+            let next = self.hand_over(&mut present, &mut waiting, place);
+            mains.push(MainProgram { guest: next.guest(), from, end: next.end() });
         }
         mains
+    }
+
+    /// Whether this guest was added by `replace`.
+    pub fn is_replacement(&self, guest: Option<u64>) -> bool {
+        self.guests.iter().any(|it| Some(it.id) == guest && it.is_replacement)
+    }
+
+    /// A replacement does not end a guest that was added after it was queued, so that one may take over again.
+    fn hand_over<'a>(
+        &self,
+        present: &mut Option<Outputs<'a>>,
+        waiting: &mut Vec<Outputs<'a>>,
+        place: usize,
+    ) -> Outputs<'a> {
+        let next = waiting.remove(place);
+        let rank = |program: Outputs| self.guests.iter().position(|it| Some(it.id) == program.guest());
+        let goes_on = |old: &Outputs| {
+            self.is_replacement(next.guest()) && !self.is_replacement(old.guest()) && rank(*old) > rank(next)
+        };
+        if let Some(old) = present.replace(next).filter(goes_on) {
+            waiting.insert(waiting.partition_point(|&it| rank(it) < rank(old)), old);
+        }
+        next
     }
 
     /// Which of the `waiting` programs the old outputs have ended for, at the end of their `term`. An end is the same
@@ -156,8 +195,7 @@ impl Graph {
                 let are_timely = ends.clone().all(|(end, handover)| end <= handover);
                 // Outputs that are removed together all end at the latest of their handovers.
                 let are_together = ends.clone().all(|(end, _)| end == *term.end());
-                let is_replacement =
-                    self.guests.iter().any(|it| Some(it.id) == new.0[0].life.guest && it.is_replacement);
+                let is_replacement = self.is_replacement(new.guest());
                 let is_heir = (is_replacement && are_timely)
                     || ((are_timely || are_together) && exact.clone().any(|(end, _)| end == *term.end()));
                 is_heir.then(|| {

@@ -73,7 +73,7 @@ fn is_given_up(view: &View, output: usize, from: Position) -> bool {
 }
 
 /// The first position at which the program of an output that failed `at` would have been the oldest on one of its
-/// inputs, unless another takes over there. A guest that merely ran beside it is no heir.
+/// inputs, unless another takes over there. A guest that merely ran beside it is no heir, nor one that starts later.
 fn first_orphaned(
     view: &View,
     graph: &Graph,
@@ -112,12 +112,17 @@ fn first_orphaned(
                 .filter(|it| joined(it) < joined(ours) && counts(it) && it.life.from <= at);
             let from = first.clone().map(next_turn).fold(unused, Position::max);
             let read_until = first.map(end).fold(at, Position::max);
-            let follows = |it: &Endpoint| it.life.from >= unused && it.life.from > ours.life.from;
+            let follows = |it: &Endpoint| {
+                graph.is_replacement(it.life.guest)
+                    && ours.life.from < it.life.from
+                    && it.life.from <= next_turn(ours)
+            };
+            let mends = |it: &Endpoint| joined(it) > Some(failed) && it.life.from <= from;
             let is_heir = |it: &&Endpoint| {
                 it.life.from <= read_until
                     && from.max(it.life.from).max(at) < end(it)
                     && !is_best_effort(it)
-                    && (follows(it) || joined(it) > Some(failed) || (at < from && is_held(it)))
+                    && (follows(it) || mends(it) || (at < from && is_held(it)))
             };
             ((floor..Position(u64::MAX)).contains(&from) && !others.iter().any(is_heir)).then_some(from)
         };
