@@ -143,8 +143,10 @@ impl Operator {
             let is_done = upload.stored.len() >= 2;
             if is_done && now >= *upload.done.get_or_insert(now) + RESEND_TIMEOUT {
                 (upload.stored, upload.done, upload.is_repeated) = (BTreeSet::new(), None, true);
+                upload.due = now;
             }
-            view.run_id() == Some(label.run) && is_listed(label.key, is_done && !view.plans.log.is_empty())
+            let was_sent = is_done || upload.is_repeated;
+            view.run_id() == Some(label.run) && is_listed(label.key, was_sent && !view.plans.log.is_empty())
         });
         self.backoff.expire(now);
         let usable = |&node: &NodeId| {
@@ -153,12 +155,11 @@ impl Operator {
                 && !self.backoff.contains(node)
         };
         let nodes: Vec<NodeId> = view.roster.serving().filter(usable).take(4).collect();
-        for (&label, upload) in self
-            .uploads
-            .iter_mut()
-            .filter(|(_, upload)| upload.done.is_none() && now >= upload.due)
-            .take(CHUNKS_IN_FLIGHT)
-        {
+        // Chunks go in the order in which they fell due, so none that is sent again keeps another from its turn.
+        let mut due =
+            Vec::from_iter(self.uploads.iter_mut().filter(|(_, it)| it.done.is_none() && now >= it.due));
+        due.sort_by_key(|(_, upload)| upload.due);
+        for (&label, upload) in due.into_iter().take(CHUNKS_IN_FLIGHT) {
             let is_overdue = |&node: &NodeId, sent: &mut Time| {
                 now >= *sent + TRANSFER_TIMEOUT && !self.agent.peers.is_transferring(now, node)
             };
