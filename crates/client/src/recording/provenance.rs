@@ -16,6 +16,8 @@ use super::failed;
 use crate::Result;
 
 const MAX_FINGERPRINT_BYTES: usize = 1 << 20;
+/// Before the digest of files whose levels differ, it makes release d8f0b98b refuse them. That would change their levels.
+const OWN_LEVELS: &str = "own-levels:";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Provenance {
@@ -65,10 +67,17 @@ impl Provenance {
     pub fn read(path: &Path) -> Result<Option<Provenance>> {
         let path = provenance_path(path);
         match std::fs::read(&path) {
-            Ok(bytes) => Ok(toml::from_slice(&bytes).ok()),
+            Ok(bytes) => Ok(toml::from_slice(&bytes).ok().map(Provenance::unmarked)),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(retune_formats::Error { path, problem: error.into() }.into()),
         }
+    }
+
+    fn unmarked(mut self) -> Provenance {
+        if let Some(Synced { first_spectra: Some(digest), .. }) = &mut self.synced {
+            *digest = digest.trim_start_matches(OWN_LEVELS).into();
+        }
+        self
     }
 
     /// Brings the list up to date with the cluster's, which forgets its oldest entries in the end. An open fill
@@ -89,8 +98,36 @@ impl Provenance {
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
-        let (path, text) = (provenance_path(path), toml::to_string(self).expect("it is plain data"));
+        let mut marked = self.clone();
+        if let Some(Synced { first_spectra: Some(digest), levels, .. }) = &mut marked.synced
+            && levels.windows(2).any(|pair| pair[0] != pair[1])
+        {
+            digest.insert_str(0, OWN_LEVELS);
+        }
+        let (path, text) = (provenance_path(path), toml::to_string(&marked).expect("it is plain data"));
         let draft = path.with_added_extension("draft");
         replace_through(&draft, &path, |draft| std::fs::write(draft, text)).map_err(failed(&path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_with_levels_of_their_own_lack_what_the_earlier_release_needs() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("beam0.fil");
+        for ends in [[256, 256], [256, 356]] {
+            let levels = ends.map(|end| Measured { end, ..Measured::default() }).to_vec();
+            let synced = Some(Synced { levels, first_spectra: Some("digest".into()), ..Synced::default() });
+            let (run, output, slice) = (String::new(), String::new(), Slice::default());
+            let provenance =
+                Provenance { run, output, first: 0, slice, fingerprint: None, synced, filled: Vec::new() };
+            provenance.write(&path).unwrap();
+            let text = std::fs::read_to_string(provenance_path(&path)).unwrap();
+            assert_eq!(text.contains(r#"first_spectra = "digest""#), ends[0] == ends[1]);
+            assert!(Provenance::read(&path).unwrap().unwrap().synced == provenance.synced);
+        }
     }
 }
