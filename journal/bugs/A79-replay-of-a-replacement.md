@@ -20,4 +20,4 @@ The first fix compared only the text of settings, so an independent test got wro
 
 ## Cost
 
-Release d8f0b98b cannot read a new history that lists guests. A history that it saved lists none, so a replay of that is not checked.
+A history that d8f0b98b saved lists no guests, so a replay of that is not checked.

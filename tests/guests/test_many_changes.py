@@ -146,6 +146,6 @@ def test_a_saved_history_keeps_forgotten_guests_and_a_reader_that_slept_through_
     site.finish(reader)
     site.finish(follower)
     assert len(list(site.folder.glob("history/scan1.*.npy"))) == 1
-    assert '"scan1.' in next(site.folder.glob("history/*.toml")).read_text()
+    assert '"scan1.' in (site.folder / "history/history.toml").read_text()
     sleeper.send_signal(signal.SIGCONT)
     assert "forgotten" in sleeper.communicate(timeout=PATIENCE)[1] and sleeper.returncode == 1

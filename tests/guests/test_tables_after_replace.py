@@ -43,3 +43,19 @@ def test_a_history_replays_a_replacement_with_its_own_tables_and_the_runs_clock(
     site.retune(f"{replay} --guest scan2")
     assert site.load("again.npy").tobytes() == site.load("scan2.beams.npy").tobytes()
     assert "--guest scan2" in site.refusal(replay.replace("=a.npy", "=./a.npy"))
+
+
+def test_a_replay_gives_a_guest_the_rate_that_it_had_from_the_run(site):
+    site.up("--nodes 2 --cores 1 --memory 512MiB --disk 256MiB")
+    (site.folder / "p.toml").write_text(
+        'frame = 64\nparameters.sample_rate = 1000.0\ninputs.x = "f32[lane=4]"\ntables.gains = 1.0\n'
+        'stages.gain.from = "x"\nstages.scale = { from = "gain", by = "1 / sample_rate" }\noutputs.y = "scale"\n'
+    )
+    site.retune("submit p.toml -D sample_rate=4000.0")
+    site.retune("replace p.toml --name next --at 0")
+    site.save("x.npy", np.ones((640, 4), np.float32))
+    site.retune("feed x --from x.npy --close")
+    site.retune("read next.y --to y.npy")
+    site.retune("tables --save history")
+    site.retune("reference p.toml --history history --guest next --input x=x.npy --output y=again.npy")
+    assert site.load("again.npy").tobytes() == site.load("y.npy").tobytes()

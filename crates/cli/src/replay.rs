@@ -35,6 +35,17 @@ impl Replay {
                 "its first input must have the rate of the run's, and it must start at a token of each input",
             "`{name}` cannot be replayed, since its positions are not those of the run"
         );
+        // A guest that was not given these has the run's.
+        let own = loaded.program.parameters()?;
+        let inherited = ["sample_rate", "frequency"]
+            .into_iter()
+            .filter(|&name| own.real(name).is_some() && !loaded.program.defines.contains_key(name));
+        let inherited = Vec::from_iter(
+            inherited.filter_map(|name| Some((name.to_owned(), guest.defines.get(name)?.clone()))),
+        );
+        if !inherited.is_empty() {
+            *loaded = loaded.with_defines(inherited)?;
+        }
         if guest.defines.contains_key(Program::RUN_CLOCK) {
             loaded.graph = loaded.graph.clone().starting_at(guest.from);
         }

@@ -1,12 +1,13 @@
 //! A folder with every version of a run's tables, from which its output can be made again without a cluster.
 //!
-//! `history.toml` lists the versions. Contents are `.npy` files named by their hash, so none is ever overwritten.
+//! `history.toml` lists the versions, and `guests.toml` the guests. Contents are `.npy` files named by their hash, so none is ever overwritten.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use retune_graph::{Position, Shape};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::durable::{replace, sync_folder};
@@ -14,6 +15,7 @@ use crate::error::on_file;
 use crate::{Error, Problem, npy};
 
 const LIST: &str = "history.toml";
+const GUESTS: &str = "guests.toml";
 const SUBSCRIPTION: &str = "subscription";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +31,7 @@ pub struct History {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<String>,
     /// The guests that have tables, in the order in which they joined.
-    #[serde(rename = "guest", default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(skip)]
     pub guests: Vec<GuestRecord>,
     /// By rising position.
     #[serde(rename = "version", default)]
@@ -47,6 +49,14 @@ pub struct Version {
     /// That of its guest, if an earlier one in the history had the same name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alias: Option<String>,
+}
+
+/// The guests have a file of their own, since release d8f0b98b refuses a list of versions that has them.
+#[derive(Serialize, Deserialize)]
+struct GuestList {
+    run: String,
+    #[serde(rename = "guest")]
+    guests: Vec<GuestRecord>,
 }
 
 /// A guest or a replacement, whose tables are called `name.theirs`.
@@ -85,14 +95,20 @@ impl Folder {
     }
 
     pub fn history(&self) -> Result<History, Error> {
-        let path = self.0.join(LIST);
-        on_file(&path, || {
-            toml::from_str(&std::fs::read_to_string(&path)?)
-                .map_err(|error| Problem::Unfit(error.to_string()))
-        })
+        let (mut history, path): (History, _) = (read_toml(&self.0.join(LIST))?, self.0.join(GUESTS));
+        if path.exists() {
+            let GuestList { run, guests } = read_toml(&path)?;
+            history.guests = if run == history.run { guests } else { Vec::new() };
+        }
+        Ok(history)
     }
 
     pub fn write_history(&self, history: &History) -> Result<(), Error> {
+        if !history.guests.is_empty() {
+            let guests = GuestList { run: history.run.clone(), guests: history.guests.clone() };
+            let text = toml::to_string(&guests).expect("it is plain data");
+            self.write(&self.0.join(GUESTS), |draft| Ok(std::fs::write(draft, text)?))?;
+        }
         let text = toml::to_string(history).expect("it is plain data");
         self.write(&self.0.join(LIST), |draft| Ok(std::fs::write(draft, text)?))
     }
@@ -131,6 +147,12 @@ impl Folder {
         }
         on_file(path, || replace(path, write))
     }
+}
+
+fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    on_file(path, || {
+        toml::from_str(&std::fs::read_to_string(path)?).map_err(|error| Problem::Unfit(error.to_string()))
+    })
 }
 
 impl History {
@@ -173,5 +195,25 @@ impl History {
 impl Version {
     pub fn is(&self, contents: &[u8]) -> bool {
         blake3::hash(contents).to_hex().as_str() == self.blake3
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn guests_are_kept_beside_the_list_of_versions() {
+        let directory = tempfile::tempdir().unwrap();
+        let folder = Folder(directory.path().into());
+        let mut history: History = toml::from_str("run = 'a'\nprogram = ''\ndefines = {}").unwrap();
+        let guest = "id = '1'\nname = 'second'\nprogram = ''\ndefines = {}\nfrom = 0\nis_aligned = true";
+        history.guests.push(toml::from_str(guest).unwrap());
+        folder.write_history(&history).unwrap();
+        assert!(!std::fs::read_to_string(folder.0.join(LIST)).unwrap().contains("guest"));
+        assert_eq!(folder.history().unwrap().guests, history.guests);
+
+        folder.write_history(&History { run: "b".into(), guests: Vec::new(), ..history }).unwrap();
+        assert_eq!(folder.history().unwrap().guests, []);
     }
 }
