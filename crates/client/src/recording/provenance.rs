@@ -119,7 +119,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("beam0.fil");
         for ends in [[256, 256], [256, 356]] {
-            let levels = ends.map(|end| Measured { end, ..Measured::default() }).to_vec();
+            let levels = ends
+                .map(|end| toml::from_str(&format!("start = 0\nend = {end}\nis_fixed = true")).unwrap())
+                .to_vec();
             let synced = Some(Synced { levels, first_spectra: Some("digest".into()), ..Synced::default() });
             let (run, output, slice) = (String::new(), String::new(), Slice::default());
             let provenance =

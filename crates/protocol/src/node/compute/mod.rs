@@ -320,7 +320,13 @@ impl Compute {
         if self.trailing.is_any() {
             self.checkpoints.follow(&cx.agent);
         }
-        if is_new_run || is_amended || view.subscriptions.changed != old.subscriptions.changed {
+        let is_reached = |from| old.marks.floor < from && from <= view.marks.floor;
+        let has_reached_guest = view.amendments.guests().any(|guest| is_reached(guest.from));
+        if is_new_run
+            || is_amended
+            || has_reached_guest
+            || view.subscriptions.changed != old.subscriptions.changed
+        {
             self.work.follow_subscriptions(&cx.agent);
         }
         let mut orphans = if is_amended { self.work.follow_amendment(&mut cx.agent) } else { Vec::new() };

@@ -27,7 +27,7 @@ impl BestEffortStages {
 }
 
 impl Work {
-    /// Call when the subscriptions or the graph may have changed.
+    /// Call when the subscriptions, the graph or the main program at the floor may have changed.
     pub fn follow_subscriptions(&mut self, agent: &Agent) {
         let run = agent.resolved.run.as_ref().filter(|_| !agent.view().amendments.log().is_empty());
         let stages =
