@@ -13,7 +13,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B74](B74-bursts-in-an-excess-are-missed.md) | Bursts inside an excess of power, or faint beside bright ones, are missed |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
 | [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | No fix was tried |
 | [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
-| [A96](A96-a-file-fed-during-a-replacement.md) | A replacement that is under way is not compared with files fed meanwhile |  | [test_remainders_unpack.py](../../checks/finds/remainders/test_remainders_unpack.py) | No fix yet |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A94](A94-a-clock-that-is-ahead-is-believed.md) | A gateway believes a clock that is ahead, with long heaps or no `sample_rate` |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
@@ -49,6 +48,14 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A100](A100-the-earlier-release-changes-levels.md) | A reader that went back to d8f0b98b changed a beam's levels in mid-file | with its tests | [provenance.rs](../../crates/client/src/recording/provenance.rs) | Such a reader can go back only by naming other files, since d8f0b98b cannot write these correctly |
+| [A101](A101-a-replay-ignores-the-runs-rate.md) | A replay ignored the `sample_rate` that a guest had from its run | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | on its page |
+| [A96](A96-a-file-fed-during-a-replacement.md) | A replacement that is under way is not compared with files fed meanwhile | with its tests | [test_replaced_unpack.py](../../tests/guests/test_replaced_unpack.py) | on its page |
+| [A99](A99-a-queued-scan-never-takes-over.md) | A queued replacement never became the main program if the one before it had ended early | with its tests | [test_queued_scans.py](../../tests/guests/test_queued_scans.py) | on its page |
+| [B77](B77-a-late-heir-frees-a-failed-firing.md) | A program that started inside a failed firing freed its input | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | A fault in the last firing of a scan now keeps input until the operator acts, as any other does |
+| [C100](C100-a-slow-upload-never-ends.md) | A table whose upload took over 15 s never arrived | with its tests | [test_slow_upload.py](../../tests/tables/test_slow_upload.py) | on its page |
+| [F46](F46-a-healthy-reader-is-named-as-late.md) | A healthy reader is named as late while input pauses | with its tests | [test_idle_reader.py](../../tests/operating/test_idle_reader.py) | on its page |
+| [F47](F47-a-follower-cannot-go-back.md) | A follower of the history could not go back to d8f0b98b | with its tests | [history.rs](../../crates/formats/src/history.rs) | on its page |
 | [C86](C86-one-crash-stops-a-punctual-reader.md) | One crash stopped a punctual reader for a time that grew with another's absence | with its tests | [trailing.rs](../../crates/sim/tests/main/trailing.rs) | While a reader trails, the state crosses the network at most once for each interval between snapshots |
 | [B73](B73-old-disk-beside-a-failed-start.md) | An old disk of etcd voted beside a member whose etcd had failed once | with its tests | [test_old_etcd_disk.py](../../tests/control/test_old_etcd_disk.py) | C88 is open again |
 | [C99](C99-a-running-member-is-removed.md) | `retune etcd` under a wrong name removed a running member | with its tests | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A rejoin must reach most other voters |
