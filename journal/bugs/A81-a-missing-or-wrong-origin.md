@@ -2,7 +2,7 @@
 
 ## Status
 
-Both cases below are fixed. One is open: a lone gateway lacks an origin that is a whole number of heaps and under `--longest-gap`, and no live `start` contradicts it.
+Fixed.
 
 ## Who found it
 
@@ -19,16 +19,17 @@ It breaks P101, and takes one wrong option. The senders' counter stood at 640 at
 
 A slice whose stated origin or step differs from another's is refused without `--own-senders`. If both differ, and all four are stated, that describes another counter, and still gets a warning.
 
-The default origin is tried against an empty slice's heaps. They are salvaged, and `--origin` is named, unless they lie a whole number of heaps from 0 and are at most two minutes further on than a recent `start` allows. A first limit of 2 s refused a gateway whose own clock was 5 s slow.
-While the slice is empty and has no running gateway, a new one may correct the default.
+A gateway without `--origin` places nothing until it knows that the count begins at sample 0. It must hear heap 0, or a first heap just where another source ended, or learn it from another gateway.
+Heaps that may have overtaken heap 0 are held for twice `--wait`. After that they are salvaged, and `--origin` is named. A heap 0 among heaps that are being refused shows nothing, since one digitiser may have restarted.
+A gateway that has refused writes no zeros, and takes its origin out of the record when it stops, so that its successor may state any.
 
-In the open case, the packets are exactly those that a late gateway hears from senders that count from 0. The only fix is to require `--origin` whenever heap 0 is not heard.
-That was not done: it would refuse the manual's own example whenever the digitisers start first.
+A first fix believed heaps that lay a whole number of heaps from 0, and not far beyond a recent `start`. It misplaced every sample of senders whose origin was 5 heaps.
+To refuse every first gateway without `--origin` at its start would be simpler, but would also break the scripts that start their gateways first, which misplace nothing.
 
 ## Tests
 
-[test_origins.py](../../tests/gateway/test_origins.py). The open part has [test_remainders_origins.py](../../checks/finds/remainders/test_remainders_origins.py).
+[test_origins.py](../../tests/gateway/test_origins.py)
 
 ## Cost
 
-Slices with origins of their own need `--own-senders`. Senders whose heaps vary in length need `--origin 0`, or else their first heaps are salvaged if heap 0 is missed. Speed was not measured.
+Slices with origins of their own need `--own-senders`. An input's first gateway needs `--origin 0` if it misses heap 0 of all its antennas. Speed was not measured.

@@ -1,4 +1,4 @@
-"""A missing or wrong `--origin` is refused wherever anything contradicts it."""
+"""A gateway never guesses its origin, and refuses one that anything contradicts."""
 
 import datetime
 
@@ -33,17 +33,42 @@ def test_timestamps_that_are_further_on_than_the_start_allows_need_an_origin(bed
     assert_refused_until_given(bed, Plain(origin=200 * Plain.rate, start=now).submit(bed))
 
 
-def test_a_start_that_is_some_seconds_late_needs_no_origin(bed):
+def test_an_origin_of_whole_heaps_is_not_guessed(bed):
+    assert_refused_until_given(bed, Plain(origin=5 * Plain.heap).submit(bed))
+
+
+def test_a_late_gateway_that_is_given_its_origin_may_have_a_start_that_is_some_seconds_late(bed):
     telescope = Plain(start=datetime.datetime.now(datetime.UTC).strftime("%FT%TZ")).submit(bed)
-    gateway = start(bed, "gateway", telescope)
+    gateway = start(bed, "gateway", telescope, "--origin=0")
     assert_in_place(bed, telescope, Array(bed, telescope, to(gateway), first=15 * telescope.rate), gateway)
 
 
-def test_a_late_gateway_needs_no_origin_and_its_samples_make_the_default_final(bed):
+def test_a_gateway_that_hears_heap_0_needs_no_origin_and_nor_do_its_successors(bed):
     telescope = Plain().submit(bed)
-    gateway = start(bed, "gateway", telescope)
-    assert_in_place(bed, telescope, Array(bed, telescope, to(gateway), first=5 * telescope.rate), gateway)
+    array = Array(bed, telescope, to(first := start(bed, "first", telescope)))
+    assert_in_place(bed, telescope, array, first)
     assert "keeps that origin" in start_or_refusal(bed, "second", telescope, "--origin=640")[1]
+    array.send_to(third := start(bed, "third", telescope))
+    assert_in_place(bed, telescope, array, third)
+
+
+def test_heap_0_of_one_antenna_shows_the_origin_to_all_slices(bed):
+    telescope = Plain().submit(bed)
+    pair = [start(bed, it, telescope, f"--slice=antenna={it}", "--wait=1") for it in ["0..2", "2..4"]]
+    array = Array(bed, telescope, lambda position, lane: [pair[lane // 2]] * (position > 0 or lane == 3))
+    assert_in_place(bed, telescope, array, *pair)
+    assert audit(bed, telescope, telescope.heap, telescope.rate)[0].all()
+
+
+def test_one_digitiser_that_restarts_from_0_shows_no_origin(bed):
+    telescope = Plain(origin=5 * Plain.heap).submit(bed)
+    array = Array(bed, telescope, to(gateway := start(bed, "gateway", telescope, "--wait=1")))
+    assert eventually(lambda: gateway.counts.get("misfit"), 30)
+    array.send(-telescope.origin, 0, [gateway])
+    heard = gateway.counts["packets"]
+    require(eventually(lambda: gateway.counts["packets"] > heard + 400, 30), "more packets to be heard")
+    counts = stop(gateway)
+    assert (counts["real_samples"], counts["salvaged"]) == (0, counts["packets"])
 
 
 @pytest.mark.parametrize(

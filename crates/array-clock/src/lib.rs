@@ -110,6 +110,13 @@ struct Ballot {
     max_offset: f64,
 }
 
+impl Reply {
+    /// Whether any gateway of the input has taken a packet.
+    pub fn has_started(&self) -> bool {
+        self.reading.state != State::Unstarted
+    }
+}
+
 impl ArrayClock {
     /// `antennas` is the length of the input's first axis.
     pub fn new(antennas: usize) -> ArrayClock {

@@ -10,12 +10,13 @@ use crate::clock::{Clock, Verdict};
 use crate::early::Stamp;
 use crate::ending::Ending;
 use crate::mark::Mark;
+use crate::origin::UnknownOrigin;
 use crate::takeover::{Observation, Takeover};
 use crate::window::Window;
 use crate::wraps::{Anchor, Wraps};
 use crate::{
     Arrivals, Cause, Closed, Counts, Misfit, Piece, Progress, Reply, Report, Salvaged, Settings, Summary,
-    Supply, origin,
+    Supply,
 };
 
 /// How long a standby that is told to stop stays for the cluster to get its samples, which the active gateway may lack.
@@ -58,8 +59,7 @@ pub struct Gateway {
     window: Window,
     clock: Clock,
     wraps: Wraps,
-    /// Whether the origin is only a default, which no heap has borne out yet.
-    is_origin_untried: bool,
+    unknown_origin: Option<UnknownOrigin>,
     /// The position that the array has passed. Holes become zeros when it is due.
     mark: Mark,
     /// The position that the controller says is acknowledged. A standby releases it only when it is due, which gives
@@ -86,7 +86,7 @@ impl Gateway {
             window: Window::new(settings.clone(), first),
             clock: Clock::new(settings.clone(), first),
             wraps: Wraps::new(settings.clone()),
-            is_origin_untried: false,
+            unknown_origin: None,
             mark: Mark::new(settings.wait, first),
             stored: Mark::new(2 * settings.tolerance(), first),
             adopted: 0,
@@ -116,14 +116,12 @@ impl Gateway {
                 self.ending.hear_samples(arrival, piece.sender);
             }
         })?;
-        if self.is_origin_untried {
-            origin::check_default(
-                settings,
-                &piece,
-                timestamp,
-                self.wraps.age(arrival).filter(|_| bearings.stream == 0),
-            )?;
-            self.is_origin_untried = false;
+        if let Some(origin) = &mut self.unknown_origin {
+            if !origin.is_shown_by(settings, &piece, timestamp) {
+                return origin.hold_or_refuse(settings, piece).map(|()| span.lane);
+            }
+            self.handle_origin_shown();
+            return self.handle_piece(piece);
         }
         if span.bytes.len() < piece.bytes.len() {
             let bytes = Bytes::copy_from_slice(&piece.bytes[..piece.bytes.len() - span.bytes.len()]);
@@ -157,9 +155,40 @@ impl Gateway {
         self.wraps.set_anchor(anchor);
     }
 
-    /// Notes that nobody has stated the origin of this empty slice. Heaps are refused until one bears it out.
-    pub fn handle_default_origin(&mut self) {
-        self.is_origin_untried = true;
+    /// Notes that nobody has stated the slice's origin. No heap is placed until something shows that it is zero.
+    pub fn handle_unknown_origin(&mut self) {
+        self.unknown_origin = Some(UnknownOrigin::new(self.window.floor()));
+    }
+
+    /// Notes that the senders are known to count from position zero.
+    pub fn handle_origin_shown(&mut self) {
+        for (piece, bytes) in self.unknown_origin.take().into_iter().flat_map(UnknownOrigin::into_held) {
+            if self.handle_piece(Piece { bytes: &bytes, ..piece }).is_err() {
+                self.salvage_unplaced(piece, bytes);
+            }
+        }
+    }
+
+    /// Whether it waits for something to show its origin.
+    pub fn is_origin_unknown(&self) -> bool {
+        self.unknown_origin.is_some()
+    }
+
+    /// Whether it has refused heaps for want of an origin, and has placed none.
+    pub fn needs_origin(&self) -> bool {
+        self.unknown_origin.as_ref().is_some_and(UnknownOrigin::has_refused)
+    }
+
+    /// Salvages the pieces that have waited in vain for the origin.
+    fn expire_unplaced(&mut self, now: Duration) {
+        let expired = self.unknown_origin.as_mut().map(|it| it.remove_expired(&self.settings, now));
+        expired.into_iter().flatten().for_each(|(piece, bytes)| self.salvage_unplaced(piece, bytes));
+    }
+
+    fn salvage_unplaced(&mut self, Piece { timestamp, corner, offset, .. }: Piece, bytes: Box<[u8]>) {
+        let lane = self.settings.tiling.lane_at(corner).expect("only pieces of the slice are held");
+        let (cause, timestamp) = (Cause::Misread, timestamp.value);
+        self.window.push_salvage(Salvaged { cause, timestamp, lane, offset, bytes: bytes.into() });
     }
 
     /// How many seconds ago position zero was sampled, if the array clock is set and the controller answers.
@@ -192,6 +221,8 @@ impl Gateway {
     /// So pass the time before a read that emptied the socket, or else the arrival of the last packet that was read.
     pub fn handle_time(&mut self, now: Duration) {
         self.now = self.now.max(now);
+        self.expire_unplaced(self.now);
+        let needs_origin = self.needs_origin();
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
         self.mark.advance(now);
@@ -204,8 +235,11 @@ impl Gateway {
         }
         window.review_early(|stamp| Some(clock.judge(now, stamp)).filter(|it| *it == Verdict::Place));
         let (front, learned_at) = clock.front(now).unwrap_or((window.placed(), now));
+        // Zeros would bind the slice to an origin that is not known.
+        if !needs_origin {
         // A reply may be newer than the packets that are still in the socket, and those must get their wait.
         self.mark.raise(now.max(learned_at), front.min(clock.position(now)));
+        }
         let furthest = window.placed().min(clock.position(now + self.settings.tolerance()));
         if let Some(mut cut) = self.ending.advance(now, furthest, matches!(self.role, Role::Active { .. })) {
             if self.ending.closes_stream() && !clock.is_set() {
@@ -316,6 +350,9 @@ impl Gateway {
     /// Takes the active gateway's summary. Answer it with [`poll_supply`](Self::poll_supply).
     pub fn handle_summary(&mut self, summary: &Summary) {
         if !matches!(self.role, Role::Active { .. }) {
+            if summary.real.iter().any(|it| !it.is_empty()) {
+ self.handle_origin_shown();
+ }
             self.window.handle_summary(summary);
         }
     }
@@ -331,6 +368,7 @@ impl Gateway {
 
     /// Salvages all that the gateway still holds. Call it before any exit, also after an error.
     pub fn salvage_all(&mut self) {
+        self.expire_unplaced(Duration::MAX);
         self.window.salvage_all();
     }
 
@@ -391,7 +429,7 @@ impl Gateway {
 
     /// The memory that frames and early packets take.
     pub fn memory_bytes(&self) -> usize {
-        self.window.memory_bytes()
+        self.window.memory_bytes() + self.unknown_origin.as_ref().map_or(0, UnknownOrigin::memory_bytes)
     }
 
     pub fn arrivals(&self) -> Arrivals {

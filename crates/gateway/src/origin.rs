@@ -1,21 +1,75 @@
-//! Tests the default origin against a new slice's first heaps.
+//! What a gateway does while nobody has stated its origin, and nothing has shown that to be zero.
+//!
+//! The heaps of senders that began to count before sample zero are exactly those that a late gateway hears from senders
+//! that count from it. So only the start of the count shows the origin, and no heap is placed until that is heard.
 
-use crate::wraps::MAX_CLOCK_ERROR_SECONDS;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use crate::{Misfit, Piece, Settings};
 
-/// Fails if a sender that began to count at position zero would not have sent this piece. `timestamp` is its own,
-/// unwrapped, and `age` is how many seconds ago position zero was sampled, if the senders are live.
-pub(crate) fn check_default(
-    settings: &Settings,
-    piece: &Piece,
-    timestamp: u64,
-    age: Option<f64>,
-) -> Result<(), Misfit> {
-    let (position, heap) = (timestamp / settings.step, piece.heap_bytes as u64 / settings.cell_bytes());
-    let is_premature =
-        |(age, rate): (f64, f64)| position as f64 / rate > age.max(0.0) + MAX_CLOCK_ERROR_SECONDS;
-    if !position.is_multiple_of(heap) || age.zip(settings.sample_rate).is_some_and(is_premature) {
-        return Err(Misfit::NoOrigin { timestamp });
+pub(crate) struct UnknownOrigin {
+    /// The pieces that may have overtaken the start of the count, each with its bytes.
+    held: Vec<(Piece<'static>, Box<[u8]>)>,
+    memory_bytes: usize,
+    /// When the last piece that was refused arrived.
+    refused_at: Option<Duration>,
+    /// Where other sources have left the stream.
+    first: u64,
+}
+
+impl UnknownOrigin {
+    pub fn new(first: u64) -> UnknownOrigin {
+        UnknownOrigin { held: Vec::new(), memory_bytes: 0, refused_at: None, first }
     }
-    Ok(())
+
+    pub fn has_refused(&self) -> bool {
+        self.refused_at.is_some()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// Whether the senders begin with this piece, at zero or just where the stream stands. `timestamp` is unwrapped.
+    pub fn is_shown_by(&self, settings: &Settings, piece: &Piece, timestamp: u64) -> bool {
+        let (start, len) = (timestamp / settings.step, piece.heap_bytes as u64 / settings.cell_bytes());
+        if self.refused_at.is_some_and(|it| piece.arrival <= it + Self::hold(settings)) {
+            // A few digitisers that restart among others that go on show nothing.
+            let corners = self.held.iter().map(|it| it.0.corner).chain([piece.corner]);
+            return start == 0 && 2 * BTreeSet::from_iter(corners).len() > settings.lanes();
+        }
+        start == 0 || (self.held.is_empty() && (start..start + len).contains(&self.first))
+    }
+
+    pub fn hold_or_refuse(&mut self, settings: &Settings, piece: Piece) -> Result<(), Misfit> {
+        let memory_bytes = self.memory_bytes + piece.bytes.len() + 2 * size_of::<Piece>();
+        // The other half is for the frames that they will fill.
+        if (self.has_refused() && piece.timestamp.value != 0) || memory_bytes > settings.buffer_bytes / 2 {
+            self.refused_at = Some(piece.arrival);
+            return Err(Misfit::NoOrigin { timestamp: piece.timestamp.value });
+        }
+        let Piece { sender, arrival, timestamp, corner, heap_bytes, offset, bytes } = piece;
+        self.held.push((Piece { sender, arrival, timestamp, corner, heap_bytes, offset, bytes: &[] }, bytes.into()));
+        self.memory_bytes = memory_bytes;
+        Ok(())
+    }
+
+    /// Gives up all the held pieces once the first has waited long enough.
+    pub fn remove_expired(&mut self, settings: &Settings, now: Duration) -> Vec<(Piece<'static>, Box<[u8]>)> {
+        if self.held.first().is_none_or(|it| now < it.0.arrival + Self::hold(settings)) {
+            return Vec::new();
+        }
+        (self.refused_at, self.memory_bytes) = (self.refused_at.max(self.held.last().map(|it| it.0.arrival)), 0);
+        std::mem::take(&mut self.held)
+    }
+
+    pub fn into_held(self) -> Vec<(Piece<'static>, Box<[u8]>)> {
+        self.held
+    }
+
+    /// The first heap may trail by a wait, and word of it from another gateway takes about as long again.
+    fn hold(settings: &Settings) -> Duration {
+        2 * settings.tolerance()
+    }
 }

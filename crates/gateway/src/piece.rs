@@ -56,7 +56,7 @@ pub enum Misfit {
     #[error("timestamp {timestamp} lies in a wrap before that of the origin")]
     BeforeZero { timestamp: u64 },
     #[error(
-        "timestamp {timestamp} does not seem to count from sample 0, so give --origin, even if that is 0"
+        "nothing shows that timestamp {timestamp} counts from sample 0, so give --origin, even if that is 0"
     )]
     NoOrigin { timestamp: u64 },
 }

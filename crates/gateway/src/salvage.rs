@@ -28,7 +28,7 @@ pub enum Cause {
     Unconfirmed,
     /// The gateway still held them at its end.
     Stopped,
-    /// Their sender turned out to have another layout. They count only among `salvaged_samples`.
+    /// Their sender turned out to have another layout, or its origin is not known. They count only among `salvaged_samples`.
     Misread,
 }
 

@@ -13,7 +13,7 @@ const MIN_WRAPPING_BITS: u8 = 32;
 /// A timestamp matches a place within so many seconds. That covers a `start` in whole seconds, and a note's drift.
 const MATCH_SECONDS: f64 = 2.0;
 /// The time of day may be so many seconds off, since clocks need not agree.
-pub(crate) const MAX_CLOCK_ERROR_SECONDS: f64 = 120.0;
+const MAX_CLOCK_ERROR_SECONDS: f64 = 120.0;
 
 /// What is known of the senders' pace. Each time is that of position zero, in seconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -87,14 +87,6 @@ impl Wraps {
 
     pub fn set_anchor(&mut self, anchor: Anchor) {
         self.anchor = anchor;
-    }
-
-    /// How many seconds ago position zero was sampled, if the senders may be live and the time of day tells.
-    pub fn age(&self, now: Duration) -> Option<f64> {
-        match self.anchor {
-            Anchor::IfLive(seconds) => Some(now.as_secs_f64() - seconds),
-            _ => None,
-        }
     }
 
     /// The whole count of a piece's timestamp.

@@ -48,7 +48,7 @@ pub struct Gateway {
     /// The input that is told which samples arrived
     #[arg(long, value_name = "INPUT", default_value = "arrived")]
     flags: String,
-    /// The timestamp of sample 0 [default: what an earlier gateway of this slice had, or else 0, or for VDIF `start`]
+    /// The timestamp of sample 0 [default: what an earlier gateway of this slice had, or 0 if heap 0 is heard, or for VDIF `start`]
     #[arg(long, value_name = "TIMESTAMP")]
     origin: Option<u64>,
     /// When live senders reach --origin, to within half a wrap of their timestamps, such as 2027-01-04T10:00:00Z

@@ -26,7 +26,7 @@ pub struct GatewayOptions {
     /// See [`SourceOptions::host`].
     pub host: Option<String>,
     /// The timestamp of sample zero. If not given, what an earlier gateway of this slice had. Failing that it is
-    /// zero, or for VDIF the program's `start`.
+    /// zero once the heaps show that, or for VDIF the program's `start`.
     pub origin: Option<u64>,
     /// The Unix time at which live senders reach the origin, to within half a wrap of their timestamps.
     pub origin_time: Option<f64>,

@@ -13,6 +13,7 @@ use crate::record::Senders;
 use crate::{Error, Result};
 
 /// What a gateway's options say of where samples go.
+#[derive(Clone)]
 pub(super) struct Placement {
     coverage: Coverage,
     layout: (Layout, Fitted),
@@ -76,6 +77,22 @@ impl Placement {
             self.check_beside(ours, view)?.iter().for_each(|doubt| tracing::warn!("{doubt}"));
         }
         Ok(ours)
+    }
+
+    /// How many of the slice's first positions are zeros that stand for an absent source.
+    pub fn leading_fill(&self, view: &View) -> u64 {
+        let [slice, _] = self.coverage.slice_ids();
+        let fills = slice.source(view).into_iter().flat_map(|it| view.sources[it].fills.ranges());
+        fills.fold(0, |end, fill| if fill.start <= end { fill.end.max(end) } else { end })
+    }
+
+    /// Whether the input's other gateways show that our senders count from sample zero. One of them must have been told
+    /// so, or have placed a heap, which it does only once it knows.
+    pub fn is_zero_origin_shared(&self, view: &View, has_any_placed: bool) -> bool {
+        let [slice, _] = self.coverage.slice_ids();
+        let others = Vec::from_iter(slice.neighbours(view).filter_map(|it| it.1.gateway));
+        others.iter().all(|it| it.origin == 0 && !self.has_own_senders)
+            && (has_any_placed || others.iter().any(|it| !it.is_origin_guessed))
     }
 
     /// Older records have a digest that leaves out the shape of a heap.

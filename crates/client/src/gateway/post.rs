@@ -33,6 +33,8 @@ pub(super) struct Post {
     pub present: u64,
     /// Whether the slice had no samples and no other gateway when this one started.
     pub is_unused: bool,
+    /// Whether its origin was stated, or is that of samples which the slice's gateways have stored.
+    pub is_origin_known: bool,
     pub zeros_file: ZerosFile,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
@@ -71,7 +73,8 @@ impl Post {
     /// start at once, one sees the other.
     async fn claim(&self, source: &mut Source) -> Result<()> {
         let (earlier, [samples, flags]) = (source.record().clone(), self.coverage.slice_ids());
-        let is_unused = self.is_unused && source.position() == 0 && source.strays().is_empty();
+        let is_empty = source.position() <= self.placement.leading_fill(&source.view());
+        let is_unused = self.is_unused && is_empty && source.strays().is_empty();
         let noted = binding(earlier.gateway, self.senders.origin, is_unused);
         self.placement.check_after(self.senders, noted)?;
         let (record, version) = (self.entered_in(&earlier), *source.view().cluster_version);

@@ -11,6 +11,7 @@ use retune_protocol::request::{Reply, Request};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::placement::Placement;
 use super::post::{Post, is_unanswered};
 use super::shared::Shared;
 use crate::client::unexpected;
@@ -25,6 +26,7 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Reporter {
     client: Client,
+    placement: Placement,
     /// The fields that are the same in every report.
     template: GatewayReport,
     listening: SocketAddr,
@@ -49,6 +51,7 @@ impl Reporter {
         let peers = watch::Sender::new((Vec::new(), Instant::now()));
         Reporter {
             client: post.client.clone(),
+            placement: post.placement.clone(),
             template,
             listening,
             stretch: post.settings.stretch,
@@ -90,6 +93,10 @@ impl Reporter {
             shared.change(|machine, _| machine.handle_input_end(end));
         }
         if let Some(clock) = reply.clock {
+            let is_origin_unknown = shared.lock().machine.is_origin_unknown();
+            if is_origin_unknown && self.placement.is_zero_origin_shared(&self.client.view(), clock.has_started()) {
+                shared.change(|machine, _| machine.handle_origin_shown());
+            }
             shared.change(|machine, now| machine.handle_reply(asked_at, now, clock, self.progress(&reply)));
         }
         Ok(self.progress(&reply))
