@@ -96,7 +96,7 @@ class ArrayTrial(Trial):
     def read_salvage(self, heaps):
         gateways = self.gateways()
         self.expect([82], eventually(lambda: all(it.poll() == 0 for it in gateways), 30), "the gateways stop")
-        salvage, masks = Salvage(self.folder / "salvage"), {}
+        salvage, masks = Salvage(self.folder / "salvage", after_kill=True), {}
         for heap in range(heaps + getattr(self.settings, "skew", 0)):
             samples = voltages(heap)
             for antenna in range(ANTENNAS):

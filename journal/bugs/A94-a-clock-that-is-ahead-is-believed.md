@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. The fixes that are suggested below are untried.
+Fixed.
 
 ## Who found it
 
@@ -17,10 +17,16 @@ It takes one wrong clock. One antenna of four was ahead by over three times `--w
 
 ## Fix
 
-When a packet is found to be early, take back those of its heap that have not been sent on. To judge by the heap's end would refuse senders that send each packet as soon as it is sampled.
+A packet whose heap ends over `--wait` ahead of a set clock is held for half of `--wait`, and zeros wait for it. If another packet of its heap is early within that time, before or after, both share that one's verdict.
+To judge by the heap's end would refuse senders that send each packet as soon as it is sampled. To take packets back would come too late in a slice of one antenna, whose frames leave as soon as they are whole.
 
-Refuse a program with no `sample_rate` unless a flag accepts the risk, which would break scripts. Or measure the majority's pace.
+A gateway refuses a program with no `sample_rate`, unless it has `--trust-clocks` or one heap covers all antennas.
+To judge by the majority's front instead was not built: the front falls back to what has been placed whenever reports are slow, so a slow controller would have right packets salvaged as doubted.
 
 ## Tests
 
-[test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py)
+[test_beliefs.py](../../tests/gateway/test_beliefs.py), and [scripted.rs](../../crates/gateway/tests/main/scripted.rs).
+
+## Cost
+
+Heaps that outlast `--wait` and are sent as they are sampled reach the stream up to half of `--wait` later, and are copied once more. Scripts with no `sample_rate` need a flag. Speed was not measured.

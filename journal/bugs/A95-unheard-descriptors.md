@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. The fixes that are suggested below are untried.
+The forgotten refusals are fixed. Samples that come over 0.1 s before their sender's first descriptors are still misread.
 
 ## Who found it
 
@@ -17,10 +17,18 @@ It breaks P106, and takes senders with another layout than the input's. `--requi
 
 ## Fix
 
-Require descriptors unless a flag says that the senders have none, which would break scripts. No wait is long enough for every sender.
+A gateway keeps 1,280 verdicts, and with a full table refuses every sender that it has no descriptors for. The full table is saved and passed on, so that needs no new form.
+Until cluster version 30, each message has 256 of them, from a random place.
 
-When a refusal has to be forgotten, refuse all undescribed senders, and save and pass on that fact. Gateways of d8f0b98b take no longer list.
+For the first case, the packets are exactly those of a sound sender that has no descriptors, which the manual allows. So only two rules would end it:
+
+- Hold new senders for longer. No wait is enough, since the manual's own sender repeats its descriptors only every 10,000 heaps, and all output waits for a held packet.
+- Make `--require-descriptors` the default. That refuses all firmware without descriptors, and spead2's default sender for good after any restart of its gateway. It was not done, since it refuses ordinary input.
 
 ## Tests
 
-[test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py)
+[test_beliefs.py](../../tests/gateway/test_beliefs.py). The open part has [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py).
+
+## Cost
+
+After 1,280 refusals, senders without descriptors are salvaged until the file of refusals is deleted.

@@ -128,11 +128,11 @@ def test_a_digitiser_that_restarts_inside_a_heap_makes_no_heap_of_two(bed, stamp
         assert flags.all(axis=1).sum() == 40 - 4 * lost_heaps, "heaps were dropped because their numbers came again"
 
 
-@pytest.mark.parametrize("end, jump", [("close", 100), ("SIGTERM", 100), ("SIGTERM", 20_000)])
+@pytest.mark.parametrize("end, jump", [("close", 100), ("SIGTERM", 100), ("later", 100), ("SIGTERM", 20_000)])
 def test_a_gateway_that_ends_while_it_doubts_a_jump_loses_nothing(bed, end, jump):
     """The other of its two digitisers is dead. A signal decides nothing, so what is still in doubt is salvaged."""
     bed.start(3).submit(chain(bed, live=True), fixed_tables=True)
-    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 4, "--close"), voltages(40 * HEAP, antennas=4)
+    gateway, data = Gateway(bed, "gateway", "--heap-antennas", 4, "--close", origin=0), voltages(40 * HEAP, antennas=4)
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         for number, samples in enumerate(np.split(data, 40), jump):
             sender.sendto(heap(number, {0x1600: number * HEAP, 0x3101: 0}, samples.tobytes()), gateway.address)
@@ -141,13 +141,16 @@ def test_a_gateway_that_ends_while_it_doubts_a_jump_loses_nothing(bed, end, jump
         if end == "close":
             sender.sendto(heap(0, {6: 2}), gateway.address)
             gateway.last_counts()
+    if end == "later":
+        assert eventually(lambda: gateway.counts["heaps"] == 40, 30), "the clock has not passed the jump"
 
     flags = stop_and_audit(bed, sent_in(data, jump * HEAP), gateway)
 
     real, salvaged = gateway.counts["real_samples"], gateway.counts["salvaged_samples"]
     assert real == flags.sum() * CHANNELS and real + salvaged == 4 * 40 * HEAP
     # How much of a jump of half a second the clock has passed at the signal depends on timing.
-    assert salvaged == 0 if end == "close" else real == 0 or jump == 100
+    assert real == 0 or jump == 100 if end == "SIGTERM" else salvaged == 0
+    assert flags[jump * HEAP // CHANNELS :][: real // 4 // CHANNELS, :4].all(), "only the last may be salvaged"
 
 
 def test_the_last_heaps_are_stored_if_digitisers_stop_in_turn_after_a_stall(bed):

@@ -192,6 +192,7 @@ def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
     array = Digitisers(bed, to_all(first))
     array.start()
     require(eventually(lambda: mark(bed, "ingested") > 50_000, PATIENCE), "samples to flow")
+    stored_before = mark(bed, "ingested")
     bed.signal(bed.names, signal.SIGSTOP)
     send_heaps(array, 50)
     second = Gateway(bed, "second")
@@ -209,6 +210,9 @@ def test_a_gateway_that_is_paused_for_seconds_keeps_what_only_it_has_heard(bed):
     assert eventually(lambda: mark(bed, "ingested") >= end, PATIENCE), "the stream has stopped"
     flags = stop_and_audit(bed, array, first, second)
     assert not array.lost(flags)[shared_from // CHANNELS : end // CHANNELS].any()
+    assert not array.lost(flags)[: stored_before // CHANNELS].any()
+    # In between, a frame is real if it had reached the nodes' sockets, and then for all antennas.
+    assert not (array.lost(flags).any(axis=1) & flags.any(axis=1))[: shared_from // CHANNELS].any()
     # These came before the pause, so an overflow of its socket excuses none of them.
     its_own = [it for it in array.heaps if it.position < shared_from]
     assert_conserved(its_own, stored(bed, "antennas", 0, shared_from), flags[: shared_from // CHANNELS], first.salvage)
@@ -352,7 +356,9 @@ def test_gateways_with_no_link_store_or_salvage_what_either_has_heard(bed):
     flags = stop_and_audit(bed, array, active, standby)[first // CHANNELS : end // CHANNELS]
 
     # They may change places, but whichever is active stores its half.
-    assert (array.lost(flags, first).sum(axis=1) <= ANTENNAS // 2).all() and not flags.all(axis=1).any()
+    is_lost = array.lost(flags, first)
+    even, odd = (~is_lost[:, it::2].any(axis=1) & ~flags[:, 1 - it :: 2].any(axis=1) for it in [0, 1])
+    assert (even if standby.roles == ["standby"] else even | odd).all()
 
 
 def crowd_the_buffer(bed, *options):

@@ -2,7 +2,9 @@
 
 import signal
 import time
+from functools import partial
 
+import edge_tools
 import numpy as np
 import pytest
 from edge_tools import (
@@ -11,7 +13,6 @@ from edge_tools import (
     HEAP,
     RATE,
     Digitisers,
-    Gateway,
     chain,
     mark,
     read_by_rare_tokens,
@@ -21,6 +22,9 @@ from edge_tools import (
 from salvage import assert_conserved
 from test_gateways import missing, submit
 from testbed import Call, Reader, Shim, eventually, require
+
+Gateway = partial(edge_tools.Gateway, origin=0)
+"""The first heaps that it hears are seldom those of sample 0."""
 
 
 def submit_and_keep(bed, **options):

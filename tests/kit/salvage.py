@@ -40,7 +40,7 @@ def parse_packet(packet):
     return dict(divmod(word, 1 << bits) for word in words), packet[8 + 8 * count :]
 
 
-def salvaged_packets(folder):
+def salvaged_packets(folder, after_kill=False):
     """The UDP payloads in all salvage files under `folder`."""
     packets = []
     for path in sorted(Path(folder).rglob("salvage-*.pcap")):
@@ -52,16 +52,17 @@ def salvaged_packets(folder):
             # A kill may tear the last packet. The headers of Ethernet, IPv4 and UDP take 42 bytes.
             if offset <= len(data):
                 packets.append(data[start + 42 : offset])
+        assert offset == len(data) or after_kill, f"{path} ends within a packet"
     return packets
 
 
 class Salvage:
     """All that the gateways under one folder have salvaged."""
 
-    def __init__(self, folder, locate=None):
+    def __init__(self, folder, locate=None, after_kill=False):
         """`locate` turns a packet's items into its position, skipped bytes, first antenna and number of antennas."""
         self._locate = locate or itemgetter(POSITION, SKIPPED_BYTES, ANTENNA, ANTENNA_COUNT)
-        self.packets, self._runs = set(salvaged_packets(folder)), defaultdict(list)
+        self.packets, self._runs = set(salvaged_packets(folder, after_kill)), defaultdict(list)
         for items, payload in map(parse_packet, self.packets):
             if POSITION in items:
                 self._add(items, np.frombuffer(payload, np.int8).astype(np.int16))
@@ -119,17 +120,20 @@ def _matches(sent, first, samples):
     return is_equal
 
 
-def assert_conserved(sent, samples, flags, folder, first=0, unheard=0, locate=None):
+def assert_conserved(
+    sent, samples, flags, folder, first=0, unheard=0, locate=None, heard=(), after_kill=False
+):
     """Demands that every sample sent is stored as real or salvaged, and that nothing real or salvaged is wrong.
 
     `samples` and `flags` are the stream from position `first` on. Whatever is not flagged as real must be zeros.
     Up to `unheard` items of `sent` may be missing, if the caller has counted so many packets that never arrived.
+    None of those may have a (position, antenna) in `heard`.
     """
     assert len(flags) > 0 or len(samples) == 0, "there are samples without flags"
     is_real = np.repeat(flags, len(samples) // max(len(flags), 1), axis=0).astype(bool)
     assert not samples[~is_real].any(), "samples that are flagged as missing are not zeros"
     real = np.where(is_real[..., None], samples.astype(np.int16), np.int16(ABSENT))
-    salvage, is_explained, lost = Salvage(folder, locate), ~is_real, []
+    salvage, is_explained, lost = Salvage(folder, locate, after_kill), ~is_real, []
     for item in sent:
         is_stored = _matches(item, first, real[:, item.antenna])
         if item.is_right:
@@ -142,6 +146,8 @@ def assert_conserved(sent, samples, flags, folder, first=0, unheard=0, locate=No
     assert len(wrong) == 0, (
         f"{len(wrong)} wrong samples are flagged as real, from (position, antenna) {wrong[0]} on"
     )
-    assert len(lost) <= unheard, f"{len(lost)} of {len(sent)} are neither stored nor salvaged: {lost[:10]}"
+    assert len(lost) <= unheard and set(lost).isdisjoint(heard), (
+        f"{len(lost)} of {len(sent)} are neither stored nor salvaged: {lost[:10]}"
+    )
     strangers = salvage.strangers(sent)
     assert not strangers, f"bytes that were never sent are salvaged, at (position, antenna) {strangers[:10]}"

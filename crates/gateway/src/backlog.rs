@@ -164,7 +164,7 @@ impl Backlog {
         self.lanes[lane].note(stamp.arrival, true);
     }
 
-    /// Notes a packet that is not early. `is_held` says whether the frames have the same bytes for its place.
+    /// Notes a packet that is not early. `is_held` says whether an earlier one left the same bytes in the frames.
     /// Returns whether other bytes have been heard for that place.
     pub fn hear(&mut self, stamp: Stamp, span: Span, is_held: impl FnOnce() -> bool) -> bool {
         let kept = MAX_FINGERPRINTS.div_ceil(self.lanes.len()).min(MAX_LANE_FINGERPRINTS);

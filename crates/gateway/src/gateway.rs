@@ -11,6 +11,7 @@ use crate::early::Stamp;
 use crate::ending::Ending;
 use crate::mark::Mark;
 use crate::origin::UnknownOrigin;
+use crate::piece::Span;
 use crate::takeover::{Observation, Takeover};
 use crate::window::Window;
 use crate::wraps::{Anchor, Wraps};
@@ -58,6 +59,8 @@ pub struct Gateway {
     settings: Settings,
     window: Window,
     clock: Clock,
+    /// For each lane, the end of the heap of its last early packet, and that packet's stamp.
+    last_early: Vec<Option<(u64, Stamp)>>,
     wraps: Wraps,
     unknown_origin: Option<UnknownOrigin>,
     /// The position that the array has passed. Holes become zeros when it is due.
@@ -85,6 +88,7 @@ impl Gateway {
         Gateway {
             window: Window::new(settings.clone(), first),
             clock: Clock::new(settings.clone(), first),
+            last_early: vec![None; settings.lanes()],
             wraps: Wraps::new(settings.clone()),
             unknown_origin: None,
             mark: Mark::new(settings.wait, first),
@@ -145,9 +149,29 @@ impl Gateway {
             let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
             let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
             self.clock.vote(span.lane, stamp, heap_end);
-            self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
+            self.admit(heap_end, stamp, span);
         }
         Ok(span.lane)
+    }
+
+    /// A heap has one timestamp, so if one of its packets is early, so are those that come with it.
+    fn admit(&mut self, heap_end: u64, mut stamp: Stamp, span: Span) {
+        let is_early = |stamp| matches!(self.clock.judge(self.now, stamp), Verdict::Doubt | Verdict::Salvage);
+        if is_early(Stamp { end: heap_end, ..stamp }) {
+            let last_early = &mut self.last_early[span.lane];
+            if is_early(stamp) {
+                let shared = Stamp { is_last_of_heap: false, ..stamp };
+                *last_early = Some((heap_end, shared));
+                self.window.doubt_heap(span.lane, heap_end, shared);
+            } else if let Some((_, early)) = last_early.filter(|&(end, it)| {
+                end == heap_end && stamp.arrival <= it.arrival + self.settings.wait / 2 && is_early(it)
+            }) {
+                stamp = early;
+            } else {
+                return self.window.admit_later(heap_end, stamp, span);
+            }
+        }
+        self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
     }
 
     /// Takes what is known of the senders' pace, which only ever chooses among the wraps of a timestamp.
@@ -226,6 +250,7 @@ impl Gateway {
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
         self.mark.advance(now);
+        window.expire_long_heaps(now);
         window.expire_backlog(now);
         if !matches!(self.role, Role::Active { .. }) {
             window.release(if window.is_crowded() { self.stored.position() } else { self.stored.due() });
@@ -237,8 +262,8 @@ impl Gateway {
         let (front, learned_at) = clock.front(now).unwrap_or((window.placed(), now));
         // Zeros would bind the slice to an origin that is not known.
         if !needs_origin {
-        // A reply may be newer than the packets that are still in the socket, and those must get their wait.
-        self.mark.raise(now.max(learned_at), front.min(clock.position(now)));
+            // A reply may be newer than the packets that are still in the socket, and those must get their wait.
+            self.mark.raise(now.max(learned_at), front.min(clock.position(now)));
         }
         let furthest = window.placed().min(clock.position(now + self.settings.tolerance()));
         if let Some(mut cut) = self.ending.advance(now, furthest, matches!(self.role, Role::Active { .. })) {
@@ -351,8 +376,8 @@ impl Gateway {
     pub fn handle_summary(&mut self, summary: &Summary) {
         if !matches!(self.role, Role::Active { .. }) {
             if summary.real.iter().any(|it| !it.is_empty()) {
- self.handle_origin_shown();
- }
+                self.handle_origin_shown();
+            }
             self.window.handle_summary(summary);
         }
     }

@@ -30,6 +30,7 @@ mod ending;
 mod frames;
 mod gateway;
 mod link;
+mod long_heaps;
 mod mark;
 mod origin;
 mod piece;

@@ -50,7 +50,10 @@ impl UnknownOrigin {
             return Err(Misfit::NoOrigin { timestamp: piece.timestamp.value });
         }
         let Piece { sender, arrival, timestamp, corner, heap_bytes, offset, bytes } = piece;
-        self.held.push((Piece { sender, arrival, timestamp, corner, heap_bytes, offset, bytes: &[] }, bytes.into()));
+        self.held.push((
+            Piece { sender, arrival, timestamp, corner, heap_bytes, offset, bytes: &[] },
+            bytes.into(),
+        ));
         self.memory_bytes = memory_bytes;
         Ok(())
     }
@@ -60,7 +63,8 @@ impl UnknownOrigin {
         if self.held.first().is_none_or(|it| now < it.0.arrival + Self::hold(settings)) {
             return Vec::new();
         }
-        (self.refused_at, self.memory_bytes) = (self.refused_at.max(self.held.last().map(|it| it.0.arrival)), 0);
+        (self.refused_at, self.memory_bytes) =
+            (self.refused_at.max(self.held.last().map(|it| it.0.arrival)), 0);
         std::mem::take(&mut self.held)
     }
 

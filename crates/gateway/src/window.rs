@@ -10,6 +10,7 @@ use crate::backlog::Backlog;
 use crate::clock::Verdict;
 use crate::early::{EarlyQueue, Stamp};
 use crate::frames::{Frames, Refusal};
+use crate::long_heaps::LongHeaps;
 use crate::mark::Mark;
 use crate::piece::Span;
 use crate::ranges::{RangeSet, gaps};
@@ -23,6 +24,7 @@ pub(crate) struct Window {
     settings: Settings,
     frames: Frames,
     early: EarlyQueue,
+    long_heaps: LongHeaps,
     backlog: Backlog,
     salvage: Salvage,
     /// All before this position has been released.
@@ -55,6 +57,7 @@ impl Window {
         Window {
             frames: Frames::new(settings.lanes(), settings.lane_bytes()),
             early: EarlyQueue::default(),
+            long_heaps: LongHeaps::new(settings.lanes()),
             backlog: Backlog::new(settings.lanes()),
             salvage: Salvage::new(settings.clone()),
             floor: first,
@@ -97,6 +100,7 @@ impl Window {
     pub fn memory_bytes(&self) -> usize {
         self.frames.count() * self.settings.frame_bytes()
             + self.early.memory_bytes()
+            + self.long_heaps.memory_bytes()
             + self.backlog.memory_bytes()
     }
 
@@ -110,10 +114,10 @@ impl Window {
 
     pub fn counts(&self) -> Counts {
         let samples = |bytes: u64| bytes.div_ceil(self.settings.sample_bytes() as u64);
+        let queued_bytes =
+            self.early.sample_bytes() + self.long_heaps.sample_bytes() + self.backlog.sample_bytes();
         Counts {
-            held_samples: samples(
-                self.held_bytes + (self.early.sample_bytes() + self.backlog.sample_bytes()) as u64,
-            ),
+            held_samples: samples(self.held_bytes + queued_bytes as u64),
             supplied_samples: samples(self.supplied_bytes),
             ..self.salvage.counts
         }
@@ -149,6 +153,32 @@ impl Window {
         }
     }
 
+    /// Holds back a packet that is not early, but whose heap ends ahead of the clock.
+    pub fn admit_later(&mut self, heap_end: u64, stamp: Stamp, span: Span) {
+        let first_open_frame = self.first_open().div_ceil(self.settings.frame);
+        while !self.has_room(EarlyQueue::cost(span)) {
+            if !self.evict(Cause::Overflowed, first_open_frame) {
+                return self.salvage.save(Cause::Early, span);
+            }
+        }
+        self.long_heaps.push(heap_end, stamp, span);
+    }
+
+    /// Lets the packets that are held back of a heap share the fate of an early one, which has this stamp.
+    pub fn doubt_heap(&mut self, lane: usize, heap_end: u64, stamp: Stamp) {
+        for packet in self.long_heaps.remove_heaps(lane, |end| end == heap_end) {
+            self.admit(Verdict::Doubt, stamp, packet.span());
+        }
+    }
+
+    /// Admits the packets that have been held back for half a wait.
+    pub fn expire_long_heaps(&mut self, now: Duration) {
+        let hold = self.settings.wait / 2;
+        for packet in self.long_heaps.remove_ready(|it| it.stamp.arrival + hold <= now) {
+            self.admit(Verdict::Place, packet.stamp, packet.span());
+        }
+    }
+
     /// Judges the early packets again, the nearest first, until `judge` returns `None`.
     pub fn review_early(&mut self, judge: impl Fn(Stamp) -> Option<Verdict>) {
         for key in self.early.review(judge) {
@@ -170,7 +200,9 @@ impl Window {
             stamp.is_behind && (stamp.end < self.due(stamp.arrival) || stamp.end <= self.first_open());
         let is_overdue =
             self.backlog.judge(stamp, span.lane, has_passed, self.leaps(span, self.heard_front.position()));
-        let is_second = self.backlog.hear(stamp, span, || self.frames.holds(span));
+        // What a standby has supplied says nothing of what this gateway has heard for that place.
+        let is_own = || self.supplied[span.lane].within(span.range()).next().is_none();
+        let is_second = self.backlog.hear(stamp, span, || is_own() && self.frames.holds(span));
         if !stamp.is_behind {
             // A delayed array catches up step by step. A leap shows that we have missed what lies before.
             if self.leaps(span, self.placed) {
@@ -336,19 +368,26 @@ impl Window {
             self.salvage.save(Cause::Misread, span);
         }
         self.frames.truncate_lane(lane, open.start);
-        for packet in self.early.remove_lane(lane).into_iter().chain(self.backlog.remove_lane(lane)) {
+        let held = self.long_heaps.remove_heaps(lane, |_| true);
+        for packet in [self.early.remove_lane(lane), held, self.backlog.remove_lane(lane)].iter().flatten() {
             self.salvage.save(Cause::Misread, packet.span());
         }
     }
 
     pub fn salvage_all(&mut self) {
+        self.expire_long_heaps(Duration::MAX);
         self.expire_backlog(Duration::MAX);
         while self.evict(Cause::Stopped, 0) {}
     }
 
-    /// The position from which zeros must wait, because packets that a leap overtook have yet to be judged.
+    /// The position from which zeros must wait, because packets of long heaps, or those that a leap overtook, have yet
+    /// to be judged.
     pub fn unjudged(&self) -> Option<u64> {
-        self.leap.filter(|it| self.backlog.has_older_than(it.1)).map(|it| it.0)
+        let overtaken = self.leap.filter(|it| self.backlog.has_older_than(it.1)).map(|it| it.0);
+        overtaken
+            .into_iter()
+            .chain(self.long_heaps.first_byte().map(|it| it / self.settings.cell_bytes()))
+            .min()
     }
 
     /// How far the frame that has `start` can be closed now. That is `start` or less if it cannot.

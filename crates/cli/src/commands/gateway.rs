@@ -68,6 +68,11 @@ pub struct Gateway {
     // See journal/bugs/A58-options-that-change-in-a-run.md.
     #[arg(long)]
     own_senders: bool,
+    /// Take a program with no `sample_rate`. Risk: samples of a digitiser with a wrong clock are flagged as real
+    // For senders that have no steady pace. Off because the array clock needs a rate to tell a clock that is ahead.
+    // See journal/bugs/A94-a-clock-that-is-ahead-is-believed.md.
+    #[arg(long)]
+    trust_clocks: bool,
     /// How long a heap may trail the others before zeros take its place
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "0.2")]
     wait: Duration,
@@ -143,6 +148,7 @@ impl Gateway {
                 is_playback: self.playback,
                 replaced_ids: self.replace_ids,
                 has_own_senders: self.own_senders,
+                trusts_clocks: self.trust_clocks,
                 wait: self.wait,
                 longest_gap: self.longest_gap.unwrap_or(usual_gap),
                 buffer_bytes: self.buffer as usize,

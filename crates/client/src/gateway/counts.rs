@@ -55,6 +55,7 @@ impl Counts {
             Refusal::Misdescribed(_)
             | Refusal::MisdescribedBy(..)
             | Refusal::KnownMisdescribed(_)
+            | Refusal::TooManyRefusals
             | Refusal::Undescribed => &mut self.misdescribed,
             Refusal::Misfit(why) => {
                 self.last_misfit = Some(why.clone());

@@ -34,7 +34,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SUPPLIES: usize = 8;
 /// This leaves room for a summary and verdicts, and for the places of many small supplies.
-const MAX_BODY_BYTES: usize = 2 * MAX_SUPPLIES * Supply::MAX_BYTES;
+const MAX_BODY_BYTES: usize = 4 * MAX_SUPPLIES * Supply::MAX_BYTES;
 const MAX_CALLERS: usize = 64;
 
 pub(super) struct Links {
@@ -253,7 +253,7 @@ impl Links {
                 self.send(
                     Link::Dialled(id),
                     id,
-                    &Body { summary, verdicts: shared.verdicts(), ..Body::default() },
+                    &Body { summary, verdicts: self.verdicts(shared), ..Body::default() },
                 );
             }
         }
@@ -273,7 +273,7 @@ impl Links {
     fn heard(&mut self, link: Link, from: u64, body: Body, shared: &Shared) {
         let (now, was_supplied) = (Instant::now(), !body.supplies.is_empty());
         shared.learn(&body.verdicts);
-        let verdicts = shared.verdicts();
+        let verdicts = self.verdicts(shared);
         let answer = shared.change(|machine, _| body.answer(machine, verdicts));
         if let Some(call) = self.calls.get_mut(&from) {
             (call.heard_at, call.has_warned) = (now, false);
@@ -290,6 +290,19 @@ impl Links {
         } else if !answer.supplies.is_empty() || (was_supplied && !answer.is_sated) {
             self.send(link, from, &answer);
         }
+    }
+
+    /// The verdicts for a message. Until the cluster is upgraded, too many for one are spread over several.
+    fn verdicts(&self, shared: &Shared) -> Vec<Verdict> {
+        let mut verdicts = shared.verdicts();
+        if verdicts.len() > Verdict::MAX_COUNT_V29
+            && *self.client.view().cluster_version < ClusterVersion::V30
+        {
+            let first = rand::random_range(0..verdicts.len());
+            verdicts.rotate_left(first);
+            verdicts.truncate(Verdict::MAX_COUNT_V29);
+        }
+        verdicts
     }
 
     fn send(&mut self, link: Link, to: u64, body: &Body) {

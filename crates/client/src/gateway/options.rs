@@ -36,6 +36,8 @@ pub struct GatewayOptions {
     pub replaced_ids: Option<u32>,
     /// Whether the slice may have other ids, another layout or another clock than the input's other slices.
     pub has_own_senders: bool,
+    /// Whether every timestamp may be believed, as it must be if the program has no `sample_rate`.
+    pub trusts_clocks: bool,
     /// How long a heap may trail the others.
     pub wait: Duration,
     /// In samples. A heap from further ahead than this is taken for a mistake.
@@ -122,6 +124,8 @@ pub(super) fn settings(
         None if layout.has_known_length => 1,
         None => stretch,
     };
+    // A lone clock is its own majority, so no rate could show it to be wrong.
+    let has_several_clocks = coverage.grid.token().axes.first().is_some_and(|it| layout.heap[0] < it.len);
     let problem = if (stream.rate.count, stream.rate.per) != (1, 1) {
         format!("a gateway feeds a token for each position, and `{}` has rate {}", stream.name, stream.rate)
     } else if !frame.is_multiple_of(stretch) {
@@ -135,6 +139,10 @@ pub(super) fn settings(
         )
     } else if options.origin_time.is_some() && sample_rate.is_none() {
         "--origin-time needs a program with the parameter `sample_rate`".into()
+    } else if sample_rate.is_none() && has_several_clocks && !options.trusts_clocks {
+        "the program has no parameter `sample_rate`, so a digitiser with a wrong clock would be believed; \
+         state the rate in the program, or add --trust-clocks"
+            .into()
     } else {
         let &GatewayOptions { wait, longest_gap, buffer_bytes, close, .. } = options;
         let (tiling, step) = (coverage.tiling(layout)?, layout.step);

@@ -94,7 +94,9 @@ impl Reporter {
         }
         if let Some(clock) = reply.clock {
             let is_origin_unknown = shared.lock().machine.is_origin_unknown();
-            if is_origin_unknown && self.placement.is_zero_origin_shared(&self.client.view(), clock.has_started()) {
+            if is_origin_unknown
+                && self.placement.is_zero_origin_shared(&self.client.view(), clock.has_started())
+            {
                 shared.change(|machine, _| machine.handle_origin_shown());
             }
             shared.change(|machine, now| machine.handle_reply(asked_at, now, clock, self.progress(&reply)));

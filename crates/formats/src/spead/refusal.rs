@@ -40,6 +40,10 @@ pub enum Refusal {
     Misfit(String),
     #[error("too many other addresses are sending to this port")]
     TooManySenders,
+    #[error(
+        "it has sent no descriptors, and so many senders were refused for theirs that it may be one of them"
+    )]
+    TooManyRefusals,
 }
 
 impl Refusal {
@@ -78,6 +82,9 @@ impl Refusal {
             Refusal::Undescribed => "send the descriptors again, and best every few seconds",
             Refusal::Misfit(_) => {
                 "check the sender against --slice, --layout, --heap-antennas, --origin and --longest-gap"
+            }
+            Refusal::TooManyRefusals => {
+                "send its descriptors, or stop the slice's gateways and delete refused-*.json from their --salvage folders"
             }
             Refusal::TooManySenders => "send from a fixed port, and shut out strangers with --senders",
         }

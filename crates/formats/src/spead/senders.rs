@@ -196,6 +196,9 @@ impl Senders {
         if !is_described && (sender.has_unread_descriptors || requires_descriptors) {
             return Err(Refusal::Undescribed);
         }
+        if !is_described && self.verdicts.may_have_forgotten() {
+            return Err(Refusal::TooManyRefusals);
+        }
         sender.was_checked = is_described;
         let lacking = |item| match item {
             _ if packet.has(item) => Refusal::Unstamped,

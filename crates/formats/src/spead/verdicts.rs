@@ -44,8 +44,10 @@ struct Entry {
 }
 
 impl Verdict {
-    /// The most that a decoder keeps.
-    pub const MAX_COUNT: usize = 256;
+    /// The most that a decoder keeps, which is more than two senders for each of 512 antennas.
+    pub const MAX_COUNT: usize = 1280;
+    /// The most that a gateway of cluster version 29 takes in one message.
+    pub const MAX_COUNT_V29: usize = 256;
 
     /// Whether a decoder could have made it.
     pub fn is_bounded(&self) -> bool {
@@ -64,6 +66,11 @@ impl Verdicts {
 
     pub fn is_empty(&self) -> bool {
         self.table.is_empty()
+    }
+
+    /// Whether a refusal may have been pushed out. A full table stays full, and so do those that learn from it.
+    pub fn may_have_forgotten(&self) -> bool {
+        self.table.len() >= Verdict::MAX_COUNT
     }
 
     pub fn list(&self) -> Vec<Verdict> {

@@ -6,6 +6,7 @@
 //! 1. The gateway had not been told of a set array clock.
 //! 2. The packet came within the wait of its timestamp. Right ones that do so must be stored.
 //! 3. The array was not known to have passed its place a wait earlier, so all of it may have stalled or been delayed.
+//!    That does not hold for an antenna which has been overdue for over 0.4 s, and has sent nothing in time since.
 //! 4. It looks delayed. Its antenna's packets run from it without a gap into one that came in time. Neither just
 //!    before it nor soon after that one did the antenna send an early packet, or a second content for a place.
 
@@ -76,17 +77,25 @@ impl Evidence {
         });
     }
 
+    fn was_passed(&self, heard: &Heard) -> bool {
+        self.passed.iter().any(|&(at, end)| at + WAIT + 2 <= heard.arrival && end > heard.samples.label + 1)
+    }
+
+    /// Whether the antenna had shown that it is behind when the last of these packets came.
+    fn was_lagging(&self, packets: &[Heard]) -> bool {
+        let now = packets[packets.len() - 1].arrival;
+        let mut behind =
+            packets.iter().rev().take_while(|it| !it.may_be_in_time).filter(|it| it.samples.label >= 0);
+        behind.any(|it| it.arrival + SOON + 4 <= now && self.was_passed(it))
+    }
+
     /// Which of the cases above lets the gateway believe these samples, if any does.
     pub fn excuse(&self, samples: Samples) -> Option<&'static str> {
         let packets = self.packets.get(&samples.antenna)?;
         packets.iter().enumerate().filter(|(_, it)| it.samples == samples).find_map(|(index, heard)| {
             if heard.may_be_in_time {
                 Some("a wrong packet came in time")
-            } else if !self
-                .passed
-                .iter()
-                .any(|&(at, end)| at + WAIT + 2 <= heard.arrival && end > samples.label + 1)
-            {
+            } else if !self.was_passed(heard) && !self.was_lagging(&packets[..=index]) {
                 Some("a wrong packet came before the array had passed it")
             } else {
                 looks_delayed(packets, index).then_some("a wrong packet looked delayed")

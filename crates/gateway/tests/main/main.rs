@@ -7,6 +7,7 @@ mod layout;
 mod oracle;
 mod pieces;
 mod process;
+mod scripted;
 mod slice;
 mod staged;
 mod stops;

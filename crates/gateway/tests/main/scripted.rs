@@ -1,0 +1,144 @@
+//! Wrong clocks in cases that need exact arrivals: heaps that outlast the wait, and second contents beside a standby.
+
+use std::ops::Range;
+
+use retune_array_clock::{LeaderTime, Reading, Reply, State};
+use retune_gateway::{Cause, Gateway, Piece, Settings, Timestamp};
+
+use crate::digitiser::{PACKET_SAMPLES, REPORT, Tick, WAIT, address, position, ticks, time};
+
+const LONG_HEAP: Tick = 64;
+
+/// A gateway of two antennas, whose array clock is set and right.
+struct Scene {
+    gateway: Gateway,
+    now: Tick,
+}
+
+impl Scene {
+    fn standby() -> Scene {
+        let settings = Settings {
+            tiling: crate::layout::plain(0..2, 1, 1),
+            alignment: PACKET_SAMPLES,
+            step: 1,
+            stretch: PACKET_SAMPLES,
+            frame: PACKET_SAMPLES,
+            origin: 0,
+            sample_rate: Some(100.0 * PACKET_SAMPLES as f64),
+            wait: time(WAIT),
+            longest_gap: 1 << 20,
+            buffer_bytes: 1 << 20,
+            close: false,
+            has_neighbours: true,
+        };
+        Scene { gateway: Gateway::new(settings, 0), now: 0 }
+    }
+
+    fn active() -> Scene {
+        let mut scene = Scene::standby();
+        scene.gateway.handle_opened(time(0), 0, 0);
+        scene
+    }
+
+    fn at(&mut self, end: Tick) -> &mut Scene {
+        while self.now < end {
+            self.now += 1;
+            let (now, front) = (time(self.now), position(self.now));
+            if self.now % REPORT == 0 {
+                let at = LeaderTime { epoch: time(0), time: now };
+                let reading = Reading { min_position: front, max_position: front, state: State::Set };
+                self.gateway.handle_reply(
+                    now,
+                    now,
+                    Reply { at, reading, front, is_active_deaf: false },
+                    None,
+                );
+            }
+            self.gateway.handle_time(now);
+        }
+        self
+    }
+
+    /// Antenna 0 sends the packet at `label` of a heap.
+    fn send(&mut self, heap: Range<Tick>, label: Tick, byte: u8) -> &mut Scene {
+        let piece = Piece {
+            sender: address(0),
+            arrival: time(self.now),
+            timestamp: Timestamp { value: position(heap.start), bits: 48, may_be_narrower: false },
+            corner: [0; 4],
+            heap_bytes: position(heap.end - heap.start) as usize,
+            offset: position(label - heap.start) as usize,
+            bytes: &[byte; PACKET_SAMPLES as usize],
+        };
+        self.gateway.handle_piece(piece).unwrap();
+        self
+    }
+
+    /// Stores all that is closed, and returns the places that are real for antenna 0.
+    fn store(&mut self) -> Vec<Tick> {
+        let (mut next, mut real) = (self.gateway.floor(), vec![]);
+        while let Some(closed) = self.gateway.poll_closed(next..u64::MAX) {
+            real.extend((closed.flags[0] == 1).then_some(ticks(next)));
+            next = closed.positions.end;
+        }
+        self.gateway.handle_acknowledged(next);
+        real
+    }
+
+    fn salvage(&mut self) -> Vec<(Cause, u8)> {
+        std::iter::from_fn(|| self.gateway.poll_salvage()).map(|it| (it.cause, it.bytes[0])).collect()
+    }
+}
+
+#[test]
+fn no_packet_of_a_long_heap_is_believed_if_another_of_its_burst_is_early() {
+    for (error, is_reversed) in [(LONG_HEAP, false), (LONG_HEAP, true), (WAIT + 2, false), (WAIT + 2, true)] {
+        let (mut scene, heap) = (Scene::active(), LONG_HEAP..2 * LONG_HEAP);
+        scene.at(heap.end - error);
+        for index in 0..LONG_HEAP {
+            scene.send(heap.clone(), if is_reversed { heap.end - 1 - index } else { heap.start + index }, 1);
+        }
+        assert_eq!(scene.at(300).store(), []);
+        assert_eq!(scene.salvage(), [(Cause::Early, 1); LONG_HEAP as usize]);
+    }
+}
+
+#[test]
+fn a_long_heap_whose_packets_leave_as_they_are_sampled_is_kept() {
+    for delay in [1, WAIT - 1] {
+        let (mut scene, heap, mut real) = (Scene::active(), LONG_HEAP..2 * LONG_HEAP, vec![]);
+        for label in heap.clone() {
+            real.extend(scene.at(label + delay).send(heap.clone(), label, 1).store());
+        }
+        real.extend(scene.at(300).store());
+        assert_eq!((real, scene.salvage()), (Vec::from_iter(heap), vec![]));
+    }
+}
+
+#[test]
+fn a_second_content_shows_a_wrong_clock_although_a_standby_has_supplied_the_same() {
+    let fate_of_overdue = |first_content| {
+        let (mut active, mut standby) = (Scene::active(), Scene::standby());
+        standby.at(51).send(50..51, 50, 2);
+        // It is overdue, so it stays out of the frames.
+        active.at(100).send(50..51, 50, first_content);
+        let supply = standby.gateway.poll_supply(&mut active.gateway.summary().unwrap()).unwrap();
+        active.gateway.handle_supply(&supply);
+        active.send(50..51, 50, 2);
+        for label in 60..100 {
+            active.send(label..label + 1, label, 3);
+        }
+        active.at(300).store().contains(&60)
+    };
+    assert_eq!([2, 1].map(fate_of_overdue), [true, false]);
+}
+
+#[test]
+fn a_standby_salvages_what_a_clock_stamps_again_after_it_has_slipped_by_less_than_the_wait() {
+    for (byte, salvage) in [(1, vec![]), (2, vec![(Cause::Late, 2)])] {
+        let (mut active, mut standby) = (Scene::active(), Scene::standby());
+        assert_eq!(active.at(51).send(50..51, 50, 1).at(80).store(), [50]);
+        standby.at(51).send(50..51, 50, 1).at(55).gateway.handle_summary(&active.gateway.summary().unwrap());
+        assert_eq!(standby.send(50..51, 50, byte).salvage(), salvage);
+    }
+}
