@@ -21,7 +21,7 @@ The code before [A45](A45-overdue-packets-of-a-wrong-clock.md) gave 226 and 33 i
 A packet was overdue only if the array was known to have passed it. That mark stands still while the others are silent, and a restarted gateway is told an old one.
 The decoder also holds a new sender's first packets, so the gateway may get many of them before any other sender's.
 
-The seeded tests excuse such packets, by the third case of [evidence.rs](../../crates/gateway/tests/main/evidence.rs). That case is wider than what no receiver can know, and has not been narrowed.
+The seeded tests excuse such packets, by the third case of [evidence.rs](../../crates/gateway/tests/main/evidence.rs). That case no longer covers an antenna that has been overdue for 0.4 s.
 
 ## Fix
 

@@ -438,6 +438,23 @@ def test_with_no_controller_output_goes_on_past_a_heap_that_the_active_gateway_m
     assert_all_is_stored(bed, array, end)
 
 
+def test_a_gateway_that_was_paused_asks_its_standby_before_it_writes_zeros(bed):
+    """With no controller, the pause brings no takeover."""
+    *gateways, array = start(bed, "--wait", 1)
+    has_passed = pause_the_controller(bed, array)
+    active, standby = by_role(*gateways)
+
+    active.process.send_signal(signal.SIGSTOP)
+    let_only_the_standby_hear_some_heaps(active, standby, array)
+    send_heaps(array, 40)
+    active.process.send_signal(signal.SIGCONT)
+    end = array.sent
+
+    assert eventually(lambda: has_passed(end), PATIENCE), "output has stopped"
+    bed.signal(["controller"], signal.SIGCONT)
+    assert_all_is_stored(bed, array, end)
+
+
 @pytest.mark.parametrize("rights", [("feed", "cluster"), ("cluster", "feed")])
 def test_one_way_between_gateways_is_enough_whatever_their_credentials(bed, rights):
     bed.start(3, credentials=True).submit(chain(bed, live=True), fixed_tables=True)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::asked::Asked;
 use crate::clock::{Clock, Verdict};
 use crate::early::Stamp;
 use crate::ending::Ending;
@@ -65,6 +66,8 @@ pub struct Gateway {
     unknown_origin: Option<UnknownOrigin>,
     /// The position that the array has passed. Holes become zeros when it is due.
     mark: Mark,
+    /// It is `None` while the slice has no other gateway.
+    asked: Option<Asked>,
     /// The position that the controller says is acknowledged. A standby releases it only when it is due, which gives
     /// the active gateway time to say what was real.
     stored: Mark,
@@ -93,6 +96,7 @@ impl Gateway {
             unknown_origin: None,
             mark: Mark::new(settings.wait, first),
             stored: Mark::new(2 * settings.tolerance(), first),
+            asked: None,
             adopted: 0,
             role: Role::Standby,
             takeover: Takeover::new(settings.wait),
@@ -249,7 +253,7 @@ impl Gateway {
         let needs_origin = self.needs_origin();
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
-        self.mark.advance(now);
+        self.mark.advance_up_to(now, self.asked.as_ref().map_or(u64::MAX, Asked::position));
         window.expire_long_heaps(now);
         window.expire_backlog(now);
         if !matches!(self.role, Role::Active { .. }) {
@@ -365,6 +369,14 @@ impl Gateway {
     /// predecessor has said so, or where this gateway has heard zeros itself.
     pub fn flag_real_zeros(&self, first: u64, flags: &mut [u8]) {
         self.window.flag_real_zeros(first, flags);
+    }
+
+    /// Notes that the caller has made the calls that were due on its links. While it `has_peers`, time in which it
+    /// does not, as in a pause, does not count towards their wait.
+    pub fn handle_links_served(&mut self, now: Duration, has_peers: bool) {
+        let new = || Asked::new(self.settings.wait, now, self.mark.position());
+        self.asked = has_peers.then(|| self.asked.take().unwrap_or_else(new));
+        self.asked.iter_mut().for_each(|it| it.note_turn(now, self.mark.position()));
     }
 
     /// What to tell the other gateways of the slice, if this one is active.

@@ -22,6 +22,7 @@
 //! journal/gateway-that-does-not-guess.md has the reasons, and the designs that lost.
 
 mod arrivals;
+mod asked;
 mod backlog;
 mod clock;
 mod closed;

@@ -42,7 +42,12 @@ impl Mark {
     }
 
     pub fn advance(&mut self, now: Duration) {
-        while let Some((_, position)) = self.steps.pop_front_if(|step| step.0 <= now) {
+        self.advance_up_to(now, u64::MAX);
+    }
+
+    /// No position beyond `limit` becomes due.
+    pub fn advance_up_to(&mut self, now: Duration, limit: u64) {
+        while let Some((_, position)) = self.steps.pop_front_if(|step| step.0 <= now && step.1 <= limit) {
             self.due = position;
         }
     }

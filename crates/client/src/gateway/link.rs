@@ -173,6 +173,7 @@ impl Links {
         loop {
             self.update_routes(&reporter.peers());
             self.call(shared);
+            shared.lock().machine.handle_links_served(shared.now(), !self.calls.is_empty());
             let next =
                 self.calls.values().map(|call| call.due).fold(Instant::now() + CALL_INTERVAL, Instant::min);
             let event =

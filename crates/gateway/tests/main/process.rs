@@ -135,6 +135,7 @@ impl Process {
             self.read_socket(around);
         }
         self.follow_phase(slice, around);
+        self.gateway.handle_links_served(time(around.now), true);
         if is_report_due || self.has_exited {
             self.outbox.extend(self.gateway.summary().map(LinkMessage::Summary));
         }
