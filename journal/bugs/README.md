@@ -17,7 +17,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A94](A94-a-clock-that-is-ahead-is-believed.md) | A gateway believes a clock that is ahead, with long heaps or no `sample_rate` |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
-| [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) |
+| [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_an_origin_of_whole_heaps_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
@@ -106,7 +106,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A75](A75-a-dump-holds-half-of-a.md) | A dump held half of a number, and fields such as `(ImX, ReX)` were stored swapped | with its tests | [test_salvaged_dumps.py](../../tests/gateway/test_salvaged_dumps.py) | None is known |
 | [B53](B53-with-close-one-digitisers-stop-or.md) | With `--close`, one digitiser's stop or a deaf standby ended the run | with its tests | [test_ends_of_slices.py](../../tests/gateway/test_ends_of_slices.py) | An input of several slices closes 5 s later |
 | [B62](B62-right-packets-miss-the-stream-another.md) | Right packets missed the stream | with its tests | [test_standbys_of_slices.py](../../tests/gateway/test_standbys_of_slices.py) | None is known |
-| [B79](B79-zeros-before-the-standby-is-asked.md) | A paused or starved gateway wrote zeros before it had asked its standby | with its tests | [test_gateway_pooling.py](../../tests/gateway/test_gateway_pooling.py) |
+| [B79](B79-zeros-before-the-standby-is-asked.md) | A paused or starved gateway wrote zeros before it had asked its standby | with its tests | [test_gateway_pooling.py](../../tests/gateway/test_gateway_pooling.py) | After a pause, zeros come up to `--wait` later |
 | [B64](B64-heaps-that-state-their-size-once.md) | `--join-heaps` joined no heap whose later packets leave out its size | with its tests | [test_odd_senders.py](../../tests/gateway/test_odd_senders.py) | None is known |
 | [B69](B69-salvage-was-not-synced.md) | The salvage file was synced only when it was closed | with its tests | [test_salvage_file.py](../../tests/gateway/test_salvage_file.py) | The disk is synced for as long as packets are salvaged |
 | [C85](C85-with-slices-of-channels-a-deaf.md) | With slices of channels, a deaf gateway was never taken over | with its tests | [test_standbys_of_slices.py](../../tests/gateway/test_standbys_of_slices.py) | None is known |
