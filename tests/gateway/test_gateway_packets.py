@@ -142,7 +142,7 @@ def test_a_gateway_that_ends_while_it_doubts_a_jump_loses_nothing(bed, end, jump
             sender.sendto(heap(0, {6: 2}), gateway.address)
             gateway.last_counts()
     if end == "later":
-        assert eventually(lambda: gateway.counts["heaps"] == 40, 30), "the clock has not passed the jump"
+        assert eventually(lambda: gateway.counts["held_samples"] == 0, 30), "the clock has not passed the jump"
 
     flags = stop_and_audit(bed, sent_in(data, jump * HEAP), gateway)
 
