@@ -15,10 +15,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
-| [A94](A94-a-clock-that-is-ahead-is-believed.md) | A gateway believes a clock that is ahead, with long heaps or no `sample_rate` |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
-| [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples |  | [test_a_first_gateway_that_lacks_an_origin_of_whole_heaps_misplaces_nothing](../../checks/finds/remainders/test_remainders_origins.py) | No fix yet |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off stops a program with state |  | [test_audit_slow_link.py](../../checks/finds/audit/test_audit_slow_link.py) | One fix was undone |
@@ -49,6 +47,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples | with its tests | [test_origins.py](../../tests/gateway/test_origins.py) | Slices with origins of their own need `--own-senders` |
+| [A94](A94-a-clock-that-is-ahead-is-believed.md) | A gateway believes a clock that is ahead, with long heaps or no `sample_rate` | with its tests | [test_beliefs.py](../../tests/gateway/test_beliefs.py) | Heaps that outlast `--wait` and are sent as they are sampled reach the stream up to half of `--wait` later, and are copied once more |
 | [A100](A100-the-earlier-release-changes-levels.md) | A reader that went back to d8f0b98b changed a beam's levels in mid-file | with its tests | [provenance.rs](../../crates/client/src/recording/provenance.rs) | Such a reader can go back only by naming other files, since d8f0b98b cannot write these correctly |
 | [A101](A101-a-replay-ignores-the-runs-rate.md) | A replay ignored the `sample_rate` that a guest had from its run | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | on its page |
 | [A96](A96-a-file-fed-during-a-replacement.md) | A replacement that is under way is not compared with files fed meanwhile | with its tests | [test_replaced_unpack.py](../../tests/guests/test_replaced_unpack.py) | on its page |
