@@ -8,6 +8,7 @@ use retune_graph::Graph;
 use retune_protocol::Failure;
 use retune_protocol::view::View;
 
+use super::flags::end_fill;
 use super::left_flags::KnownFlags;
 use super::survey::Survey;
 use crate::gateway::flag_stored_samples;
@@ -42,7 +43,12 @@ async fn try_to_close(client: &Client, input: &str, options: SourceOptions) -> R
             slice.check(samples.held.extent, &rows)?;
         }
     }
-    slice.close(&mut client.source(input, options).await?).await
+    let flags = (&*graph.inputs[slice.flags.input].name, &slice.grid);
+    let zeros_end = match slice.were_flags_filled {
+        true => end_fill(client, &graph, input, &options, flags).await?.map_or(0, |(_, end)| end),
+        false => 0,
+    };
+    slice.close(&mut client.open_source(input, options, |it| it.with_earliest_rejoin(zeros_end)).await?).await
 }
 
 /// A slice whose flags a feed or a gateway has made.
@@ -53,7 +59,9 @@ pub(super) struct FlaggedSlice {
     record: Record,
     flags: SliceId,
     flag_options: SourceOptions,
-    stretch: u64,
+    grid: FlagGrid,
+    /// When this began.
+    were_flags_filled: bool,
 }
 
 impl FlaggedSlice {
@@ -70,10 +78,20 @@ impl FlaggedSlice {
         else {
             return Ok(None);
         };
-        let (flag_options, stretch) = (options.of_flags(input, &grid)?, grid.stretch());
+        let flag_options = options.of_flags(input, &grid)?;
         let flags = flag_options.slice_id(graph, &graph.inputs[flags].name)?;
         let (client, graph) = (client.clone(), graph.clone());
-        Ok(Some(FlaggedSlice { client, graph, samples, record, flags, flag_options, stretch }))
+        let slice = FlaggedSlice {
+            client,
+            graph,
+            samples,
+            record,
+            flags,
+            flag_options,
+            grid,
+            were_flags_filled: false,
+        };
+        Ok(Some(FlaggedSlice { were_flags_filled: slice.are_flags_filled(), ..slice }))
     }
 
     /// Has it wait out any outage, as a feed that has begun does.
@@ -108,13 +126,14 @@ impl FlaggedSlice {
     /// How many flags so many samples need. Neither input goes on beyond its shortest slice.
     fn due(&self, samples: u64) -> u64 {
         let view = self.client.view();
-        (samples.min(view.input_end(self.samples.input)) / self.stretch).min(view.input_end(self.flags.input))
+        (samples.min(view.input_end(self.samples.input)) / self.grid.stretch())
+            .min(view.input_end(self.flags.input))
     }
 
     fn known(&self, view: &View) -> KnownFlags {
         self.samples
             .source(view)
-            .map(|it| KnownFlags::of(&view.sources[it], self.stretch))
+            .map(|it| KnownFlags::of(&view.sources[it], self.grid.stretch()))
             .unwrap_or_default()
     }
 
@@ -132,7 +151,7 @@ impl FlaggedSlice {
         if known.reach(rows) >= due {
             return Ok(());
         }
-        Err(Error::FlagsLacking { flags, from: rows * self.stretch, rows: due - rows })
+        Err(Error::FlagsLacking { flags, from: rows * self.grid.stretch(), rows: due - rows })
     }
 
     async fn open_flags(&self) -> Result<Source> {
@@ -145,7 +164,8 @@ impl FlaggedSlice {
             samples.close().await?;
             let (mut flags, rows) = (self.open_flags().await?, self.due(samples.position()));
             if flags.position() < rows {
-                flags = flag_stored_samples(&self.client, &self.samples, flags, rows * self.stretch).await?;
+                flags = flag_stored_samples(&self.client, &self.samples, flags, rows * self.grid.stretch())
+                    .await?;
             }
             return flags.close().await;
         }
@@ -153,7 +173,8 @@ impl FlaggedSlice {
         if self.has_other_source(&rows) && rows.held.extent < self.due(end) {
             return samples.close().await;
         }
-        let (known, were_filled) = (self.known(&samples.view()), self.are_flags_filled());
+        let (known, were_filled) =
+            (self.known(&samples.view()), self.were_flags_filled || self.are_flags_filled());
         let mut flags = self.open_flags().await?;
         if !were_filled && known.reach(flags.position()) < self.due(end) {
             // The user need then supply only those that nobody else knows.

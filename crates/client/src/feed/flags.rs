@@ -28,32 +28,31 @@ pub struct Flags {
     pub rows: Samples,
 }
 
-impl Flags {
-    /// Opens their source if the samples are being filled, and gives the sample up to which the flags are zeros. The
-    /// two fills go at their own pace, and no real sample may be stored under the flags of the faster.
-    pub(super) async fn end_fill(
-        &self,
-        client: &Client,
-        graph: &Graph,
-        input: &str,
-        options: &SourceOptions,
-    ) -> Result<Option<(Source, u64)>> {
-        let (samples, options) = (options.slice_id(graph, input)?, options.of_flags(input, &self.grid)?);
-        let (view, flags) = (client.view(), options.slice_id(graph, &self.input)?);
-        let Some(id) =
-            flags.source(&view).and(samples.source(&view)).filter(|&it| view.sources[it].is_absent)
-        else {
-            return Ok(None);
-        };
-        let source = client.source(&self.input, options).await?;
-        let end = source.filled().last().map_or(0, |zeros| zeros.end * self.grid.stretch());
-        let is_due = |it: &SourceEntry| it.is_absent && it.fills.ranges().last().map_or(0, |it| it.end) < end;
-        let has_begun =
-            client.until(|it| Ok((!it.resolved().view.sources.get(id).is_some_and(is_due)).then_some(())));
-        timeout(FILL_TIMEOUT, has_begun).await.unwrap_or(Ok(()))?;
-        Ok(Some((source, end)))
-    }
+/// Opens the source of the flags if the samples are being filled, and gives the sample up to which the flags are zeros. The
+/// two fills go at their own pace, and no real sample may be stored under the flags of the faster.
+pub(super) async fn end_fill(
+    client: &Client,
+    graph: &Graph,
+    input: &str,
+    options: &SourceOptions,
+    (flag_input, grid): (&str, &FlagGrid),
+) -> Result<Option<(Source, u64)>> {
+    let (samples, options) = (options.slice_id(graph, input)?, options.of_flags(input, grid)?);
+    let (view, flags) = (client.view(), options.slice_id(graph, flag_input)?);
+    let Some(id) = flags.source(&view).and(samples.source(&view)).filter(|&it| view.sources[it].is_absent)
+    else {
+        return Ok(None);
+    };
+    let source = client.source(flag_input, options).await?;
+    let end = source.filled().last().map_or(0, |zeros| zeros.end * grid.stretch());
+    let is_due = |it: &SourceEntry| it.is_absent && it.fills.ranges().last().map_or(0, |it| it.end) < end;
+    let has_begun =
+        client.until(|it| Ok((!it.resolved().view.sources.get(id).is_some_and(is_due)).then_some(())));
+    timeout(FILL_TIMEOUT, has_begun).await.unwrap_or(Ok(()))?;
+    Ok(Some((source, end)))
+}
 
+impl Flags {
     /// For samples that begin at `start`, and an input that has so many `rows` of flags.
     pub(super) fn check_start(&self, start: u64, rows: u64) -> Result<()> {
         let stretch = self.grid.stretch();

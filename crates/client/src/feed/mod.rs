@@ -33,8 +33,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::close::FlaggedSlice;
 pub use self::close::close_input;
-use self::flags::FlagFeed;
 pub use self::flags::Flags;
+use self::flags::{FlagFeed, end_fill};
 pub(crate) use self::left_flags::{complete_feeds_flags, send_left_flags};
 use self::placement::{Holdings, Placement, Placer};
 use self::survey::{Survey, check_overlap};
@@ -145,7 +145,7 @@ impl Feed {
         }
 
         let rejoined = match &flags {
-            Some(flags) => flags.end_fill(&client, &graph, input, &options).await?,
+            Some(flags) => end_fill(&client, &graph, input, &options, (&flags.input, &flags.grid)).await?,
             None => None,
         };
         let (rejoined, zeros_end) = rejoined.unzip();
