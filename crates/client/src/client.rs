@@ -10,7 +10,7 @@ use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{NodeSelection, Reply, Request, Switch};
 use retune_protocol::status::{Decision, Status};
 use retune_protocol::view::{ClusterVersion, OtherVersion, RunId, Versions, View};
-use retune_protocol::{Epoch, Failure, Operator, REQUEST_LEASE, ViewRefusal};
+use retune_protocol::{Carriers, Epoch, Failure, Operator, REQUEST_LEASE, StateMachine, ViewRefusal};
 use retune_shell::build;
 use tokio::time::timeout;
 
@@ -57,6 +57,26 @@ impl Client {
         let access = Access { controllers: file.controllers.clone(), security: Security::new(file)? };
         let operator = Arc::new(Driver::start(&access, Operator::new(build, rand::random())));
         Ok(Client { access, operator, run: None, patience: PATIENCE })
+    }
+
+    /// Another client for the same run, with connections of its own in the present runtime.
+    pub fn apart(&self) -> Client {
+        let operator = Driver::start(&self.access, self.with_detours(Operator::new(build, rand::random())));
+        Client { operator: Arc::new(operator), ..self.clone() }
+    }
+
+    /// A stream depends on this client too, so from now on it goes through nodes if it cannot reach the leader.
+    pub(crate) fn allow_detours(&self) -> Carriers {
+        self.operator.act(|operator| {
+            let carriers = Carriers::of(&operator.resolved().view);
+            operator.allow_detours(carriers.clone());
+            carriers
+        })
+    }
+
+    pub(crate) fn with_detours<M: StateMachine>(&self, mut machine: M) -> M {
+        machine.allow_detours(self.allow_detours());
+        machine
     }
 
     /// A client whose requests are meant for `run`, and are refused while another is running.

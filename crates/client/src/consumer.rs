@@ -60,7 +60,7 @@ impl Client {
         let machine =
             StateMachine::new(run, &subscription, output, slice, from, buffered_bytes, build, rand::random())
                 .with_best_effort(best_effort);
-        let driver = Driver::start(&self.access, machine);
+        let driver = Driver::start(&self.access, self.with_detours(machine));
         let position = driver.until_or_alone(self.patience, |consumer| Ok(sound(consumer)?.start())).await;
         let position =
             position.map_err(|error| error.giving_up(driver.act(StateMachine::withdraw_requests)))?;

@@ -40,7 +40,8 @@ pub struct Retrieval<'a> {
 impl Client {
     pub async fn retriever(&self) -> Result<Retriever> {
         let (run, graph) = self.run().await?;
-        let driver = Driver::start(&self.access, StateMachine::new(run, build, rand::random()));
+        let driver =
+            Driver::start(&self.access, self.with_detours(StateMachine::new(run, build, rand::random())));
         driver.until_or_alone(self.patience, |machine| Ok(machine.is_ready()?.then_some(()))).await?;
         Ok(Retriever { client: self.for_run(run), driver, graph })
     }

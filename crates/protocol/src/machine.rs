@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_compiler::NodeId;
 
-use crate::{Message, Right};
+use crate::{Carriers, Message, Right};
 
 /// Time since any fixed moment, from a clock that never steps. No two processes compare theirs.
 pub type Time = Duration;
@@ -81,6 +81,9 @@ pub trait StateMachine {
 
     /// Where to dial a node.
     fn address(&self, node: NodeId) -> Option<&str>;
+
+    /// Lets a client go through nodes if it cannot reach the leader.
+    fn allow_detours(&mut self, _carriers: Carriers) {}
 
     /// Whether the node is a home of this source, to which blocks need not go by the network.
     fn is_home(&self, _node: NodeId) -> bool {

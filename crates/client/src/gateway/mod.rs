@@ -94,6 +94,7 @@ impl Gateway {
         let unix_epoch = UNIX_EPOCH.elapsed().unwrap_or_default();
         let (run, graph) = client.run().await?;
         let client = client.for_run(run);
+        client.allow_detours();
         let (coverage, statements) =
             (Coverage::new(&graph, input, &options.flags, options.slice.clone())?, client.statements()?);
         let ([samples, _], token) = (coverage.inputs, coverage.grid.token().clone());

@@ -2,12 +2,15 @@
 //!
 //! Detours take turns with plain dials, so the direct way is still found whenever it works.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use retune_compiler::NodeId;
 
 use super::Agent;
 use super::keep_alive::any_neighbour;
 use crate::machine::ms;
-use crate::model::view::ClusterVersion;
+use crate::model::view::{ClusterVersion, View};
 use crate::{Message, ViewVersion};
 
 /// How long the leader must have been silent before a node is asked.
@@ -17,8 +20,20 @@ const STANDBY_AFTER: Duration = ms(5000);
 /// By then each of five controllers has been dialled.
 const STANDBY_AFTER_DIALS: u32 = 5;
 
+/// The nodes that a client may turn to before it has a view of its own, with their addresses.
+#[derive(Clone, Debug)]
+pub struct Carriers(pub(super) BTreeMap<NodeId, String>);
+
+impl Carriers {
+    pub fn of(view: &View) -> Carriers {
+        let nodes = view.roster.alive().filter(|_| *view.cluster_version >= ClusterVersion::V30);
+        Carriers(nodes.map(|node| (node, view.roster[node].profile.address.clone())).collect())
+    }
+}
+
 impl Agent {
-    /// What to open the next connection with, if it is to be a detour. Only sources and readers turn to nodes.
+    /// What to open the next connection with, if it is to be a detour. Only sources, readers and clients that were given
+    /// [`Carriers`] turn to nodes, which have room for few.
     pub(super) fn choose_detour(&mut self, is_streaming: bool) -> Option<Message> {
         let has_view = self.view().version() > ViewVersion(0);
         let failed_dials = self.controller.failed_dials();
@@ -26,10 +41,10 @@ impl Agent {
             return None;
         }
         let silence = self.controller_silence();
-        if is_streaming
+        if (is_streaming || self.carriers.is_some())
             && silence >= NODE_AFTER
             && !self.controller.is_by_node
-            && let Some(node) = any_neighbour(self)
+            && let Some(node) = self.any_carrier(has_view)
         {
             return Some(Message::Detour { via: Some(node) });
         }
@@ -37,5 +52,9 @@ impl Agent {
         // release that hangs up on a detour, and its leader must still get plain dials.
         let is_due = failed_dials >= STANDBY_AFTER_DIALS && (!has_view || silence >= STANDBY_AFTER);
         (is_due && self.rng.roll().is_multiple_of(2)).then_some(Message::Detour { via: None })
+    }
+
+    fn any_carrier(&mut self, has_view: bool) -> Option<NodeId> {
+        if has_view { any_neighbour(self) } else { self.rng.pick(self.carriers.as_ref()?.0.keys().copied()) }
     }
 }

@@ -26,6 +26,7 @@ use self::controller::ControllerLink;
 pub(crate) use self::controller::redial_spread;
 pub(crate) use self::dealing::DEALER_TIMEOUT;
 use self::dealing::DealerContact;
+pub use self::detour::Carriers;
 use self::keep_alive::neighbours;
 use self::link_budget::LinkBudget;
 use self::outbox::Outbox;
@@ -82,6 +83,7 @@ pub(crate) struct Agent {
     /// Worked out when first needed under each roster, since that takes a sort of all nodes.
     pub neighbours: OnceCell<Vec<NodeId>>,
     checking: Checking,
+    pub carriers: Option<Carriers>,
     controller: ControllerLink,
     /// `None` in a process that has no use for deals.
     dealer: Option<DealerContact>,
@@ -111,6 +113,7 @@ impl Agent {
             refusal: None,
             neighbours: OnceCell::new(),
             checking: Checking::default(),
+            carriers: None,
             controller: ControllerLink::default(),
             dealer: Some(DealerContact::default()),
             links: LinkBudget::default(),
@@ -131,7 +134,8 @@ impl Agent {
     }
 
     pub fn address(&self, node: NodeId) -> Option<&str> {
-        self.view().roster.get(node).map(|member| member.profile.address.as_str())
+        let listed = self.view().roster.get(node).map(|member| &member.profile.address);
+        listed.or_else(|| self.carriers.as_ref()?.0.get(&node)).map(String::as_str)
     }
 
     pub fn advance(&mut self, now: Time) {

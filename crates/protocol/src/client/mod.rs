@@ -10,7 +10,7 @@ use retune_compiler::NodeId;
 
 use crate::agent::Agent;
 use crate::wire::report::ClientReport;
-use crate::{Link, Message, Net, Spawn, StateMachine, Time};
+use crate::{Carriers, Link, Message, Net, Spawn, StateMachine, Time};
 
 pub(crate) trait Client {
     fn agent(&self) -> &Agent;
@@ -84,6 +84,10 @@ impl<C: Client> StateMachine for C {
 
     fn address(&self, node: NodeId) -> Option<&str> {
         self.agent().address(node)
+    }
+
+    fn allow_detours(&mut self, carriers: Carriers) {
+        self.agent_mut().carriers = Some(carriers);
     }
 
     fn is_home(&self, node: NodeId) -> bool {

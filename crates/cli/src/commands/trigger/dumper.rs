@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result, WrapErr};
 use retune_client::view::RunId;
-use retune_client::{Candidate, Client, ClusterFile};
+use retune_client::{Candidate, Client};
 use retune_formats::durable::sync_folder;
 use retune_graph::{Axis, Elem, Graph, Position};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -18,7 +18,7 @@ use crate::commands::dump::Dump;
 
 /// Each slice has a thread and a client, since one of those is far slower than a link.
 pub(super) struct Dumper {
-    cluster: ClusterFile,
+    client: Client,
     run: RunId,
     graph: Arc<Graph>,
     folder: PathBuf,
@@ -38,7 +38,6 @@ struct InputSlice {
 impl Dumper {
     pub async fn new(
         client: &Client,
-        cluster: ClusterFile,
         folder: &Path,
         inputs: Vec<usize>,
         slices_each: NonZeroUsize,
@@ -63,7 +62,7 @@ impl Dumper {
                 InputSlice { input, range, token_bytes, extension }
             }));
         }
-        Ok(Dumper { cluster, run, graph, folder: folder.into(), slices })
+        Ok(Dumper { client: client.for_run(run), run, graph, folder: folder.into(), slices })
     }
 
     /// Returns what became of each file. Those that are whole already are left as they are.
@@ -78,7 +77,7 @@ impl Dumper {
     fn start(&self, candidate: &Candidate, slice: &InputSlice) -> JoinHandle<Result<PathBuf>> {
         let Candidate { sample, beam, trial, samples, .. } = candidate;
         let InputSlice { input, range, token_bytes, extension } = slice;
-        let (run, cluster, name) = (self.run, self.cluster.clone(), &self.graph.inputs[*input].name);
+        let (run, client, name) = (self.run, self.client.clone(), &self.graph.inputs[*input].name);
         let [first, end] =
             [samples.start, samples.end].map(|it| self.graph.input_before(*input, Position(it)));
         let part = range.as_ref().map(|(axis, it)| format!("-{axis}{:04}-{:04}", it.start, it.end));
@@ -93,7 +92,7 @@ impl Dumper {
                 return Ok(path);
             }
             runtime(async {
-                let mut client = Client::new(&cluster).into_diagnostic()?.for_run(run);
+                let mut client = client.apart();
                 // Nothing is released while no controller leads.
                 client.patience = Duration::MAX;
                 dump.fetch(&client).await

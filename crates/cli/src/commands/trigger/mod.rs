@@ -59,8 +59,7 @@ impl Trigger {
             let finder = CandidateFinder::new(&client, &self.output, options).await;
             let (finder, mut dumper) = (finder.into_diagnostic()?, None);
             if let Some(folder) = &self.dump {
-                dumper =
-                    Some(Dumper::new(&client, cluster.file()?, folder, finder.inputs(), self.slices).await?);
+                dumper = Some(Dumper::new(&client, folder, finder.inputs(), self.slices).await?);
             }
             warn_of_short_keep(&client, finder.lookback_seconds());
             let options = ConsumerOptions { subscription: self.subscription, ..ConsumerOptions::default() };
