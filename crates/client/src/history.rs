@@ -88,6 +88,7 @@ impl Client {
         // A folder that will not do must leave no subscription behind.
         continued_history(folder, &graph, &view)?;
         let name = folder.subscription(&format!("history-{:08x}", rand::random::<u32>()))?;
+        client.allow_detours();
         client.order(Request::SubscribeToHistory { name: name.clone() }).await?;
         loop {
             match client.save_and_confirm(folder, name.clone()).await {
@@ -101,6 +102,8 @@ impl Client {
     }
 
     async fn save_and_confirm(&self, folder: &Folder, name: String) -> Result<SavedHistory> {
+        // The folder may have been moved away, and the next follower here must find this subscription.
+        folder.subscription(&name)?;
         let saved = self.save_history(folder).await?;
         let request = match saved.is_final {
             true => Request::LeaveHistory { name },
