@@ -47,6 +47,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A103](A103-only-streams-took-detours.md) | A gateway or a trigger that lost its way to the leader missed changes, or hung | with its tests | [test_cut_from_the_leader.py](../../tests/gateway/test_cut_from_the_leader.py) | on its page |
+| [F48](F48-a-close-leaves-more-flags.md) | `feed --close` during a fill left more flags than samples | with its tests | [test_close_during_a_fill.py](../../tests/ingest/test_close_during_a_fill.py) | on its page |
+| [F49](F49-a-moved-history-loses-its-subscription.md) | A follower whose folder was moved did not note its subscription again | with its tests | [test_followers.py](../../tests/tables/test_followers.py) | on its page |
 | [A81](A81-a-missing-or-wrong-origin.md) | A missing or wrong `--origin` misplaces samples | with its tests | [test_origins.py](../../tests/gateway/test_origins.py) | Slices with origins of their own need `--own-senders` |
 | [A94](A94-a-clock-that-is-ahead-is-believed.md) | A gateway believes a clock that is ahead, with long heaps or no `sample_rate` | with its tests | [test_beliefs.py](../../tests/gateway/test_beliefs.py) | Heaps that outlast `--wait` and are sent as they are sampled reach the stream up to half of `--wait` later, and are copied once more |
 | [A100](A100-the-earlier-release-changes-levels.md) | A reader that went back to d8f0b98b changed a beam's levels in mid-file | with its tests | [provenance.rs](../../crates/client/src/recording/provenance.rs) | Such a reader can go back only by naming other files, since d8f0b98b cannot write these correctly |
