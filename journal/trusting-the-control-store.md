@@ -16,6 +16,15 @@ If neither history continues the other, the controller refuses to start. Each ma
 A copy that cannot be written does not stop commits, or the mirror would double the ways to stop a run. `status` names it.
 So either copy may be the newer, and a start waits for one that hangs. Going on without it after 10 s was tried, and lost a commit.
 
+A copy that was left behind cannot record that, so one copy alone does not show that it is current.
+
+| option, if the other copy fails at a start | verdict |
+|---|---|
+| Lead from the one that is left | Built first. It was [B75](bugs/B75-leading-from-the-older-copy.md). |
+| Wait for the other, or for a person | One dead disk would stop the run. A disk that is not mounted gives no error at all. |
+| Note the last commit in shared memory | A reboot loses the note, and that is when disks fail to come back. |
+| **Listen to the nodes before leading** | Chosen. Each already names its newest commit when it asks to join, so the protocol is unchanged. |
+
 ## Checksums in etcd
 
 A checksum inside each record would be unreadable to d8f0b98b, and would miss a lost record. So one key beside the records seals them all.
@@ -32,7 +41,8 @@ Each member judges a transaction's condition by its own database, so a damaged h
 | **Repair it in place, from the leader's memory** | Chosen. A transaction whose condition is the damaged head applies only there. That member's revisions stay behind, so it is compacted by its own count. |
 
 A controller of d8f0b98b compares revisions, so have a member whose head was repaired rejoin before going back to that release.
-Nothing scrubs while no controller leads. If all sound members rejoin in that time, no copy fits its seal, and no controller leads.
+Nothing scrubs while no controller leads, so a member that is about to rejoin repairs the others from a sound one ([B76](bugs/B76-restarts-spread-damage-in-etcd.md)).
+It cannot just wait for a leader: without it, two members with different heads elect none.
 
 ## A bounded history of terms
 

@@ -22,4 +22,4 @@ The second fix let a start go on without a copy that was 10 s late. An independe
 
 ## Cost
 
-A commit syncs two files, one after the other. A copy with no mirror is synced twice, since redb otherwise takes damage for a torn write and undoes the last commit. A disk that hangs holds up one commit for 3 s. Commits then have one copy, which `status` says. It holds up a start for as long as it hangs. A copy that gives an error at a start counts as lost; if it was the newer, nodes refuse the controller until it is back and the other is moved away. Speed was not measured.
+A commit syncs two files, one after the other. A copy with no mirror is synced twice, since redb otherwise takes damage for a torn write and undoes the last commit. A disk that hangs holds up one commit for 3 s. Commits then have one copy, which `status` says. It holds up a start for as long as it hangs. For a copy that gives an error at a start, see [B75](B75-leading-from-the-older-copy.md). Speed was not measured.

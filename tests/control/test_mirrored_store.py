@@ -134,3 +134,32 @@ def test_a_copy_with_other_commits_that_turns_up_after_the_start_is_kept(cluster
     assert eventually(has_refused, 20)
     assert (mirror / "control.redb").stat().st_ino == inode
     assert "different histories" in restart(tmp_path, lambda: None).stderr
+
+
+@pytest.mark.parametrize("newer", ["controller0", "control-mirror"])
+@pytest.mark.parametrize("fault", ["unplugged", "unmounted", "garbled"])
+def test_no_controller_leads_from_the_older_copy_while_the_newer_fails(cluster, tmp_path, newer, fault):
+    (older,) = {"controller0", "control-mirror"} - {newer}
+    folder, backup = tmp_path / "cluster" / newer, tmp_path / "backup"
+    old_file = tmp_path / "cluster" / older / "control.redb"
+
+    def harm():
+        backup.replace(old_file)
+        folder.rename(tmp_path / "sound")
+        folder.symlink_to(tmp_path / "disk")
+        if fault != "unplugged":
+            (tmp_path / "disk").mkdir()
+        if fault == "garbled":
+            (folder / "control.redb").write_bytes(b"?" * 8192)
+
+    def mend():
+        folder.unlink()
+        (tmp_path / "sound").rename(folder)
+
+    assert restart(tmp_path, lambda: shutil.copy(old_file, backup)).returncode == 0
+    cluster.feed("x", TOKENS[4096:], close=True)
+    refusal = restart(tmp_path, harm).stderr
+    up = restart(tmp_path, mend)
+    assert up.returncode == 0, up.stderr
+    assert np.array_equal(cluster.read("out").all(), TOKENS)
+    assert "remembers a commit" in refusal

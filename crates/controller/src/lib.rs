@@ -1,6 +1,7 @@
 //! The controller as a process: its state machine, given a network and a durable store.
 
 mod handover;
+mod roll_call;
 mod serve;
 mod standby;
 pub mod store;

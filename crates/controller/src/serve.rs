@@ -127,7 +127,7 @@ async fn lead(
             event = store.next() => match event? {
                 StoreEvent::Committed => controller.committed(links.now()),
                 StoreEvent::Deposed => return Ok(()),
-                StoreEvent::Elected(_) => unreachable!("elected while leading"),
+                StoreEvent::Elected(_) | StoreEvent::Unconfirmed(..) => unreachable!("elected while leading"),
             },
             Some(outcome) = jobs.join_next() => {
                 controller.finish_job(links.now(), outcome.unwrap_or_else(|failure| resume_unwind(failure.into_panic())));

@@ -7,6 +7,7 @@ use retune_compiler::NodeId;
 use retune_protocol::{Forwarder, Link, Message, Net, Right, StateMachine, Time};
 use retune_shell::Links;
 
+use crate::roll_call;
 use crate::store::{Records, Store, StoreError, StoreEvent};
 
 /// Returns once this one of so many `controllers` is elected, with no link open.
@@ -22,9 +23,17 @@ pub async fn stand_by(
             links.perform(effect, &standby);
         }
         tokio::select! {
-            event = store.next() => if let StoreEvent::Elected(records) = event? {
-                links.close_all();
-                return Ok(records);
+            event = store.next() => match event? {
+                StoreEvent::Elected(records) => {
+                    links.close_all();
+                    return Ok(records);
+                }
+                StoreEvent::Unconfirmed(view, confirmation) => {
+                    links.close_all();
+                    roll_call::confirm(links, &view).await?;
+                    let _ = confirmation.send(());
+                }
+                StoreEvent::Committed | StoreEvent::Deposed => {}
             },
             event = links.next(standby.next_tick()) => links.deliver(event, &mut standby),
         }

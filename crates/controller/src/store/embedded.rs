@@ -4,6 +4,7 @@
 //! the others. A copy that is old, damaged or deleted is written anew. The store fails when it has no copy left.
 //! Commits leave a copy whose disk hangs behind while another works, and it catches up once its disk answers.
 //! So either copy may be the newer: a start waits for both, and no copy with commits that we lack is replaced.
+//! Unless the copies agree, a start also waits for [the nodes to confirm](crate::roll_call) the one that it takes.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::embedded_file::{RecordMap, StoreFile, is_out_of_reach};
 use super::embedded_replica::{PATIENCE, Replica, UnknownCommits};
-use super::{Backend, Ousted, Records, StoreError};
+use super::{Backend, Ousted, Records, StoreError, StoreEvent};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const SCRUB_EVERY: Duration = Duration::from_secs(10);
@@ -140,9 +141,12 @@ impl Embedded {
     }
 }
 
+fn view(records: &Records) -> Option<View> {
+    check_format(records).ok().and_then(|()| View::from_entries(records).ok())
+}
+
 /// Whether `newer` has every commit that `older` has. Records of an unknown format are only compared.
 fn continues(newer: &Records, older: &Records) -> bool {
-    let view = |records| check_format(records).ok().and_then(|()| View::from_entries(records).ok());
     older.is_empty()
         || older == newer
         || view(newer).zip(view(older)).is_some_and(|(newer, older)| newer.continues(&older))
@@ -178,7 +182,7 @@ fn write_anew(dir: &Path, records: &RecordMap) -> Result<StoreFile, redb::Error>
 impl Backend for Embedded {
     const HAS_RIVALS: bool = false;
 
-    async fn campaign(&mut self) -> Result<Records, StoreError> {
+    async fn campaign(&mut self, report: impl Fn(StoreEvent)) -> Result<Records, StoreError> {
         let copies = self.open().await;
         // A copy that cannot be read may be the only one that has anything.
         let is_blank = copies.iter().all(Vec::is_empty);
@@ -187,6 +191,14 @@ impl Backend for Embedded {
         let Some(newest) = copies.iter().find(|it| copies.iter().all(|other| continues(it, other))) else {
             return Err(StoreError::Diverged(self.replicas.iter().map(|it| it.dir.clone()).collect()));
         };
+        if let Some(view) = view(newest).filter(|_| copies.iter().any(|copy| copy != newest)) {
+            let (confirmation, confirmed) = oneshot::channel();
+            report(StoreEvent::Unconfirmed(Box::new(view), confirmation));
+            if confirmed.await.is_err() {
+                // The controller is about to end.
+                return std::future::pending().await;
+            }
+        }
         self.records = Arc::new(newest.iter().cloned().collect());
         for (replica, records) in self.replicas.iter_mut().zip(&copies) {
             if replica.file.is_some() && records != newest {
@@ -248,7 +260,7 @@ mod tests {
             let (root, (report, failed)) = (tempfile::tempdir().unwrap(), watch::channel(Vec::new()));
             let dirs = ["dir", "mirror"].map(|name| root.path().join(name));
             let mut store = Embedded::new(dirs.to_vec(), report);
-            store.campaign().await.unwrap();
+            store.campaign(drop).await.unwrap();
             let (thaw, frozen) = std::sync::mpsc::channel();
             store.replicas[hung].attempt(move |_| frozen.recv().unwrap()).await;
             let records = vec![("a".to_owned(), vec![1])];

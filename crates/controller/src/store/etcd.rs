@@ -27,7 +27,7 @@ use super::etcd_copies::{Layout, MemberCopy};
 use super::etcd_messages::{KeyValue, Keys, Operation, Transaction, Unchanged};
 use super::etcd_patches::Bases;
 use super::etcd_seal::Seal;
-use super::{Backend, Ousted, Records, STAND_ASIDE, StoreError};
+use super::{Backend, Ousted, Records, STAND_ASIDE, StoreError, StoreEvent};
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -272,7 +272,7 @@ impl Etcd {
 impl Backend for Etcd {
     const HAS_RIVALS: bool = true;
 
-    async fn campaign(&mut self) -> Result<Records, StoreError> {
+    async fn campaign(&mut self, _: impl Fn(StoreEvent)) -> Result<Records, StoreError> {
         loop {
             self.scrub = Scrub::new(JoinSet::new(), Duration::ZERO);
             self.await_vacancy().await;

@@ -37,6 +37,16 @@ impl Layout {
         Layout { head: key("head"), records: key("records/"), seal: key("records0seal") }
     }
 
+    pub fn every_cluster() -> Keys {
+        Keys { key: "retune/".into(), end: "retune0".into() }
+    }
+
+    /// The names in the answer to a read of [`Layout::every_cluster`].
+    pub fn clusters_in(found: &Found) -> impl Iterator<Item = String> {
+        let name = |key| str::from_utf8(key).ok()?.strip_prefix("retune/")?.strip_suffix("/head");
+        found.entries.iter().filter_map(move |it| name(&it.key)).map(String::from)
+    }
+
     pub fn record(&self, name: &str) -> String {
         format!("{}{name}", self.records)
     }
@@ -46,7 +56,7 @@ impl Layout {
         Keys { key: self.head.clone().into(), end: format!("{}\0", self.seal) }
     }
 
-    /// Takes the answer to a read of [`Layout::all`].
+    /// Takes the answer to a read that includes [`Layout::all`].
     pub fn parse(&self, found: Found) -> MemberCopy {
         let (records, others): (Vec<_>, Vec<_>) =
             found.entries.into_iter().partition(|it| it.key.starts_with(self.records.as_bytes()));

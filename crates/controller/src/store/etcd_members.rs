@@ -18,6 +18,7 @@ use tonic::Status;
 use super::StoreError;
 use super::etcd_client::{EtcdAccess, EtcdClient, without_scheme};
 use super::etcd_messages::{Keys, Member, Operation, Transaction};
+use super::etcd_repair::{Verdict, verify};
 
 /// etcd allows a change of members only after the voters have been in touch for some seconds.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,6 +38,10 @@ pub enum RejoinError {
     OtherLearner(String),
     #[error("this member has been dropped from etcd; stop it, or empty {} to add it again", .0.display())]
     Dropped(PathBuf),
+    #[error(
+        "the other members have damaged records of the cluster {0:?}, and this one may have the only sound copy"
+    )]
+    OthersDamaged(String),
     #[error("cannot set aside {}: {reason}", path.display())]
     Data { path: PathBuf, reason: io::Error },
     #[error("etcd refuses or does not answer ({0}); most of its members must be up")]
@@ -166,8 +171,8 @@ impl EtcdMembers {
 
     /// Replaces a stopped member with a learner, which is then to be started with `--initial-cluster-state existing`.
     ///
-    /// Its data is touched only once a majority has agreed to go on without it, and even then is only moved, to
-    /// [`set_aside_in`]. `peer_urls` are separated by commas, as on etcd's command line.
+    /// Its data is touched only once a majority with sound records has agreed to go on without it, and even then is
+    /// only moved, to [`set_aside_in`]. `peer_urls` are separated by commas, as on etcd's command line.
     pub async fn readmit(&mut self, peer_urls: &str, data_dir: &Path) -> Result<(), RejoinError> {
         check_stopped(data_dir)?;
         let at_data = |reason| RejoinError::Data { path: data_dir.join("member"), reason };
@@ -176,6 +181,11 @@ impl EtcdMembers {
         self.retry(async |client| Predecessor::find(client, &access, peer_urls).await)
             .await?
             .check_not_running()?;
+        if let Verdict::BeyondRepair(cluster) =
+            self.retry(async |client| verify(client, &access, peer_urls).await).await?
+        {
+            return Err(RejoinError::OthersDamaged(cluster));
+        }
         self.apply(Operation::put(mark_of(peer_urls), Bytes::new())).await?;
         self.retry(async |client| {
             let old = Predecessor::find(client, &access, peer_urls).await?;

@@ -14,6 +14,7 @@ mod etcd_copies;
 mod etcd_members;
 mod etcd_messages;
 mod etcd_patches;
+mod etcd_repair;
 mod etcd_seal;
 
 use std::path::PathBuf;
@@ -22,7 +23,8 @@ use std::time::Duration;
 pub use etcd_client::{EtcdAccess, EtcdTls};
 pub use etcd_members::{EtcdMembers, RejoinError, Respondents, check_stopped, set_aside_in};
 use retune_protocol::status::StoreMember;
-use tokio::sync::{mpsc, watch};
+use retune_protocol::view::View;
+use tokio::sync::{mpsc, oneshot, watch};
 
 /// Longer than a rival waits before it takes over.
 const STAND_ASIDE: Duration = Duration::from_secs(3);
@@ -48,12 +50,19 @@ pub enum StoreError {
         .0.display()
     )]
     UnknownCommits(PathBuf),
+    #[error(
+        "node {node:?} remembers a commit that the usable copy of the control store lacks; bring back the other copy, \
+         which is the newer"
+    )]
+    Outdated { node: String },
     #[error("cannot use etcd: {0}")]
     Etcd(String),
 }
 
 #[derive(Debug)]
 pub enum StoreEvent {
+    /// Only one copy of an embedded store has this view, so it may be old. The store waits for the confirmation.
+    Unconfirmed(Box<View>, oneshot::Sender<()>),
     Elected(Records),
     /// The oldest commit not yet reported is durable.
     Committed,
@@ -78,7 +87,7 @@ trait Backend {
     const HAS_RIVALS: bool;
 
     /// Returns once this controller leads.
-    async fn campaign(&mut self) -> Result<Records, StoreError>;
+    async fn campaign(&mut self, report: impl Fn(StoreEvent)) -> Result<Records, StoreError>;
 
     async fn commit(&mut self, changes: Records) -> Result<(), Ousted>;
 
@@ -195,7 +204,7 @@ async fn serve<B: Backend>(
     report: impl Fn(StoreEvent),
 ) -> Result<(), StoreError> {
     for term in 1.. {
-        report(StoreEvent::Elected(backend.campaign().await?));
+        report(StoreEvent::Elected(backend.campaign(&report).await?));
         let ousted = loop {
             let step = tokio::select! {
                 Some((made_in, order)) = orders.recv() => match order {

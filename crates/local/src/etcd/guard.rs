@@ -121,15 +121,18 @@ impl Guard {
                         | RejoinError::OtherLearner(_)
                         | RejoinError::Dropped(_)),
                     ) => Err(error.to_string()),
+                    Err(RejoinError::OthersDamaged(_)) if is_trusted => {
+                        self.start_trusted(&mut members, peer_url, is_running).await?
+                    }
+                    Err(error @ RejoinError::OthersDamaged(_)) => Err(format!(
+                        "{error}. A leading controller repairs them. If there is none, and you are sure that this \
+                         disk was never put back from a copy, create {}",
+                        self.data_dir.join(TRUSTED).display()
+                    )),
                     Err(error) => return Err(error.into()),
                 }
             } else if is_trusted {
-                tracing::warn!("starting on this disk, since `{TRUSTED}` vouches for it");
-                if self.data_dir.join(REJOINING).exists() {
-                    self.learn(&mut members, peer_url, is_running).await?
-                } else {
-                    Ok(self.start("existing", &self.list())?)
-                }
+                self.start_trusted(&mut members, peer_url, is_running).await?
             } else {
                 match self.reports().await {
                     Ok(reports) => self.compare_logs(&members, &reports).await?,
@@ -145,6 +148,20 @@ impl Guard {
                 told = obstacle;
             }
             sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn start_trusted(
+        &self,
+        members: &mut EtcdMembers,
+        peer_url: &str,
+        is_running: &AtomicBool,
+    ) -> Result<Outcome> {
+        tracing::warn!("starting on this disk, since `{TRUSTED}` vouches for it");
+        if self.data_dir.join(REJOINING).exists() {
+            self.learn(members, peer_url, is_running).await
+        } else {
+            self.start("existing", &self.list()).map(Ok)
         }
     }
 
