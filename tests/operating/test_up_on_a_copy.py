@@ -57,3 +57,19 @@ def test_up_on_a_copy_of_a_folder_leaves_the_running_cluster_alone(tmp_path):
 
 def test_control_up_on_a_new_folder_does(tmp_path):
     start_a_second_cluster(tmp_path, is_a_copy=False)
+
+
+def test_up_on_a_copy_without_etcd_starts_no_node(tmp_path):
+    def retune(line):
+        return subprocess.run([NEW, *line.split()], cwd=tmp_path, capture_output=True, text=True, timeout=150)
+
+    try:
+        up = retune("up --dir a --nodes 2 --cores 1 --memory 128MiB --disk 32MiB")
+        require(up.returncode == 0, "the first cluster to start")
+        subprocess.run(["cp", "-a", "--sparse=always", "a", "b"], cwd=tmp_path, check=True)
+        refusal = retune("up --dir b --nodes 4").stderr
+        nodes = json.loads(retune("-c a/cluster.toml status --json").stdout)["nodes"]
+        assert len(nodes) == 2 and "does not run from this folder" in refusal
+    finally:
+        for name in "ab":
+            retune(f"down --dir {name}")

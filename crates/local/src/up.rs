@@ -63,9 +63,9 @@ impl Lineup {
     async fn bring_up(&self) -> Result<usize> {
         let processes = self.processes();
         let mut found: HashMap<_, _> = running::find(&processes).into_iter().collect();
-        for (index, member) in processes.iter().enumerate() {
-            if member.role == Role::Etcd && !found.contains_key(&index) {
-                check_is_free(member).await?;
+        for (index, process) in processes.iter().enumerate() {
+            if !found.contains_key(&index) {
+                check_is_free(process).await?;
             }
         }
         let rejoining = etcd::must_rejoin(&processes, |member| found.contains_key(&member))?;
@@ -122,12 +122,12 @@ impl Lineup {
     }
 }
 
-/// A copy of a folder has the same addresses, and must not mend the etcd of the cluster that runs from the original.
-async fn check_is_free(member: &Process) -> Result<()> {
+/// A copy of a folder has the same addresses, and must not join or mend the cluster that runs from the original.
+async fn check_is_free(process: &Process) -> Result<()> {
     let began = Instant::now();
-    while TcpStream::connect_timeout(&member.address, Duration::from_secs(1)).is_ok() {
+    while TcpStream::connect_timeout(&process.address, Duration::from_secs(1)).is_ok() {
         if began.elapsed() > EXIT_TIME {
-            return Err(Error::AddressInUse { name: member.name.clone(), address: member.address });
+            return Err(Error::AddressInUse { name: process.name.clone(), address: process.address });
         }
         sleep(Duration::from_millis(50)).await;
     }
