@@ -6,7 +6,9 @@ import os
 import secrets
 import shutil
 import signal
+import socket
 import struct
+import subprocess
 import tarfile
 import tomllib
 from pathlib import Path
@@ -15,6 +17,7 @@ import pytest
 import stored_tracking
 from array_site import ROOT, wait_for
 from stored_run import PROGRAM, QUIET, etcd, second_half
+from testbed import RETUNE
 
 ARCHIVES = sorted(path.name for path in Path(__file__).parent.glob("*.tar.xz"))
 OLDEST = "bccd3e95-embedded.tar.xz"
@@ -149,6 +152,28 @@ def test_a_node_with_a_harmed_disk_rejoins(site, harm):
     site.up()
     second_half(site)
     assert_the_outputs_are_those_of_the_old_release(site)
+
+
+def test_a_node_that_an_old_controller_refuses_says_why_and_changes_nothing(site):
+    restore(site, OLDEST)
+    (site.folder / "cluster/logs").mkdir()
+    folder = site.folder / "cluster/node0"
+    before = [(folder / name).read_bytes() for name in ("blocks", "memo")]
+    with socket.create_server(("127.0.0.1", 0)) as controller:
+        address = f"127.0.0.1:{controller.getsockname()[1]}"
+        words = [RETUNE, "--controller", address, "node", "--dir", folder, "--cores=1", "--memory=256MiB"]
+        with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as node:
+            try:
+                controller.settimeout(60)
+                with controller.accept()[0] as call:
+                    # The node's own greeting, with another version.
+                    greeting = call.recv(16, socket.MSG_WAITALL)
+                    call.sendall(greeting[:8] + struct.pack("<I", 7) + greeting[12:])
+                    said = node.communicate(timeout=30)[1]
+            finally:
+                node.kill()
+    assert node.returncode == 1 and "version 1.7" in said
+    assert [(folder / name).read_bytes() for name in ("blocks", "memo")] == before
 
 
 def crc32c(data):

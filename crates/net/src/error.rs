@@ -26,6 +26,15 @@ pub enum LinkError {
     Forbidden(String),
 }
 
+/// Ends the reason of a refusal between ends that have no version in common.
+pub(crate) const RUN_MATCHING_RELEASES: &str = "run matching releases of retune";
+
+impl LinkError {
+    pub fn is_other_version(&self) -> bool {
+        matches!(self, LinkError::Refused(reason) if reason.ends_with(RUN_MATCHING_RELEASES))
+    }
+}
+
 impl From<io::Error> for LinkError {
     fn from(error: io::Error) -> LinkError {
         use rustls::Error::{AlertReceived, InvalidCertificate};

@@ -53,6 +53,8 @@ pub enum Error {
     OtherMemo { dir: PathBuf },
     #[error(transparent)]
     ShutOut(#[from] retune_protocol::view::OtherVersion),
+    #[error("every controller refuses this node: {0}")]
+    Refused(String),
     #[error("{0}")]
     Allowance(&'static str),
     #[error(transparent)]

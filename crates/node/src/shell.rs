@@ -12,7 +12,7 @@ use retune_protocol::ViewRefusal;
 use retune_protocol::block::Label;
 use retune_protocol::node::{Effect, Event, Headroom, Memo, Node};
 use retune_protocol::report::Meters;
-use retune_protocol::view::{OtherVersion, RunId};
+use retune_protocol::view::RunId;
 use retune_shell::Links;
 use retune_store::{Found, Store, Witness};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -62,22 +62,27 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     if let Some(predecessor) = attach_witness(&mut store, &settings, node.boot()) {
         node.inherit_disk_from(predecessor);
     }
-    let shell = Shell {
+    let mut shell = Shell {
         node,
         links,
         events,
         disk_events,
         workers: Workers::start(settings.cores, &store.reader(), &answers),
         reads: reader::start(store.reader(), answers),
-        writer: Writer::start(store, outcomes),
+        writer: Writer::new(store, outcomes),
         settings,
         run: None,
         headroom: None,
         refusal: None,
+        link_refusal: None,
         disk_trouble: None,
         peak_client_bytes: 0,
     };
-    Err(shell.run().await.into())
+    // A write would keep the release that made a store of format 1 from opening it, so that waits for the first view.
+    if !shell.settings.dir.join(MEMO_FILE).exists() {
+        shell.writer.start();
+    }
+    Err(shell.run().await)
 }
 
 fn open_store(settings: &Settings) -> retune_store::Result<(Store, Found)> {
@@ -172,6 +177,7 @@ struct Shell {
     writer: Writer,
     /// What the log last said of each, so that it is said once.
     refusal: Option<ViewRefusal>,
+    link_refusal: Option<String>,
     disk_trouble: Option<String>,
     /// Since the heap was last trimmed.
     peak_client_bytes: usize,
@@ -179,7 +185,7 @@ struct Shell {
 
 impl Shell {
     /// Returns only if the controller refuses this release.
-    async fn run(mut self) -> OtherVersion {
+    async fn run(mut self) -> Error {
         loop {
             self.links.discard_blocks_over(self.node.largest_block_bytes());
             let from_network = tokio::select! {
@@ -208,9 +214,18 @@ impl Shell {
             self.meter_senders();
             self.keep_headroom();
             self.writer.flush();
+            // Once the node has joined, a refusal more likely comes from a stranger on a dead controller's port.
+            if self.node.resolved().view.version().0 > 0 {
+                self.writer.start();
+            } else if let Some(why) = self.links.version_refusal(self.settings.cluster.controllers.len()) {
+                return Error::Refused(why.into());
+            }
+            if let Some(why) = changed(&mut self.link_refusal, self.links.refusal()) {
+                tracing::warn!("cannot connect to a controller: {why}");
+            }
             let said = std::mem::replace(&mut self.refusal, self.node.refusal());
             match self.refusal {
-                Some(ViewRefusal::OtherVersion(why)) => return why,
+                Some(ViewRefusal::OtherVersion(why)) => return why.into(),
                 Some(why) if said != Some(why) => tracing::warn!("not following the controller: {why}"),
                 _ => {}
             }
