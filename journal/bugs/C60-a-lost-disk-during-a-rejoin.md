@@ -26,6 +26,10 @@ Before the word was asked for, in 24 rounds with two writers, the disk was lost 
 **What was tried and failed.** At first the empty member went on without a person's word. It then voted before it had caught up, and had the third disk been an old copy, etcd would have gone on from that copy. A wait is the lesser harm.
 `--force-new-cluster` on the third was rejected: it drops the entries that a member does not know to be committed, and a follower hears of a commit after the client does.
 
+A restart without a rejoin was tried too, since it never leaves only two voters. A script started the member on its own disk once both others had answered a linearizable read, so that each had every commit. Another member lost its disk in between.
+All 6 rounds recovered with no person, and kept the update. But in all 3 whose disk was an old copy, that member cast a vote before it had caught up, which [the guarantees](../../docs/guarantees.md) rule out.
+A note in shared memory, as nodes have, cannot exclude an old disk: the guard does not see etcd's syncs, and may die with it.
+
 ## Attacks
 
 By an independent tester, on real processes.

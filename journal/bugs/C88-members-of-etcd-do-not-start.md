@@ -2,7 +2,7 @@
 
 ## Status
 
-Open for a damaged database, or any other cause that keeps etcd from starting on a sound log. Nothing is lost.
+Open only if the member whose etcd cannot start has an entry that both others lack. Nothing is lost.
 
 ## Who found it
 
@@ -31,14 +31,17 @@ Cause: `set_aside` (controller/src/store/etcd_members.rs), `LogEnd::read` and `s
 
 A log that fails its checksum counts as a lost disk, unless etcd would take the record for a torn write. `--wal-dir` and `ETCD_WAL_DIR` are refused.
 
+A member whose etcd has failed three times while the oldest waited for it gives up its vote, and later rejoins. It does so only if the third member runs, with a log at least as new as its own.
+No majority can then form without the third, so no commit is lost even if the oldest disk has gone back.
+
 ## What is left, and what was tried
 
 An independent test at 4987c335 showed the same hang with a damaged database. [operations.md](../../docs/operations.md#members-of-etcd) has the way out.
 
 In db74909f a guard told the others if its etcd had failed, and they started without it. That lost a commit ([B73](B73-old-disk-beside-a-failed-start.md)), and was undone.
-A safe fix must keep the failed member from voting on that disk again, before the oldest starts, and must not do so to two members at once.
+If the failed member's log is the newest, its last entry may be a commit whose other holder has gone back to an old disk. The logs look the same as after a write that the power cut short, so that case still takes a person's word.
 
-The marked test is `test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third`.
+The marked test is the case `cut_within_a_write` of `test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third`.
 
 ## Tests
 
@@ -46,4 +49,4 @@ The marked test is `test_two_members_form_a_majority_after_a_power_cut_that_dama
 
 ## Cost
 
-The log must be in the data folder. As with a lost disk, a commit is lost if its only other holder was put back from an old copy. Speed was not measured.
+A member whose etcd fails is reported 0.3 to 3 s later, and more if another guard hangs. The log must be in the data folder. As with a lost disk, a commit is lost if its only other holder was put back from an old copy. Speed was not measured.

@@ -1,5 +1,9 @@
 """docs/operations.md, Members of etcd: adding and dropping one."""
 
+import os
+import signal
+import subprocess
+
 import pytest
 
 from etcd_kit import Members
@@ -120,18 +124,48 @@ def test_a_replacement_that_is_started_under_the_name_of_a_running_member_does_n
     members.check_update()
 
 
-def cut_power_and_damage_the_first_database(members):
+def cut_power_and_damage_the_first_database(members, cut_power=lambda members: members.kill(0, 1)):
     members.kill_under_a_majority(2)
     members.update()
-    members.kill(0, 1)
+    cut_power(members)
     with open(members.data / "etcd0/member/snap/db", "r+b") as database:
         database.write(bytes(8192))
     members.start(0, 1, 2)
 
 
-@pytest.mark.open_bug("C88", shows="etcd0 does not vote")
-def test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third(members):
-    cut_power_and_damage_the_first_database(members)
+def cut_between_writes(members):
+    members.bed.signal(["controller"], signal.SIGSTOP)
+    for _ in range(2):
+        require(members.ask("put", "both", "have this").returncode == 0, "a write")
+    members.kill(0, 1)
+    members.bed.signal(["controller"], signal.SIGCONT)
+
+
+def cut_and_put_an_old_disk_back(members):
+    cut_between_writes(members)
+    members.put_copy_back(2)
+
+
+def cut_within_a_write(members):
+    """Only etcd0 has stored it."""
+    members.ask("move-leader", members.number(0))
+    members.await_leader()
+    members.kill(1)
+    subprocess.run(["etcdctl", "--endpoints", members.clients[0], "put", "one", "has this"], capture_output=True)
+    members.kill(0)
+
+
+@pytest.mark.parametrize(
+    "cut",
+    [
+        cut_between_writes,
+        cut_and_put_an_old_disk_back,
+        pytest.param(cut_within_a_write, marks=pytest.mark.open_bug("C88", shows="etcd0 does not vote")),
+    ],
+)
+def test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third(members, cut):
+    members.copy_disk(2)
+    cut_power_and_damage_the_first_database(members, cut)
     votes = eventually(lambda: members.supervise(0) or "votes again" in members.log(0), 60)
     assert votes, "etcd0 does not vote"
     members.check_update()
@@ -143,4 +177,28 @@ def test_all_vote_again_once_a_damaged_database_is_moved_away(members):
     (members.data / "etcd0/member").rename(members.data / "damaged")
     members.start(0)
     assert members.says(0, "votes again") and members.come_to_vote(0, 1, 2)
+    members.check_update()
+
+
+def test_a_member_with_a_damaged_database_does_not_give_way_to_two_that_lack_a_commit(members):
+    def cut(members):
+        members.kill(0, 1)
+        members.put_copy_back(1)
+
+    members.copy_disk(1)
+    cut_power_and_damage_the_first_database(members, cut)
+    read = ["--command-timeout=1s", "get", "anything"]
+    assert not eventually(lambda: members.supervise(0) or members.ask(*read).returncode == 0, 30)
+
+
+def test_no_log_counts_as_lost_because_etcd_quit(members):
+    """On this signal etcd exits with status 2, as it does in a panic."""
+    members.update()
+    guards = [members.bed.processes[f"etcd{index}"] for index in range(3)]
+    children = subprocess.check_output(["ps", "-o", "pid=", "--ppid", ",".join(str(it.pid) for it in guards)])
+    for pid in children.split():
+        os.kill(int(pid), signal.SIGQUIT)
+    for guard in guards:
+        guard.wait(60)
+    members.start(0, 1, 2)
     members.check_update()

@@ -5,6 +5,7 @@
 //! since only that member may still have what an old disk has lost. So the member waits, unless a person vouches for it.
 //!
 //! While one of three rejoins there are only two voters. If one of those loses its disk, see [`Impasse`].
+//! If the oldest waits for a member whose etcd cannot start, see [`may_give_way`].
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -39,6 +40,12 @@ const TRUSTED: &str = "trust-this-disk";
 const OTHER_TRUSTED: &str = "trust-the-other-voter";
 /// In the data folder, data in which no log could be read, until the member has caught up without them.
 const UNREAD: &str = "member.unread";
+/// In the data folder, how many starts in a row have failed while another member waited for this one.
+const FAILED_STARTS: &str = "failed-starts";
+/// Fewer failures may have a passing cause, such as a port that is still taken.
+const MAX_FAILED_STARTS: u32 = 3;
+/// How long another member's etcd must run before it is taken to have started.
+const STEADY_AFTER: Duration = Duration::from_secs(3);
 
 /// etcd with a vote, or why the member has to wait.
 type Outcome = std::result::Result<Child, String>;
@@ -100,9 +107,41 @@ impl Guard {
         let member = async {
             let mut etcd = self.admit(peer_url, &is_running).await?;
             is_running.store(true, Ordering::Relaxed);
-            etcd.wait().await.map_err(at(&self.data_dir))
+            let status = etcd.wait().await.map_err(at(&self.data_dir))?;
+            is_running.store(false, Ordering::Relaxed);
+            if status.code().is_some_and(|code| code != 0) {
+                self.note_failure().await?;
+            }
+            Ok(status)
         };
         tokio::select! { status = member => status, never = self.answer(listener, &is_running) => never }
+    }
+
+    /// Gives up the member's vote if its etcd keeps failing, and that keeps the other two from forming a majority.
+    async fn note_failure(&self) -> Result<()> {
+        let (count, began) = (self.data_dir.join(FAILED_STARTS), Instant::now());
+        while began.elapsed() < STEADY_AFTER {
+            sleep(RETRY_INTERVAL).await;
+            if !self.reports().await.is_ok_and(|reports| may_give_way(&reports, &self.name)) {
+                let _ = fs::remove_file(count);
+                return Ok(());
+            }
+        }
+        let earlier: u32 = fs::read_to_string(&count).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
+        if earlier < MAX_FAILED_STARTS - 1 {
+            return fs::write(&count, (earlier + 1).to_string()).map_err(at(&count));
+        }
+        tracing::warn!(
+            "etcd keeps failing, so this member gives up its vote, and lets the others form a majority"
+        );
+        let _ = fs::remove_file(count);
+        self.mark_as_rejoining().map(drop)
+    }
+
+    fn mark_as_rejoining(&self) -> Result<PathBuf> {
+        let marker = self.data_dir.join(REJOINING);
+        File::create(&marker).and_then(|_| File::open(&self.data_dir)?.sync_all()).map_err(at(&marker))?;
+        Ok(marker)
     }
 
     /// Returns etcd once it has a vote.
@@ -186,8 +225,7 @@ impl Guard {
         peer_url: &str,
         is_running: &AtomicBool,
     ) -> Result<Outcome> {
-        let marker = self.data_dir.join(REJOINING);
-        File::create(&marker).and_then(|_| File::open(&self.data_dir)?.sync_all()).map_err(at(&marker))?;
+        let marker = self.mark_as_rejoining()?;
         is_running.store(true, Ordering::Relaxed);
         let mut etcd = None;
         let is_promoted = tokio::select! {
@@ -398,6 +436,20 @@ fn learner_ahead(reports: &[Report]) -> Option<&Report> {
     reports.iter().find(|it| it.log > newest)
 }
 
+/// Whether the stopped member of this name, one of three, can give up its vote without putting a commit at risk.
+///
+/// That is so if another runs whose log is at least as new as the rest. Once ours counts as rejoining, no majority can
+/// form without that one, so no older log can win, even if the oldest disk has gone back. A member stops before it
+/// asks, and goes by one that runs, so two never give way to each other.
+fn may_give_way(reports: &[Report], name: &str) -> bool {
+    let running = Vec::from_iter(reports.iter().filter(|it| it.is_running));
+    let [other] = running[..] else { return false };
+    reports.len() == 3
+        && other.name != name
+        && reports.iter().all(|it| !it.is_rejoining && it.log.has_seen_a_leader() && it.log <= other.log)
+        && reports.iter().any(|it| it.name != name && must_wait(reports, &it.name))
+}
+
 /// Whether the member of this name must leave it to the others to form a majority.
 fn must_wait(reports: &[Report], name: &str) -> bool {
     let own = reports.iter().find(|report| report.name == name).expect("it is one of the members");
@@ -442,6 +494,20 @@ mod tests {
         assert_eq!(waiting([0, 0, 0], None), [false; 3]);
         assert_eq!(waiting([90, 50, 90], Some(2)), [false, false, true]);
         assert_eq!(waiting([60, 50, 90], Some(2)), [false, true, true]);
+    }
+
+    #[test]
+    fn a_failing_member_gives_way_only_to_a_running_one_that_has_its_whole_log() {
+        let gives_way = |indices: [u64; 3], running: &[usize]| {
+            let report =
+                |it: usize| Report { is_running: running.contains(&it), ..report(it, indices[it], false) };
+            may_give_way(&[0, 1, 2].map(report), "0")
+        };
+        assert!(gives_way([90, 90, 50], &[1]) && gives_way([80, 90, 50], &[1]));
+        assert!(!gives_way([91, 90, 50], &[1]), "the oldest may have lost the other copy of a commit");
+        assert!(!gives_way([90, 90, 50], &[]), "the other may fail too");
+        assert!(!gives_way([90, 90, 0], &[1]), "an empty member cannot take its place");
+        assert!(!gives_way([90, 90, 90], &[1]), "nobody waits for it");
     }
 
     #[test]
