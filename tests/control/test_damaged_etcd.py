@@ -96,7 +96,8 @@ def test_restarts_in_turn_do_not_spread_the_damage_of_one_member(members, damage
     for index in 1, 2:
         restart_under_the_first(members, index)
         assert members.says(index, "votes again")
-    assert all(records(members, index) == sound for index in range(3))
+    for index in range(3):
+        assert records(members, index) == sound
     restart_controller(members)
     members.check_update()
 

@@ -1,5 +1,6 @@
 //! The controller as a process: its state machine, given a network and a durable store.
 
+mod checked_programs;
 mod handover;
 mod roll_call;
 mod serve;

@@ -12,10 +12,11 @@ use retune_protocol::request::Reply;
 use retune_protocol::status::Status;
 use retune_protocol::view::{OtherFormat, View, check_format};
 use retune_protocol::{Message, Net, StateMachine, Time, ViewRefusal};
-use retune_shell::{Links, build, identity};
+use retune_shell::{Links, identity};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::checked_programs::build;
 use crate::handover::Handover;
 use crate::standby::stand_by;
 use crate::store::{Records, Respondents, Store, StoreError, StoreEvent};
@@ -127,7 +128,7 @@ async fn lead(
             event = store.next() => match event? {
                 StoreEvent::Committed => controller.committed(links.now()),
                 StoreEvent::Deposed => return Ok(()),
-                StoreEvent::Elected(_) | StoreEvent::Unconfirmed(..) => unreachable!("elected while leading"),
+                StoreEvent::Elected(_) | StoreEvent::Unconfirmed(..) | StoreEvent::Preview(_) => unreachable!("elected while leading"),
             },
             Some(outcome) = jobs.join_next() => {
                 controller.finish_job(links.now(), outcome.unwrap_or_else(|failure| resume_unwind(failure.into_panic())));

@@ -7,8 +7,8 @@ use retune_compiler::NodeId;
 use retune_protocol::{Forwarder, Link, Message, Net, Right, StateMachine, Time};
 use retune_shell::Links;
 
-use crate::roll_call;
 use crate::store::{Records, Store, StoreError, StoreEvent};
+use crate::{checked_programs, roll_call};
 
 /// Returns once this one of so many `controllers` is elected, with no link open.
 pub async fn stand_by(
@@ -33,6 +33,7 @@ pub async fn stand_by(
                     roll_call::confirm(links, &view).await?;
                     let _ = confirmation.send(());
                 }
+                StoreEvent::Preview(view) => checked_programs::prepare(*view),
                 StoreEvent::Committed | StoreEvent::Deposed => {}
             },
             event = links.next(standby.next_tick()) => links.deliver(event, &mut standby),

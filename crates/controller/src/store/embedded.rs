@@ -191,7 +191,9 @@ impl Backend for Embedded {
         let Some(newest) = copies.iter().find(|it| copies.iter().all(|other| continues(it, other))) else {
             return Err(StoreError::Diverged(self.replicas.iter().map(|it| it.dir.clone()).collect()));
         };
-        if let Some(view) = view(newest).filter(|_| copies.iter().any(|copy| copy != newest)) {
+        if let Some(view) =
+            view(newest).filter(|view| view.version().0 > 0 && copies.iter().any(|copy| copy != newest))
+        {
             let (confirmation, confirmed) = oneshot::channel();
             report(StoreEvent::Unconfirmed(Box::new(view), confirmation));
             if confirmed.await.is_err() {

@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use retune_protocol::view::View;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::Code;
@@ -37,6 +38,8 @@ const TAKE_OVER_AFTER: Duration = Duration::from_secs(2);
 const RESIGN_AFTER: Duration = Duration::from_secs(5);
 /// Longer than a member may take to answer.
 const SCRUB_EVERY: Duration = Duration::from_secs(5);
+/// How often a standby reads the records.
+const PREVIEW_EVERY: Duration = Duration::from_secs(2);
 /// How long an election that can do with one member's word waits for another's.
 const SECOND_OPINION_WAIT: Duration = Duration::from_millis(300);
 /// Ends the heads of releases that write seals.
@@ -104,11 +107,18 @@ impl Etcd {
     ///
     /// It also returns if an earlier release has had the head for as long without a commit. One that refuses
     /// the store exits at once, and is elected again each time that it is restarted.
-    async fn await_vacancy(&mut self) {
+    async fn await_vacancy(&mut self, report: impl Fn(StoreEvent)) {
         let ours = format!("{} ", self.controller);
         let mut still_since = Instant::now();
         let mut old_release_since = Instant::now();
+        let mut preview = JoinSet::new();
         loop {
+            if let Some(Ok(Some(view))) = preview.try_join_next() {
+                report(StoreEvent::Preview(Box::new(view)));
+            }
+            if preview.is_empty() {
+                preview.spawn(read_view_later(self.client.clone(), self.layout.clone()));
+            }
             let head = self.read_head().await;
             match &head {
                 Some(head) if !head.value.ends_with(SEALS.as_bytes()) => {
@@ -269,13 +279,19 @@ impl Etcd {
     }
 }
 
+async fn read_view_later(mut client: EtcdClient, layout: Layout) -> Option<View> {
+    sleep(PREVIEW_EVERY).await;
+    let copy = layout.parse(client.read_patiently(layout.all()).await.ok()?);
+    if copy.fits_seal == Some(false) { None } else { copy.view().filter(|view| view.version().0 > 0) }
+}
+
 impl Backend for Etcd {
     const HAS_RIVALS: bool = true;
 
-    async fn campaign(&mut self, _: impl Fn(StoreEvent)) -> Result<Records, StoreError> {
+    async fn campaign(&mut self, report: impl Fn(StoreEvent)) -> Result<Records, StoreError> {
         loop {
             self.scrub = Scrub::new(JoinSet::new(), Duration::ZERO);
-            self.await_vacancy().await;
+            self.await_vacancy(&report).await;
             if self.swap(Vec::new()).await.is_ok()
                 && let Some(stored) = self.load_sound().await
             {

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use retune_protocol::view::{View, check_format};
 use tokio::task::JoinSet;
 
 use super::Records;
 use super::etcd_client::{EtcdAccess, EtcdClient};
 use super::etcd_messages::{Found, KeyValue, Keys, Member};
+use super::etcd_patches::Bases;
 use super::etcd_seal::Seal;
 
 /// The keys of one cluster.
@@ -29,6 +31,14 @@ pub struct MemberCopy {
     pub checksum: String,
     /// `None` if an earlier release made the last commit.
     pub fits_seal: Option<bool>,
+}
+
+impl MemberCopy {
+    pub fn view(&self) -> Option<View> {
+        let (_, records) = Bases::load(self.stored.clone()).ok()?;
+        check_format(&records).ok()?;
+        View::from_entries(&records).ok()
+    }
 }
 
 impl Layout {

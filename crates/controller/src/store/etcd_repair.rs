@@ -8,15 +8,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use retune_protocol::ViewVersion;
-use retune_protocol::view::{View, check_format};
 use tokio::task::JoinSet;
 use tonic::Status;
 
 use super::etcd_client::{EtcdAccess, EtcdClient};
 use super::etcd_copies::{Layout, MemberCopy};
 use super::etcd_messages::{Found, KeyValue, Operation, Transaction, Unchanged};
-use super::etcd_patches::Bases;
 use super::etcd_seal::Seal;
 
 pub enum Verdict {
@@ -98,6 +95,7 @@ async fn read_members(
 
 /// A copy that fits its seal and has missed no commit. A member with a damaged head keeps old records under their old seal.
 fn sound_copy(copies: &[MemberCopy]) -> Option<&MemberCopy> {
+    let version = |copy: &MemberCopy| copy.view().map(|view| view.version());
     copies.iter().filter(|it| it.fits_seal == Some(true)).find(|copy| {
         copies.iter().all(|other| {
             other.checksum == copy.checksum
@@ -105,12 +103,6 @@ fn sound_copy(copies: &[MemberCopy]) -> Option<&MemberCopy> {
                 || version(other).zip(version(copy)).is_some_and(|(theirs, ours)| theirs < ours)
         })
     })
-}
-
-fn version(copy: &MemberCopy) -> Option<ViewVersion> {
-    let (_, records) = Bases::load(copy.stored.clone()).ok()?;
-    check_format(&records).ok()?;
-    View::from_entries(&records).ok().map(|view| view.version())
 }
 
 async fn repair(
@@ -140,5 +132,8 @@ async fn repair(
     for (key, _) in copy.keys.iter().zip(&copy.stored).filter(|(_, (name, _))| !seal.has(name)) {
         write(&sound.head, Some(Operation::delete(key))).await?;
     }
-    write(&sound.head, None).await.map(drop)
+    let revision = write(&sound.head, None).await?.header.revision;
+    // A learner would take an old revision with a damaged key for a record of its own.
+    client.compact(revision).await;
+    Ok(())
 }

@@ -63,6 +63,8 @@ pub enum StoreError {
 pub enum StoreEvent {
     /// Only one copy of an embedded store has this view, so it may be old. The store waits for the confirmation.
     Unconfirmed(Box<View>, oneshot::Sender<()>),
+    /// What another controller has committed lately. It is good only for preparing to lead.
+    Preview(Box<View>),
     Elected(Records),
     /// The oldest commit not yet reported is durable.
     Committed,

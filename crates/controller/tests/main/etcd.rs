@@ -195,7 +195,7 @@ async fn commits_go_on_exactly_once_while_each_member_freezes_and_one_dies() {
                     assert!(found == count || found == count + 1);
                     count = found;
                 }
-                StoreEvent::Elected(_) | StoreEvent::Unconfirmed(..) => panic!("elected while leading"),
+                _ => panic!("elected while leading"),
             }
             if count < goal {
                 store.commit(put(&format!("{count:04}"), "x"));
