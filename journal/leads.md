@@ -29,12 +29,14 @@ Suspected faults that were tried, and why they are none.
 - **The simulation broke "nothing from the past" at seeds 13305, 13337 and 21614.** The gateway was wrong. A second content for a place passed for a copy if a standby had just supplied the same bytes, so it cast no doubt on its antenna's overdue packets. Supplied bytes no longer count: [scripted.rs](../crates/gateway/tests/main/scripted.rs).
 - **A standby drops the packets of a clock that has slipped by less than `--wait`.** Not if it heard the first content, whose fingerprint it keeps: the same file has the test. If it missed that, the packet is exactly a reordered copy of what the stream has as real, which P100 lets it drop. To salvage those too was tried, and made a sound pair salvage under jitter.
 
+## The control store
+
+- **A guard takes etcd's exit status 2, as on SIGQUIT, for a lost log.** That rule went with the fix of [B73](bugs/B73-old-disk-beside-a-failed-start.md). All three members now return from that signal with the last update: [test_etcd_members.py](../tests/control/test_etcd_members.py).
+
 ## Not yet followed
 
 - A gateway of VDIF that hears from no controller throughout a `replace` checks frames against the old program. That matters only if its senders also fail to change their mode.
 - On full disks, [a kill of the trigger can lose a burst](candidates.md#full-disks). Two tries on two disks of 64 MiB lost none: a burst of DM 60 at sample 12,000,000, and a kill at 11,900,000 or 12,500,000. They did not check that the trigger had let scores go, so they rule nothing out.
 - `dump` had not returned after 170 s with all nodes dead. It was seen once.
-- After hundreds of terms, a viewer or a command that was away can be refused as if the store had gone back.
-- etcd also exits with 2 on SIGQUIT or for lack of memory, which its guard takes for a lost log. This is from reading.
 - Guests and joining nodes do not pass the gate of switches.
 - On crowded cores, `bench::switches` once had a sound plan called off for a lag of 653 ms.

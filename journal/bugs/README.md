@@ -18,6 +18,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
+| [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off stops a program with state |  | [test_audit_slow_link.py](../../checks/finds/audit/test_audit_slow_link.py) | One fix was undone |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
