@@ -160,7 +160,7 @@ def cut_within_a_write(members):
     [
         cut_between_writes,
         cut_and_put_an_old_disk_back,
-        pytest.param(cut_within_a_write, marks=pytest.mark.open_bug("C88", shows="etcd0 does not vote")),
+        pytest.param(cut_within_a_write, marks=pytest.mark.open_bug("C88", shows="etcd0 does not vote", timing=True)),
     ],
 )
 def test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third(members, cut):
