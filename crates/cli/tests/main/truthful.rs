@@ -33,10 +33,10 @@ fn status_names_a_missing_source_and_a_missing_or_idle_consumer() {
     let (local, runtime) = (Local::up("--nodes 3"), runtime());
     local.retune(&format!("submit {}", Chain::STANDARD.words()));
     await_words(&local, &["only 0 of 16 are fed"]);
-    local.retune("feed antennas --sky 1 --until 100000 --slice antenna=0..8");
+    local.retune("feed antennas --sky 1 --until 1100000 --slice antenna=0..8");
     await_words(&local, &["only 8 of 16 are fed"]);
-    local.retune("feed antennas --sky 1 --until 100000 --slice antenna=8..16");
-    await_words(&local, &["8..16, which has gone away at token 100000", "a consumer to connect"]);
+    local.retune("feed antennas --sky 1 --until 1100000 --slice antenna=8..16");
+    await_words(&local, &["8..16, which has gone away at token 1100000", "a consumer to connect"]);
 
     let client = runtime.block_on(Client::open(local.lineup().cluster_file())).unwrap();
     let options = ConsumerOptions { buffered_bytes: 1, ..ConsumerOptions::default() };
