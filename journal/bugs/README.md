@@ -24,7 +24,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream |  | [test_a_small_node_of_a_second_host_does_not_stop_the_stream](../../checks/finds/remainders/test_remainders_hosts.py) | `status` names the host and the cure |
 | [C98](C98-last-acknowledgements-of-a-dead-source.md) | The last input of a dead source has no output until its slice is opened again |  | [test_remainders_dead_source.py](../../checks/finds/remainders/test_remainders_dead_source.py) |  |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
-| [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks cannot be continued. A node that is refused says nothing, and spoils its folder |  | [test_a_new_node_that_an_old_cluster_refuses_changes_nothing_and_says_why](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
@@ -48,6 +47,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [B75](B75-leading-from-the-older-copy.md) | A controller led from the older copy of its store while the newer failed | with its tests | [test_mirrored_store.py](../../tests/control/test_mirrored_store.py) | After the loss of a copy, `status` has no answer until nodes run |
+| [B76](B76-restarts-spread-damage-in-etcd.md) | With no leader, restarts of etcd's members spread one member's damage to all | with its tests | [test_damaged_etcd.py](../../tests/control/test_damaged_etcd.py) | A rejoin reads all records twice from each other voter |
+| [B78](B78-a-copys-nodes-join-the-original.md) | `up` on a copy of a folder put the copy's nodes into the running cluster | with its tests | [test_up_on_a_copy.py](../../tests/operating/test_up_on_a_copy.py) | A stranger on one node's port now keeps `up` from starting the others too |
+| [C103](C103-a-new-leader-checks-every-program.md) | A run whose programs were slow to check had no leader for that long after each election | with its tests | [test_slow_programs.py](../../tests/control/test_slow_programs.py) | A standby holds the graphs in memory, and reads all records from etcd every 2 s |
+| [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks could not be continued. A node that was refused said nothing, and spoiled its folder | with its tests | [test_stored_data.py](../../tests/upgrades/test_stored_data.py) | A new node that starts while all controllers still run bccd3e95 must be started again |
 | [A103](A103-only-streams-took-detours.md) | A gateway or a trigger that lost its way to the leader missed changes, or hung | with its tests | [test_cut_from_the_leader.py](../../tests/gateway/test_cut_from_the_leader.py) | on its page |
 | [F48](F48-a-close-leaves-more-flags.md) | `feed --close` during a fill left more flags than samples | with its tests | [test_close_during_a_fill.py](../../tests/ingest/test_close_during_a_fill.py) | on its page |
 | [F49](F49-a-moved-history-loses-its-subscription.md) | A follower whose folder was moved did not note its subscription again | with its tests | [test_followers.py](../../tests/tables/test_followers.py) | on its page |
