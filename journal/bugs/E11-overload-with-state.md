@@ -181,3 +181,13 @@ The cure to try is to put a cut beyond the last plan's while that plan's heirs m
 
 A draft of [the gate](../switch-gate.md) added a few messages to each switch. Three unmarked tests of `state.rs` then stalled in five seeds, for 518 to 690 ms, and under another draft one seed did for 956 ms.
 They are the tests of readers that are apart, and that of a fourth plan. So those pass by their timing. The stalls were not traced. Seed 41002597 no longer stalls, although its cause is not mended.
+
+## In fresh seeds
+
+Three tests that pass were run on further seeds at 9534f97a. These stall in a switch, and not without one. They were not traced, and two marked tests now search those seeds.
+
+| scenario | seeds | those that stall | for |
+|---|---|---|---|
+| A loop under overload | 120 to 479 | 203, 373 | 0.7 and 0.8 s |
+| Readers apart, at 170 ms a frame | 40 to 239 | 159, 195, 230 | 0.55 s |
+| The same at 200 ms | 40 to 239 | 47, 55, 59, 60, 78, 131, 137, 181, 207, 212, 230 | 0.52 to 0.65 s, but 1 s in 78 and 3 s in 207 |

@@ -116,7 +116,7 @@ def test_a_program_is_replaced_more_often_than_the_log_has_room_for(site):
 
 def test_guests_take_turns_at_a_stage_whose_own_output_has_long_gone(site):
     def change(cluster, scan):
-        cluster.add(program(scan, tables=16), f"scan{scan}", inputs={"x": "fir"}, at=scan * FRAME)
+        cluster.add(program(scan, tables=32), f"scan{scan}", inputs={"x": "fir"}, at=scan * FRAME)
         cluster.remove(output_of(scan - 1), at=scan * FRAME)
 
     change_many_times(site, 40, change)

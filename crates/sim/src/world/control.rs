@@ -45,6 +45,13 @@ pub struct ControlStore {
     pub slow_commits: Vec<std::ops::Range<Time>>,
 }
 
+impl ControlStore {
+    /// For how much of this time the weather held up slow commits.
+    pub fn held_during(&self, time: std::ops::Range<Time>) -> Duration {
+        self.slow_commits.iter().map(|it| it.end.min(time.end).saturating_sub(it.start.max(time.start))).sum()
+    }
+}
+
 pub struct Commit {
     pub pid: Pid,
     pub term: u64,
@@ -118,7 +125,6 @@ impl World {
             delay = self.chance.spread(ms(3000));
             return self.agenda.after(delay, Event::Commit(Commit { term: 0, ..commit }));
         }
-        self.tally.longest_commit = self.tally.longest_commit.max(delay);
         self.agenda.after(delay, Event::Commit(commit));
     }
 

@@ -62,12 +62,8 @@ fn every_takeover_is_within_a_second(layouts: &[(usize, usize)], has_homes: bool
                     ..script(seed, layout, &faults)
                 });
                 assert!(tally.machines_lost == 1 && tally.forgets == 0);
-                let excused = if has_short_delays { Duration::ZERO } else { tally.longest_commit };
-                let took = tally.longest_takeover;
-                assert!(
-                    !took.is_zero() && took < seconds(1.0) + excused,
-                    "{layout:?}, {outage:?}: it took {took:?}"
-                );
+                let took = if has_short_delays { tally.longest_takeover } else { tally.longest_net_takeover };
+                assert!(!took.is_zero() && took < seconds(1.0), "{layout:?}, {outage:?}: it took {took:?}");
             }
         }
     }
@@ -211,6 +207,10 @@ fn a_whole_machine_is_drained_behind_a_backlog_even_through_a_change_of_leader()
         let stateless =
             |seed: u64| Scenario { trusts_sources: seed < 2, ..script(2 * seed, (9, 3), &faults) };
         assert_eq!(holds(0..4, stateless).drains, 12);
-        assert!(holds(0..4, |seed| script(2 * seed + 1, (9, 3), &faults)).drains > 0);
+        for seed in [1, 3, 5, 7] {
+            let Tally { drains, refusals, .. } = holds(seed..seed + 1, |seed| script(seed, (9, 3), &faults));
+            let would_stall = matches!(&refusals[..], [why] if why.contains("would stall until the state"));
+            assert!(drains == 3 || would_stall, "seed {seed} drained {drains} nodes: {refusals:?}");
+        }
     }
 }

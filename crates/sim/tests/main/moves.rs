@@ -7,7 +7,7 @@ use retune_graph::Graph;
 use retune_protocol::Epoch;
 use retune_sim::scale::{Cluster, Overload, Setup};
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target};
+use retune_sim::{Fault, Return, Scenario, Target, open_bug};
 
 use crate::holds;
 use crate::switches::{slice_beside_a_slow_node, steady};
@@ -37,21 +37,35 @@ fn slowed(index: u64) -> Scenario {
     Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
 }
 
+/// One node slows down thirtyfold at 6 s, and is drained. It then restarts, and so is back in service, as slow as it was.
+fn drained_when_slow(index: u64) -> Scenario {
+    let (mut scenario, node) = (slice_beside_a_slow_node(index), index as usize % 4);
+    let workload = &mut scenario.programs[0];
+    workload.readings.truncate(1);
+    (workload.switches, workload.left_out) = (vec![ms(500)], Vec::new());
+    let faults = [(6000, Fault::SlowNode(node, 30, ms(60_000))), (7000, Fault::Drain(node, ms(60_000)))];
+    let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).into();
+    Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
+}
+
 /// `cargo xtask plant` runs this one.
 #[test]
 fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
     let tally = holds(0..16, |index| {
-        let (mut scenario, node) = (slice_beside_a_slow_node(index), index as usize % 4);
+        let mut scenario = drained_when_slow(index);
         let workload = &mut scenario.programs[0];
-        workload.readings.truncate(1);
         // The stream ends before the drained node is back in service.
         workload.lengthen(160, workload.period);
-        (workload.switches, workload.left_out) = (vec![ms(500)], Vec::new());
-        let faults = [(6000, Fault::SlowNode(node, 30, ms(60_000))), (7000, Fault::Drain(node, ms(60_000)))];
-        let faults = faults.map(|(at, fault)| (When::After(ms(at)), fault)).into();
-        Scenario { faults, is_calm: false, has_short_delays: true, ..scenario }
+        scenario
     });
     assert!(tally.mirrored_tasks > 100 && tally.worst_delay < ms(1800), "{tally:?}");
+}
+
+#[test]
+fn a_slow_node_that_rejoins_does_not_make_output_crawl() {
+    let tally = holds(0..16, drained_when_slow);
+    assert!(tally.mirrored_tasks > 100, "{tally:?}");
+    open_bug("C102", || assert!(tally.worst_delay < ms(2500), "output was {:?} late", tally.worst_delay));
 }
 
 #[test]
@@ -90,7 +104,7 @@ fn switches_to_the_same_plan_repeat_next_to_no_work() {
 
 #[test]
 fn two_hundred_moves_in_a_row_do_not_stall() {
-    let tally = holds(2..4, |index| moving(index, 404, [70, 125][index as usize % 2], &ROUND));
+    let tally = holds(0..4, |index| moving(index, 404, [70, 125][index as usize % 2], &ROUND));
     assert_eq!(tally.switches, 201 * tally.seeds);
 }
 

@@ -6,7 +6,7 @@ use retune_compiler::Layout;
 use retune_graph::{Graph, Stage};
 use retune_sim::scale::{Cluster, Setup};
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target};
+use retune_sim::{Fault, Return, Scenario, Target, open_bug};
 
 use crate::holds;
 use crate::switches::steady;
@@ -72,27 +72,49 @@ fn no_program_stalls_or_is_refused_at_any_load() {
     assert_eq!((tally.switches, tally.called_off), (144, 0));
 }
 
+/// These links have no limit on their rate, so such a refusal is the open bug E22.
+fn blames_a_rate(refusal: &str) -> bool {
+    refusal.contains("% of the link of")
+}
+
 #[test]
 fn a_new_leader_withdraws_a_shadow_and_the_switch_is_begun_again() {
     let crash =
         Fault::Crash { target: Target::Leader, has_power: true, disk: Return::Intact, duration: ms(1000) };
-    for has_state in [false, true] {
+    let with_programs = |program: fn(u64) -> u64| {
         let tally = holds(0..8, |index| Scenario {
             faults: vec![(When::After(ms(3500 + 50 * index)), crash)],
             is_calm: false,
-            ..in_a_row(2 * index + u64::from(has_state), 25, 1)
+            ..in_a_row(program(index), 25, 1)
         });
         assert!(tally.elections_in_a_switch >= 6 && tally.promotions > 0, "{tally:?}");
         assert!(tally.switches + tally.called_off >= 8, "{tally:?}");
-        // On this network's uneven delays, an unfused chain of many pieces can truly be too late.
-        assert!(has_state || tally.called_off == 0, "{tally:?}");
-    }
+        tally
+    };
+    let mixed = with_programs(|index| index);
+    assert!(mixed.promotions >= 6 && mixed.called_off == 0, "{mixed:?}");
+    assert_eq!(with_programs(|index| 2 * index).called_off, 0);
+    let refusals = with_programs(|index| 2 * index + 1).refusals;
+    assert!(refusals.iter().all(|it| blames_a_rate(it)), "{refusals:?}");
 }
 
 #[test]
 fn sound_plans_are_made_on_a_network_with_uneven_delays() {
     let tally = holds(100..140, |index| Scenario { is_calm: false, ..in_a_row(index, 25, 6) });
     assert!(tally.switches >= 228, "{} made, and {} called off", tally.switches, tally.called_off);
+}
+
+#[test]
+fn a_hiccup_during_the_probes_has_no_sound_plan_withdrawn() {
+    let faults = vec![(When::After(ms(3000)), Fault::SlowPeerLinks(ms(700), ms(2500)))];
+    let tally = holds(0..16, |seed| Scenario {
+        seed,
+        faults: faults.clone(),
+        is_calm: false,
+        has_short_delays: true,
+        ..in_a_row(1, 70, 1)
+    });
+    open_bug("E22", || assert!(!tally.refusals.iter().any(|it| blames_a_rate(it)), "{:?}", tally.refusals));
 }
 
 /// Asks 24 nodes with frames of 64 MiB to leave `dealt`. Returns whether they did, and the longest gap in the output.

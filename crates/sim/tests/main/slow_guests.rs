@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use retune_compiler::Layout;
 use retune_sim::scenario::{Change, When};
-use retune_sim::{Fault, Promise, Return, Scenario, Target};
+use retune_sim::{Fault, Return, Scenario, Target};
 
+use crate::holds;
 use crate::switches::steady;
-use crate::{breaks_only, holds};
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -35,7 +35,7 @@ fn a_host_never_waits_for_a_slow_best_effort_guest() {
 
 #[test]
 fn a_host_never_waits_for_guests_of_slow_guests() {
-    let tally = breaks_only(Promise::NoStall, 0..16, |index| joined(index, 3, ms(3000))).tally;
+    let tally = holds(0..16, |index| joined(index, 3, ms(3000)));
     assert!(tally.joint_evictions >= 2, "{tally:?}");
 }
 
@@ -95,4 +95,16 @@ fn a_node_survives_the_removal_of_a_guest_whose_long_task_is_running() {
         scenario
     });
     assert!(tally.removals >= 8, "{tally:?}");
+}
+
+#[test]
+fn every_program_ends_once_all_its_guests_with_long_tasks_are_removed() {
+    let tally = holds(0..96, |index| {
+        let mut scenario = Scenario { is_calm: false, ..joined(index, 0, ms(8000)) };
+        scenario.programs[0].lengthen(200, ms(100));
+        scenario.programs[0].changes =
+            vec![(ms(4000), Change::Add), (ms(4200), Change::Add), (ms(9000), Change::RemoveGuests)];
+        scenario
+    });
+    assert!(tally.guests >= tally.seeds && tally.removals >= tally.guests, "{tally:?}");
 }

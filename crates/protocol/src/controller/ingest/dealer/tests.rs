@@ -118,6 +118,14 @@ fn a_node_whose_link_seems_slow_shares_a_backlog_unless_it_would_store_far_too_l
 }
 
 #[test]
+fn a_node_whose_link_seems_slow_is_only_tried_for_sources_that_would_turn_to_a_spare() {
+    // With no homes, each is sent two frames for the one that it computes.
+    let links = [(NodeId(0), ms(400)), (NodeId(1), ms(2000))].into();
+    let counts = Cluster { links, ..Cluster::new(&[200; 6]) }.run(300);
+    assert!((1..5).contains(&counts[0]) && counts[1] == 0, "{counts:?}");
+}
+
+#[test]
 fn near_capacity_each_node_gets_frames_by_its_speed_and_no_queue_grows() {
     let mut cluster = Cluster::new(&[105, 105, 105, 105, 105, 300]);
     // The slow node is rightly left out until the others have queues.
