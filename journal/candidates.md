@@ -1,6 +1,6 @@
 # Candidates that survive a restart
 
-The trigger's only lasting state is its confirmed output. At d8f0b98b that was the first hit of an open cluster, which forgot excesses and released sweeps (B54, B61).
+Unless the disks fill, the trigger's only lasting state is its confirmed output. At d8f0b98b that was the first hit of an open cluster, which forgot excesses and released sweeps (B54, B61).
 
 ## Suppression in place of clusters
 
@@ -56,6 +56,9 @@ What the trigger holds can leave no room for the input of its next scores. It le
 A first version went by the limit of ingress alone. That never falls, so with three of five nodes drained it missed the full disks, and the stream stopped.
 To stall once for each output would throttle the stream, so after the first time it holds at most half of the room.
 
-Scores that it lets go cannot be judged again, so it prints their candidates before the verdict is final. Too early, a burst's flank passes for its peak.
+Samples that it lets go cannot be dumped later, so it prints their candidates before the verdict is final. Too early, a burst's flank passes for its peak.
 On the skies of development, printing at once gave 1,013 candidates that were later beaten, after 32 spectra 5, and after 64 none. So it waits for 64.
-A kill within those, or within the sweep, can still lose the burst. Holding more would stop the stream for good.
+
+A kill within those, or within the sweep, still lost the burst (B80). To hold more would stop the stream for good, and to print flanks gives false candidates.
+So the trigger saves its open hits and excesses in a file before it confirms past what it needs. A checkpoint stands for all outputs before it, so one is written for each half of the room.
+The cluster would be the better place, since any machine could read it. That was not built: a subscription stores only a number, and the hits have no small bound.

@@ -11,6 +11,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
 | [B74](B74-bursts-in-an-excess-are-missed.md) | Bursts inside an excess of power, or faint beside bright ones, are missed |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
+| [B80](B80-a-kill-on-full-disks.md) | On full disks, a kill of the trigger during a sweep loses the burst |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | Fixed where the next trigger sees the checkpoint |
 | [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | No fix was tried |
 | [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |

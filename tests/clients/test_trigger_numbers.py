@@ -174,3 +174,17 @@ def test_blocks_that_can_hide_a_burst_are_refused_unless_they_are_accepted(bed):
     trigger = Trigger(bed)
     assert trigger.finish(status=1) == [] and "long-blocks" in trigger.warnings()
     assert [it["time"] for it in Trigger(bed, "--long-blocks").finish()] == [1400]
+
+
+def test_a_faint_burst_beside_a_bright_one_is_found(bed):
+    bursts = [(sweep(end=2000, dm=200, width=8), 300), (sweep(end=2060, dm=200, width=4), 16)]
+    fed(bed, search(bed), sky(bursts))
+    assert [it["time"] for it in Trigger(bed).finish()] == pytest.approx([2000, 2060], abs=4)
+
+
+def test_top_channels_that_drop_out_give_no_candidate(bed):
+    powers = sky([], 8192)
+    for start, length in [(1100, 100), (2800, 300), (4500, 600), (6500, 200)]:
+        powers[start : start + length, :, :16] = 0
+    fed(bed, search(bed), powers)
+    assert brief(Trigger(bed).finish()) == []

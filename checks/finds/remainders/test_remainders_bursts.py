@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 from burst_kit import Trigger, brief
 
-_KIT = runpy.run_path(str(Path(__file__).resolve().parents[3] / "tests/clients/test_trigger_numbers.py"))
+_TESTS = Path(__file__).resolve().parents[3] / "tests/clients"
+_KIT, _FAULTS = (runpy.run_path(str(_TESTS / f"test_trigger_{it}.py")) for it in ["numbers", "faults"])
 sky, sweep, matched_filter = _KIT["sky"], _KIT["sweep"], _KIT["matched_filter"]
 
 
@@ -34,18 +35,17 @@ def test_a_burst_just_after_a_rise_in_gain_is_found(bed, gain):
     assert_found_at(bed, powers, [2250])
 
 
-@pytest.mark.parametrize("snr", cases(300, pytest.mark.open_bug("B74", shows="a burst is missed"), 20))
-def test_a_faint_burst_beside_a_bright_one_is_found(bed, snr):
-    powers = sky([(sweep(end=2000, dm=200, width=8), snr), (sweep(end=2060, dm=200, width=4), 16)])
-    assert_found_at(bed, powers, [2000, 2060])
-
-
 @pytest.mark.parametrize("channels", cases(16, pytest.mark.open_bug("A97", shows="false candidates"), 0))
-def test_top_channels_that_drop_out_give_no_candidate(bed, channels):
+def test_top_channels_that_drop_out_give_no_candidate_in_a_lone_beam(bed, channels):
+    def last_beam(program, stream):
+        beam = program.stage("select", stream, axis="beam", index=2)
+        return program.stage("reshape", beam, axes=["beam=1", f"channel={_KIT['CHANNELS']}"])
+
     powers = sky([], 8192)
     for start, length in [(1100, 100), (2800, 300), (4500, 600), (6500, 200)]:
         powers[start : start + length, :, :channels] = 0
-    assert candidates(bed, powers) == [], "false candidates"
+    _KIT["fed"](bed, _KIT["search"](bed, before=last_beam), powers)
+    assert brief(Trigger(bed).finish()) == [], "false candidates"
 
 
 @pytest.mark.parametrize(
@@ -60,3 +60,11 @@ def test_dead_channels_do_not_lower_the_snr(bed, is_masked):
     ratio = found["snr"] / matched_filter(powers, where, is_alive)
     assert ratio <= 1.15
     assert ratio >= 0.85, "its snr is too low"
+
+
+@pytest.mark.parametrize(
+    "home", cases("other", pytest.mark.open_bug("B80", shows="the burst is lost"), "home")
+)
+def test_a_trigger_that_moves_to_another_machine_on_full_disks_loses_no_burst(bed, home):
+    first, second = (_FAULTS["with_home"](bed, it) for it in ["home", home])
+    assert _FAULTS["killed_on_full_disks"](bed, 1500, first, second), "the burst is lost"

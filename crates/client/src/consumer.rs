@@ -123,9 +123,14 @@ impl Consumer {
         self.driver.act(|consumer| consumer.confirm(self.confirmed));
     }
 
+    /// Asks for what [`Self::commit`] waits for.
+    pub fn start_commit(&mut self) {
+        self.driver.act(StateMachine::commit);
+    }
+
     /// Returns once all that has been confirmed is durable with the controller.
     pub async fn commit(&mut self) -> Result<()> {
-        self.driver.act(StateMachine::commit);
+        self.start_commit();
         let confirmed = self.confirmed;
         self.driver
             .until(|consumer| {

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use retune_graph::{Graph, Name, Rectangle, Region};
+use retune_graph::{Graph, Name, Position, Rectangle, Region};
 use retune_protocol::Retriever as StateMachine;
 use retune_protocol::block::Hash;
 use retune_protocol::frames::{frame_of, frame_tokens};
@@ -19,8 +20,9 @@ use crate::{Client, Error, Failure, Result};
 /// Answers wait in the nodes' memory until they are sent, so only this much is asked for at a time.
 const AHEAD_BYTES: usize = 64 << 20;
 const AHEAD_FRAMES: usize = 16;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Once open, it waits out any outage.
+/// Once open, it waits out any outage, but for one that puts stored input out of reach for the client's patience.
 pub struct Retriever {
     client: Client,
     driver: Driver<StateMachine>,
@@ -93,7 +95,14 @@ impl Retrieval<'_> {
             self.asked.push_back((driver.act(|machine| machine.request(name)), bytes, self.unasked.start));
         }
         let Some(&(ticket, _, end)) = self.asked.front() else { return Ok(None) };
-        let take = || driver.until(move |machine| Ok(machine.take(ticket)?));
+        let last = graph.position_of(graph.inputs[self.input].stream, end - 1);
+        let take = || async move {
+            tokio::select! {
+                biased;
+                taken = driver.until(move |machine| Ok(machine.take(ticket)?)) => taken,
+                error = out_of_reach(client, last) => Err(error),
+            }
+        };
         let mut taken = take().await;
         if let Err(Error::Failed(Failure::Refused(_))) = taken {
             let part = Rectangle::of_region(&graph[graph.inputs[self.input].stream].shape, &self.region);
@@ -105,5 +114,31 @@ impl Retrieval<'_> {
         let bytes = taken?;
         self.asked.pop_front();
         Ok(Some(bytes))
+    }
+}
+
+/// Returns once the client's patience has run out with the nodes that may hold `position` down, or with no controller.
+/// Input that is yet to come is waited for, unless no node is left to take it.
+async fn out_of_reach(client: &Client, position: Position) -> Error {
+    let mut hopeful_at = Instant::now();
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let is_stored = position < client.view().marks.ingested;
+        let nodes = match client.latest_status().await {
+            Ok(status) => status.nodes,
+            Err(error @ Error::Unreachable { .. }) if is_stored => return error,
+            Err(_) => vec![],
+        };
+        let lost = nodes.iter().filter(|it| matches!(&*it.state, "down" | "silent"));
+        let lost = Vec::from_iter(lost.map(|it| &*it.name));
+        if lost.len() < if is_stored { nodes.len().clamp(1, 2) } else { nodes.len().max(1) } {
+            hopeful_at = Instant::now();
+        } else if hopeful_at.elapsed() > client.patience {
+            return Error::Rejected(format!(
+                "sample {} is out of reach while these nodes are down: {}; try again once they are back",
+                position.0,
+                lost.join(", ")
+            ));
+        }
     }
 }

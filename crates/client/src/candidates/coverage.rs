@@ -99,7 +99,7 @@ mod tests {
         }
         for (score, trial) in [(0, 0), (3, 0), (0, 47), (5, 47), (2, 7)] {
             for end in 90..210 {
-                let hit = Hit { score, snr: 0.0, beam: 0, trial, end };
+                let hit = Hit { score, snr: 0.0, common_snr: 0.0, beam: 0, trial, end };
                 let last = |channel: usize| hit.start() + (lags[channel] * trial as f64).round() as i64;
                 let left =
                     (0..16).flat_map(|it| (0..hit.width()).filter(move |back| is_left(last(it) - back, it)));

@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::hit::{Hit, SLACK};
 
 /// A beam has an excess if trial 0 reaches so many standard deviations.
@@ -15,6 +17,7 @@ const MIN_BEAMS: usize = 3;
 /// A beam that sees a brief pulse over so many times better than most has a burst, and the others its sidelobes.
 const MAX_CONTRAST: f64 = 3.0;
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Excess {
     /// It lies somewhere in these spectra.
     spectra: Range<i64>,
@@ -46,7 +49,7 @@ impl Excess {
 }
 
 /// The recent outputs in which most beams had an excess.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Excesses(VecDeque<Excess>);
 
 impl Excesses {
@@ -86,6 +89,10 @@ impl Excesses {
             if part > 0.0 {
                 (sum, greatest) = (sum + snr * part, greatest.max(snr));
             }
+        }
+        // A sweep takes all of an excess in a few channels, however briefly it crosses that. Other beams show how much.
+        if self.0.front().is_some_and(|it| it.snrs.len() >= MIN_BEAMS) {
+            sum = f64::max(sum, hit.common_snr * hit.part_of_lasting_pulse());
         }
         hit.snr - greatest.min(sum)
     }

@@ -4,6 +4,7 @@
 //! sweeps cross or nearly touch, which needs no radius that would have to grow with a burst's strength.
 
 use retune_stages::chain::BurstSearch;
+use serde::{Deserialize, Serialize};
 
 /// Sweeps this many spectra apart still count as touching. One boxcar can span both.
 pub(super) const SLACK: i64 = BurstSearch::MAX_WIDTH as i64;
@@ -11,10 +12,12 @@ pub(super) const SLACK: i64 = BurstSearch::MAX_WIDTH as i64;
 const SIDELOBE_RATIO: f64 = 2.0;
 
 /// The best boxcar of one trial in one beam of one output.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hit {
     pub score: i32,
     pub snr: f64,
+    /// What most beams reach with the widest boxcar in the same trial and output. Only local maxima are given it.
+    pub common_snr: f64,
     pub beam: usize,
     pub trial: usize,
     /// The spectrum in which its sweep ends.
@@ -80,7 +83,7 @@ impl Hit {
 mod tests {
     use super::*;
 
-    const BURST: Hit = Hit { score: 0, snr: 100.0, beam: 0, trial: 700, end: 2000 };
+    const BURST: Hit = Hit { score: 0, snr: 100.0, common_snr: 0.0, beam: 0, trial: 700, end: 2000 };
 
     #[test]
     fn wrong_trials_next_beams_and_sidelobes_join_a_burst() {

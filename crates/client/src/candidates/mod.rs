@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Client, Delivery, Error, Result, find_output};
 use hit::{Hit, SLACK};
 use masks::Masks;
+pub use sifter::FinderState;
 use sifter::Sifter;
 
 /// In standard deviations.
@@ -41,7 +42,7 @@ impl Default for CandidateOptions {
 }
 
 /// `docs/bursts.md` describes the fields. Those that the program says too little for are `None`.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Candidate {
     pub beam: usize,
     pub trial: usize,
@@ -108,12 +109,27 @@ impl CandidateFinder {
     /// Takes the next whole tokens of scores, and returns the candidates that no later ones can improve.
     pub async fn push(&mut self, delivery: &Delivery) -> Result<Vec<Candidate>> {
         let (tokens, mut found) = (delivery.bytes.chunks(self.graph[self.scores].shape.bytes()), vec![]);
-        for (output, token) in (delivery.first..).zip(tokens) {
+        let seen = self.next_output().saturating_sub(delivery.first);
+        for (output, token) in (delivery.first..).zip(tokens).skip(seen as usize) {
             self.follow_masks(self.search.spectrum(output + 1, 0)).await?;
             let hits = self.sifter.push(output, token);
             found.extend(hits.into_iter().map(|hit| self.describe(hit)));
         }
         Ok(found)
+    }
+
+    /// The first token of scores that it has not taken.
+    pub fn next_output(&self) -> u64 {
+        self.sifter.next_output()
+    }
+
+    pub fn state(&self) -> FinderState {
+        self.sifter.state()
+    }
+
+    /// Goes on from another finder of the same scores. [`Self::push`] skips the tokens which that one took.
+    pub fn restore(&mut self, state: FinderState) {
+        self.sifter.restore(state);
     }
 
     /// Tells the sifter of the masks that take effect before this spectrum.
@@ -181,7 +197,7 @@ impl CandidateFinder {
     }
 
     fn describe(&self, hit: Hit) -> Candidate {
-        let Hit { score, snr, beam, trial, end } = hit;
+        let Hit { score, snr, beam, trial, end, .. } = hit;
         let (timing, width) = (Timing::of(&self.graph, self.search.spectra), BurstSearch::width(score));
         let middle = timing.position((end + 1) as f64 - width as f64 / 2.0);
         let first = timing.position((hit.start() + 1 - width as i64) as f64) - self.margin(timing);

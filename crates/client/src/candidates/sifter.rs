@@ -5,6 +5,7 @@
 //! depends only on the outputs near its sweep. A new sifter that is given those comes to the same one.
 
 use retune_stages::chain::{BurstSearch, SnrScale};
+use serde::{Deserialize, Serialize};
 
 use super::coverage::Coverage;
 use super::excess::Excesses;
@@ -25,10 +26,27 @@ pub(super) struct Sifter {
 }
 
 /// What came before a sifter that began in mid-stream. Sweeps that reach back there may cross a burst or an excess.
+#[derive(Clone, Serialize, Deserialize)]
 struct Unseen {
     end: i64,
     /// Each beam's best among the sweeps that end just after it. No later sweep takes more from it than they do.
     snrs: Vec<f64>,
+}
+
+/// All that a finder has kept of the scores so far. Another can go on from it as if it had seen them.
+#[derive(Serialize, Deserialize)]
+pub struct FinderState {
+    hits: Vec<Vec<Hit>>,
+    open: Vec<Hit>,
+    excesses: Excesses,
+    unseen: Option<Unseen>,
+    next_output: u64,
+}
+
+impl FinderState {
+    pub fn next_output(&self) -> u64 {
+        self.next_output
+    }
 }
 
 impl Sifter {
@@ -57,6 +75,26 @@ impl Sifter {
         self.next_output
     }
 
+    pub fn state(&self) -> FinderState {
+        FinderState {
+            hits: self.hits.clone(),
+            open: self.open.clone(),
+            excesses: self.excesses.clone(),
+            unseen: self.unseen.clone(),
+            next_output: self.next_output,
+        }
+    }
+
+    pub fn restore(&mut self, state: FinderState) {
+        FinderState {
+            hits: self.hits,
+            open: self.open,
+            excesses: self.excesses,
+            unseen: self.unseen,
+            next_output: self.next_output,
+        } = state;
+    }
+
     /// Takes one token of scores, and returns the bursts that no later sweep can touch.
     pub fn push(&mut self, output: u64, token: &[u8]) -> Vec<Hit> {
         let Sifter { search, scale, threshold, .. } = *self;
@@ -65,7 +103,8 @@ impl Sifter {
         let field = |beam: usize, trial: usize| fields[beam * search.trials + trial].map(i32::from_le_bytes);
         let hit = |beam: usize, trial: usize| {
             let [score, time] = field(beam, trial);
-            let hit = Hit { score, snr: 0.0, beam, trial, end: search.spectrum(output, time) };
+            let hit =
+                Hit { score, snr: 0.0, common_snr: 0.0, beam, trial, end: search.spectrum(output, time) };
             // Before the stream there are zeros, which are above the mean of the noise.
             let snr = if hit.start() < hit.width() { SnrScale::snr_among_zeros } else { SnrScale::snr };
             Hit { snr: snr(&scale, score, self.coverage.of(&hit)), ..hit }
@@ -80,10 +119,15 @@ impl Sifter {
             self.unseen = Some(Unseen { end: spectra.start, snrs: snrs.collect() });
         }
         self.excesses.record(spectra, &Vec::from_iter((0..search.beams).map(|beam| hit(beam, 0))));
+        let mut common_snrs = vec![None; search.trials];
         for beam in 0..search.beams {
             let high = (0..search.trials).filter(|&trial| scale.snr(field(beam, trial)[0], 1.0) >= least);
-            let maxima =
+            let mut maxima =
                 local_maxima(high.map(|trial| hit(beam, trial)).filter(|it| it.snr >= threshold).collect());
+            for it in &mut maxima {
+                let in_all_beams = (0..search.beams).map(|beam| hit(beam, it.trial));
+                it.common_snr = *common_snrs[it.trial].get_or_insert_with(|| common_snr(in_all_beams));
+            }
             self.open.extend(&maxima);
             self.hits[beam].extend(maxima);
         }
@@ -142,7 +186,19 @@ impl Sifter {
             let part = if cause.width() == SLACK { hit.part_of_lasting_pulse() } else { 1.0 };
             self.excesses.net_snr(cause) * cause.overlap(hit) * part
         };
-        margin >= 0.0 && self.causes(hit).all(|cause| leak(cause) <= margin)
+        margin >= 0.0
+            && self
+                .causes(hit)
+                .all(|cause| leak(cause) <= margin || self.is_wrong_trial_apart_from(cause, hit))
+    }
+
+    /// Whether `cause` has its power from a burst that a narrow `hit` does not touch, and so has none to leak into it.
+    fn is_wrong_trial_apart_from(&self, cause: &Hit, hit: &Hit) -> bool {
+        let to_explain = self.excesses.net_snr(cause) - self.threshold;
+        let mut stronger = self.hits[cause.beam].iter().filter(|it| it.may_cause(cause, self.search.beams));
+        hit.width() < SLACK
+            && stronger
+                .any(|it| !it.touches(hit) && self.excesses.net_snr(it) * it.overlap(cause) >= to_explain)
     }
 
     /// The stronger hits that may have caused it, from its own beam on, where one is likeliest.
@@ -150,6 +206,13 @@ impl Sifter {
         let (before, from) = self.hits.split_at(hit.beam);
         from.iter().chain(before).flatten().filter(|other| other.may_cause(hit, self.search.beams))
     }
+}
+
+/// The median of one trial's `snr` over the beams, in which a narrow boxcar counts as nothing.
+fn common_snr(hits: impl Iterator<Item = Hit>) -> f64 {
+    let mut snrs = Vec::from_iter(hits.map(|it| if it.width() == SLACK { it.snr } else { 0.0 }));
+    let middle = (snrs.len() - 1) / 2;
+    *snrs.select_nth_unstable_by(middle, f64::total_cmp).1
 }
 
 /// Drops each hit that has a stronger one on nearly its sweep, which bounds the work that interference can cause.

@@ -1,5 +1,6 @@
 //! `retune trigger`
 
+mod checkpoint;
 mod dumper;
 mod hold;
 mod reporter;
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 
 use crate::cluster::ClusterArgs;
 use crate::log::note;
+use checkpoint::{Checkpoint, CheckpointFile};
 use dumper::Dumper;
 use hold::Hold;
 use reporter::Reporter;
@@ -46,6 +48,10 @@ pub struct Trigger {
     /// How many slices of the antennas are dumped side by side, each to a file of its own
     #[arg(long, value_name = "N", default_value = "8", requires = "dump")]
     slices: NonZeroUsize,
+    /// Where it saves what a restart needs, if full disks make it let scores go
+    /// [default: ~/.local/state/retune, or failing that the current folder]
+    #[arg(long, value_name = "DIR")]
+    checkpoints: Option<PathBuf>,
     /// Created if it is new. Readers of the same output that run side by side need one each
     #[arg(long, value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscription: String,
@@ -62,10 +68,13 @@ impl Trigger {
                 dumper = Some(Dumper::new(&client, folder, finder.inputs(), self.slices).await?);
             }
             warn_of_short_keep(&client, finder.lookback_seconds());
-            let options = ConsumerOptions { subscription: self.subscription, ..ConsumerOptions::default() };
+            let options =
+                ConsumerOptions { subscription: self.subscription.clone(), ..ConsumerOptions::default() };
             let hold = Hold::new(&client, finder.scores()).await.into_diagnostic()?;
             let consumer = client.consumer(&self.output, options).await.into_diagnostic()?;
-            search(consumer, finder, Reporter::new(dumper), hold).await
+            let file =
+                CheckpointFile::new(self.checkpoints, consumer.run(), &self.output, &self.subscription);
+            search(consumer, finder, Reporter::new(dumper), hold, file).await
         })
     }
 }
@@ -75,7 +84,12 @@ async fn search(
     mut finder: CandidateFinder,
     mut reporter: Reporter,
     mut hold: Hold,
+    mut file: CheckpointFile,
 ) -> Result<()> {
+    if let Some(checkpoint) = file.load(consumer.position())? {
+        finder.restore(checkpoint.finder);
+        reporter.backlog = checkpoint.backlog;
+    }
     let end = loop {
         let (found, is_stalled) = match timeout(STALL, consumer.next()).await {
             Ok(Ok(Some(scores))) => (finder.push(&scores).await.into_diagnostic()?, false),
@@ -101,10 +115,14 @@ async fn search(
         if held > needed {
             reporter.report_early(&finder, held).await?;
         }
-        consumer.confirm(hold.outputs_before(held, consumer.position()));
-        // So that a restart repeats few of them.
+        let [unneeded, unheld] = [needed, held].map(|it| hold.outputs_before(it, consumer.position()));
+        if unheld.min(finder.next_output()) > unneeded.max(file.end()) {
+            file.save(&Checkpoint { finder: finder.state(), backlog: reporter.backlog.clone() });
+        }
+        consumer.confirm(unheld.min(unneeded.max(file.end())));
+        // So that a restart repeats few of them. To wait for it would stop the search while no controller leads.
         if has_found {
-            consumer.commit().await.into_diagnostic()?;
+            consumer.start_commit();
         }
     };
     reporter.retry(hold.oldest_stored()).await?;
@@ -117,6 +135,9 @@ async fn search(
     }
     consumer.confirm(hold.outputs_before(reporter.first_needed(), consumer.position()));
     let committed = consumer.commit().await;
+    if committed.is_ok() && reporter.expect_all_saved().is_ok() {
+        file.remove();
+    }
     end.and(committed).into_diagnostic()?;
     reporter.expect_all_saved()
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use miette::{IntoDiagnostic, Report, Result, WrapErr, ensure};
 use retune_client::{Candidate, CandidateFinder};
 use retune_graph::Position;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::dumper::Dumper;
@@ -23,24 +23,30 @@ struct Line<'a> {
     files: Vec<String>,
 }
 
-pub(super) struct Reporter {
-    dumper: Option<Dumper>,
+/// The candidates that have been printed, but are not done with.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Backlog {
     /// Candidates with a file missing. Each stays only for as long as the nodes hold its samples.
     unsaved: Vec<Candidate>,
     /// Candidates that were printed while they were pending, and still are.
     early: Vec<Candidate>,
+}
+
+pub(super) struct Reporter {
+    dumper: Option<Dumper>,
+    pub backlog: Backlog,
     retry_at: Instant,
     lost_dumps: usize,
 }
 
 impl Reporter {
     pub fn new(dumper: Option<Dumper>) -> Reporter {
-        Reporter { dumper, unsaved: vec![], early: vec![], retry_at: Instant::now(), lost_dumps: 0 }
+        Reporter { dumper, backlog: Backlog::default(), retry_at: Instant::now(), lost_dumps: 0 }
     }
 
     /// Dumps a candidate and prints it. A dump that fails must not stop the search.
     pub async fn report(&mut self, candidate: Candidate) -> Result<()> {
-        if self.early.contains(&candidate) {
+        if self.backlog.early.contains(&candidate) {
             return Ok(());
         }
         let (line, errors) = self.save(&candidate).await;
@@ -49,35 +55,35 @@ impl Reporter {
         }
         print(line).await?;
         if !errors.is_empty() {
-            self.unsaved.push(candidate);
+            self.backlog.unsaved.push(candidate);
         }
         Ok(())
     }
 
-    /// Reports the pending candidates that begin before `held`, since a new trigger could not find them again.
+    /// Reports the pending candidates that begin before `held`, since their samples are about to be released.
     /// One that may still grow is only dumped. If it becomes certain, [`Self::report`] finds its files.
     pub async fn report_early(&mut self, finder: &CandidateFinder, held: Position) -> Result<()> {
         let pending = finder.pending();
-        self.early.retain(|it| pending.contains(it));
+        self.backlog.early.retain(|it| pending.contains(it));
         for candidate in pending.into_iter().filter(|it| it.samples.start < held.0) {
             if !finder.has_peaked(&candidate) {
                 self.save(&candidate).await;
-            } else if !self.early.contains(&candidate) {
+            } else if !self.backlog.early.contains(&candidate) {
                 self.report(candidate.clone()).await?;
-                self.early.push(candidate);
+                self.backlog.early.push(candidate);
             }
         }
         Ok(())
     }
 
     pub fn is_retry_due(&self) -> bool {
-        !self.unsaved.is_empty() && Instant::now() >= self.retry_at
+        !self.backlog.unsaved.is_empty() && Instant::now() >= self.retry_at
     }
 
     /// Prints again each candidate whose dump is now whole. The nodes have released the input before `oldest`.
     pub async fn retry(&mut self, oldest: Position) -> Result<()> {
         let began = Instant::now();
-        for candidate in std::mem::take(&mut self.unsaved) {
+        for candidate in std::mem::take(&mut self.backlog.unsaved) {
             let (line, errors) = self.save(&candidate).await;
             if errors.is_empty() {
                 print(line).await?;
@@ -85,7 +91,7 @@ impl Reporter {
                 note!("warning: samples {:?} were released before they could be dumped", candidate.samples);
                 self.lost_dumps += 1;
             } else {
-                self.unsaved.push(candidate);
+                self.backlog.unsaved.push(candidate);
             }
         }
         self.retry_at = Instant::now() + RETRY_PAUSE.max(began.elapsed() * RETRY_BACKOFF);
@@ -94,14 +100,17 @@ impl Reporter {
 
     /// The first sample of any dump that is to be tried again.
     pub fn first_needed(&self) -> Position {
-        Position(self.unsaved.iter().map(|it| it.samples.start).min().unwrap_or(u64::MAX))
+        Position(self.backlog.unsaved.iter().map(|it| it.samples.start).min().unwrap_or(u64::MAX))
     }
 
     pub fn expect_all_saved(&self) -> Result<()> {
-        let failed = self.lost_dumps + self.unsaved.len();
+        let failed = self.lost_dumps + self.backlog.unsaved.len();
         ensure!(
-            self.unsaved.is_empty(),
-            help = format!("the nodes hold the samples of {}, for a new trigger to save", self.unsaved.len()),
+            self.backlog.unsaved.is_empty(),
+            help = format!(
+                "the nodes hold the samples of {}, for a new trigger to save",
+                self.backlog.unsaved.len()
+            ),
             "{failed} of the dumps could not be saved"
         );
         ensure!(failed == 0, "{failed} of the dumps could not be saved");

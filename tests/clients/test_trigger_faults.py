@@ -1,0 +1,69 @@
+"""The trigger and `dump` on full disks, and without the controller or the nodes."""
+
+import subprocess
+import time
+
+import numpy as np
+import pytest
+from burst_kit import BLOCK, SIZES, Trigger, brief, burst, search
+from testbed import eventually, require
+
+import retune
+
+LONG_SPECTRUM = SIZES["channels"] * 128
+
+
+def killed_on_full_disks(bed, end, first, second):
+    """The candidates of two triggers. The first is killed with scores up to spectrum 1,536, near a burst's `end`."""
+    search(integrate=128, trials=1024).save(file := bed.folder / "search.toml")
+    file.write_text(f"frame = 65536\n{file.read_text()}")
+    cluster = bed.start(2, disk="64MiB")
+    cluster.submit(retune.Program.load(file))
+    sky = retune.Sky(SIZES["antennas"], 1, [retune.Burst(end * LONG_SPECTRUM, 100, 0.25, 0.25)])
+    samples, trigger = sky.samples(2100 * LONG_SPECTRUM), first()
+    cluster.feed("antennas", samples[: 1700 * LONG_SPECTRUM])
+    require(
+        eventually(lambda: cluster.status()["run"]["floor"] >= 1000 * LONG_SPECTRUM, 30),
+        "the start of the sweep to be let go",
+    )
+    time.sleep(3)
+    printed, trigger = trigger.kill(), second()
+    cluster.feed("antennas", samples[1700 * LONG_SPECTRUM :], close=True)
+    return brief(printed + trigger.finish())
+
+
+def with_home(bed, folder):
+    return lambda: Trigger(bed, before=["env", f"XDG_STATE_HOME={bed.folder / folder}"])
+
+
+@pytest.mark.parametrize("end, home", [(1500, "home"), (1560, "home"), (1500, "/dev/null")])
+def test_a_kill_on_full_disks_loses_no_burst(bed, end, home):
+    found = killed_on_full_disks(bed, end, with_home(bed, home), with_home(bed, home))
+    assert [(it["beam"], it["time"]) for it in found] == [(5, pytest.approx(end, abs=16))]
+    assert not list(bed.folder.rglob("trigger-*"))
+
+
+def test_candidates_go_on_with_no_controller(bed):
+    cluster, bursts = bed.start(3), [burst(at, 100, 1.8) for at in range(700, 4000, 1000)]
+    cluster.submit(search(), fixed_tables=True)
+    samples = retune.Sky(SIZES["antennas"], 1, bursts).samples(18 * BLOCK)
+    trigger, source = Trigger(bed), cluster.source("antennas")
+    source.send(samples[: 6 * BLOCK])
+    require(eventually(trigger.printed, 30), "the first candidate")
+    time.sleep(1)
+    bed.processes["controller"].kill()
+    for piece in np.split(samples[6 * BLOCK :], 12):
+        source.send(piece, timeout=10)
+        time.sleep(0.2)
+    assert eventually(lambda: len(trigger.printed()) == len(bursts), 30), brief(trigger.printed())
+
+
+def test_a_dump_gives_up_and_leaves_no_file_if_all_nodes_are_dead(bed):
+    cluster = bed.start(3)
+    cluster.submit(search(), keep=600)
+    cluster.feed("antennas", retune.Sky(SIZES["antennas"], 1, []).samples(2 * BLOCK))
+    bed.signal([name for name in bed.processes if name.startswith("n")], 9)
+    command = bed.command("dump", "--from", "0", "--to", "1000", "-o", str(bed.folder / "some.npy"))
+    dump = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert dump.returncode == 1 and "out of reach" in dump.stderr, dump.stderr
+    assert not list(bed.folder.glob("some.npy*"))
