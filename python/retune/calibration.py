@@ -171,7 +171,11 @@ def _source_voltages(matrix: Array, integrate: int | None, most_noise: float, re
     if refuse_doubt and (works != _is_strong(strength)).any():
         raise ValueError("so few antennas cannot tell noise from a faint source; give `integrate`")
     voltages = np.where(works, vector * np.sqrt(eigenvalue), 0)
-    if 3 <= np.count_nonzero(works) < _MANY_ANTENNAS:
+    if np.count_nonzero(works) == 2:
+        # One baseline gives only the product of their amplitudes, so take both antennas to be equally sensitive.
+        baseline = coherence[np.ix_(works, works)][1, 0]
+        voltages[works] = np.sqrt(abs(baseline)) * np.exp([0, 1j * np.angle(baseline)])
+    elif 3 <= np.count_nonzero(works) < _MANY_ANTENNAS:
         voltages[works] = _refined(coherence[np.ix_(works, works)], voltages[works])
     return np.asarray(voltages * levels)
 

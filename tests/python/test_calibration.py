@@ -188,3 +188,13 @@ def test_many_antennas_need_no_integrate_for_a_channel_in_which_few_have_power()
     sums[0, :15] = visibilities_of_two_sources(5, 0, 0, 256)[0]
     gains = retune.solve_gains(sums)
     assert gains[:, 1:].all() and not gains[:, 0].any()
+
+
+def test_two_antennas_that_see_a_faint_source_are_made_alike_whatever_the_noise_of_a_third():
+    rng, true = np.random.default_rng(2), np.array([0.7j, 1.3, -1])
+    voltages = (5 * noise(rng, 100, 4096, 1) * [1, 1, 0] + 10 * noise(rng, 100, 4096, 3)) * true
+    sums = (voltages.transpose(0, 2, 1) @ voltages.conj())[(slice(None), *np.tril_indices(3))]
+    corrected = retune.solve_gains(pairs(sums, np.int64), integrate=4096) * true[:, None]
+    assert not corrected[2].any()
+    np.testing.assert_allclose(abs(corrected[0] / corrected[1]), 1, atol=0.05)
+    np.testing.assert_allclose(np.angle(corrected[0] / corrected[1]), 0, atol=0.25)
