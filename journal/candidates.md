@@ -62,3 +62,11 @@ On the skies of development, printing at once gave 1,013 candidates that were la
 A kill within those, or within the sweep, still lost the burst (B80). To hold more would stop the stream for good, and to print flanks gives false candidates.
 So the trigger saves its open hits and excesses in a file before it confirms past what it needs. A checkpoint stands for all outputs before it, so one is written for each half of the room.
 The cluster would be the better place, since any machine could read it. That was not built: a subscription stores only a number, and the hits have no small bound.
+
+## Tests that need long blocks
+
+Sixteen of the independent tests of d8f0b98b give no verdict, and cannot all pass unchanged.
+
+- Twelve build a `boxcar` with `block = 256`, which the trigger refuses. Two of those ask for two bursts of one beam and trial in one block, for which the documented output has one score and one time.
+  To accept such a search by default would bring back those misses and wrong times.
+- Four wait for exactly 7 outputs of frb.toml from 2,048 spectra, so they need its default `block` to be 256.
