@@ -51,6 +51,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A104](A104-two-antennas-got-unequal-gains.md) | With two working antennas, a third one's noise set their gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | None is known |
+| [C105](C105-the-trigger-waited-for-a-controller.md) | With no controller, the trigger stopped after its next candidate | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | A kill just after a candidate is a little likelier to repeat earlier ones |
+| [C106](C106-a-dump-waited-for-dead-nodes.md) | `dump` did not return when the nodes were dead | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | A `dump` no longer rides out the loss of all nodes, or of both copies, for over 15 s |
 | [B75](B75-leading-from-the-older-copy.md) | A controller led from the older copy of its store while the newer failed | with its tests | [test_mirrored_store.py](../../tests/control/test_mirrored_store.py) | After the loss of a copy, `status` has no answer until nodes run |
 | [B76](B76-restarts-spread-damage-in-etcd.md) | With no leader, restarts of etcd's members spread one member's damage to all | with its tests | [test_damaged_etcd.py](../../tests/control/test_damaged_etcd.py) | A rejoin reads all records twice from each other voter |
 | [B78](B78-a-copys-nodes-join-the-original.md) | `up` on a copy of a folder put the copy's nodes into the running cluster | with its tests | [test_up_on_a_copy.py](../../tests/operating/test_up_on_a_copy.py) | A stranger on one node's port now keeps `up` from starting the others too |
