@@ -14,4 +14,4 @@ Each save writes that file if it is missing.
 
 ## Tests
 
-`test_a_follower_names_its_subscription_again_if_its_folder_is_moved` in [test_followers.py](../../tests/tables/test_followers.py)
+`test_a_follower_names_its_subscription_again_if_that_file_is_moved` in [test_followers.py](../../tests/tables/test_followers.py)

@@ -266,10 +266,10 @@ def test_the_earliest_position_that_a_new_leader_names_will_do(bed):
     assert update.ends_within(30) and not update.error, update.error
 
 
-def test_a_follower_names_its_subscription_again_if_its_folder_is_moved(bed):
+def test_a_follower_names_its_subscription_again_if_that_file_is_moved(bed):
     bed.start(2)
     start_a_follower(bed, 64, 4)
     name = subscription(bed)
-    (bed.folder / "history").rename(bed.folder / "moved")
+    (bed.folder / "history/subscription").unlink()
     assert eventually((bed.folder / "history/subscription").exists, 30)
     assert subscription(bed) == name
