@@ -20,6 +20,7 @@ Suspected faults that were tried, and why they are none.
 
 - **Two hosts keep single copies after one loss behind a full backlog.** It was seen once at d8f0b98b, whose limit of ingress did not look at hosts. The limit now leaves room outside the largest host despite the loss of a node, and the repair ends: [test_room_by_host.py](../tests/storage/test_room_by_host.py).
 - **One of 75 runs of [B32](bugs/B32-backup-of-a-running-node.md)'s case failed.** Its message is lost. In 24 new runs on two or three nodes, a folder was copied under a stream and put back, and another disk was emptied at the first all clear. All output was exact. How many copies were torn was not counted.
+- **A disk whose syncs take up to 3 s each is marked down as hung.** It is, in 3 of 3 runs, and output was exact and under 1 s late. By reading, one write takes several syncs, so that disk had ended none for 7 s.
 - **A source can disown its own last tokens.** This was judged by reading. It must hide them from the leader and then ask for a false end while both holders are away. No client of retune does that, since a source ends its stream only at or beyond all that it has acknowledged. [B7](bugs/B7-early-end.md) has the cure that was tried against a lying one, and why it was taken out.
 ## Gateways
 

@@ -182,7 +182,6 @@ def gone_back(t):
         began = time.monotonic()
         store.rename(right)
         old.rename(store)
-        shutil.rmtree(t.machine.data / "control-mirror")
     with t.fault("killed", t.sources + t.readers):
         time.sleep(0.5)
         acked = int(t.board["acked0"]), int(t.board["acked1"])
@@ -192,6 +191,5 @@ def gone_back(t):
     with t.fault("killed", t.controllers + t.sources + t.readers):
         store.rename(old)
         right.rename(store)
-        shutil.rmtree(t.machine.data / "control-mirror")
         t.log("gone back", began=began)
     t.finish([46, 132])

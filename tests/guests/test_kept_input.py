@@ -307,3 +307,12 @@ def test_a_program_that_starts_inside_a_failed_firing_frees_none_of_it(bed, how)
     assert np.array_equal(kept, DATA[first : 2 * first])
     cluster.remove("scan2", discard_unread=True)
     assert eventually(lambda: floor(bed) >= 2 * first, 30)
+
+
+def test_a_sound_output_of_the_failed_scan_frees_nothing_when_the_mend_fails_too(bed):
+    cluster = fail_a_replacement(bed, has_second=True)
+    (bed.folder / "later.py").write_text(FRAGILE.replace(str(DATA[FAILS_AT, 0]), str(DATA[FAILS_AT + 10, 0])))
+    cluster.add(program(bed, "later.py:fragile"), "mended", at=FAILS_AT)
+    with pytest.raises(retune.StageFault):
+        cluster.read("mended.out").all()
+    assert not eventually(lambda: floor(bed) > FAILS_AT + 10, 6)

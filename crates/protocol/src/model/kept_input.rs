@@ -96,6 +96,10 @@ fn first_orphaned(
     let (ours, floor) = (&graph.outputs[output], view.marks.floor);
     // The floor may have entered the failed firing's input before that was whole.
     let unused = next_turn(ours).max(floor).min(at);
+    // The sound outputs of a program that ours has mended were no use of the input then, and are none now.
+    let mended =
+        failed_outputs(view).filter(|&(_, at, version)| Some(version) < joined(ours) && ours.life.from <= at);
+    let mended = BTreeSet::from_iter(mended.map(|(output, ..)| graph.outputs[output].life.guest));
     let orphaned = inputs(ours).into_iter().filter_map(|input| {
         let others =
             graph.outputs.iter().filter(|it| it.life.guest != ours.life.guest && inputs(it).contains(&input));
@@ -106,10 +110,12 @@ fn first_orphaned(
             return None;
         }
         let left_by = |counts: &dyn Fn(&Endpoint) -> bool| {
-            let first = others
-                .iter()
-                .copied()
-                .filter(|it| joined(it) < joined(ours) && counts(it) && it.life.from <= at);
+            let first = others.iter().copied().filter(|it| {
+                joined(it) < joined(ours)
+                    && counts(it)
+                    && it.life.from <= at
+                    && !mended.contains(&it.life.guest)
+            });
             let from = first.clone().map(next_turn).fold(unused, Position::max);
             let read_until = first.map(end).fold(at, Position::max);
             let follows = |it: &Endpoint| {

@@ -17,4 +17,5 @@ pub(crate) mod revisions;
 pub(crate) mod route;
 pub(crate) mod storage;
 pub(crate) mod succession;
+pub mod units;
 pub mod view;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use retune_compiler::{NodeId, Plan};
-use retune_graph::{Graph, Name, Part, Position, Slice, StreamId};
+use retune_graph::{Graph, Name, Part, Position, Slice};
 
 use self::assembly::Assembly;
 use self::bridge::Bridge;
@@ -29,6 +29,7 @@ use crate::machine::ms;
 use crate::model::block::checksum;
 use crate::model::resolved_view::{Build, ResolvedRun, ResolvedView};
 use crate::model::route::Origin;
+use crate::model::units::unit_end;
 use crate::model::view::{GuestEnd, RunId, View};
 use crate::wire::report::{ClientReport, ConsumerReport};
 use crate::wire::request::{Reply, Request};
@@ -442,14 +443,6 @@ impl Consumer {
         self.failure = Some(failure);
         self.puller.clear(&mut self.agent);
     }
-}
-
-/// The end of the plan's shortest unit that has `token` in it. Whole units are asked for, as each request costs a
-/// node the same however little it names.
-pub(crate) fn unit_end(graph: &Graph, plan: &Plan, stream: StreamId, token: u64) -> u64 {
-    let span = plan.pieces.iter().map(|piece| piece.span).min().expect("a plan has pieces");
-    let end = Position((graph.position_of(stream, token).0 / span + 1) * span);
-    graph.written(&graph.front(end, &graph.open_ends()), stream)
 }
 
 impl Client for Consumer {
