@@ -77,6 +77,26 @@ def test_a_full_file_that_is_moved_away_is_followed_by_one_of_another_name(bed):
     assert sorted(salvaged_packets(archive)) == PACKETS
 
 
+@pytest.mark.parametrize("how", ["replaced", "cut", "given the next name"])
+def test_salvage_goes_on_after_its_file_is_rotated(bed, how):
+    gateway = start(bed)
+    send(gateway, [0, 1])
+    (path,) = gateway.salvage.iterdir()
+
+    if how == "replaced":
+        shutil.copy(path, bed.folder / "copy").rename(path)
+    elif how == "cut":
+        shutil.copy(path, path.with_suffix(".old.pcap"))
+        path.write_bytes(path.read_bytes()[:24])
+    else:
+        path.rename(path.with_suffix(".1.pcap"))
+    send(gateway, [2, 3, 4])
+    gateway.process.terminate()
+
+    gateway.last_counts()
+    assert sorted(salvaged_packets(gateway.salvage)) == PACKETS
+
+
 def test_a_packet_counts_as_salvaged_only_once_it_is_synced(bed, monkeypatch):
     broken = bed.folder / "broken"
     bed.start(2)

@@ -51,6 +51,8 @@ struct Lane {
     fingerprints: VecDeque<u64>,
     /// From then on, until one comes in time, its packets are overdue even if the other antennas have not passed them.
     lags_from: Option<Duration>,
+    /// When the packet arrived that set `lags_from`.
+    behind_since: Duration,
     /// Its clock is in doubt until then. The wait begins with the first packet after a sign of a wrong clock, since a
     /// silence clears nobody.
     suspect_until: Duration,
@@ -140,8 +142,14 @@ impl Backlog {
     pub fn judge(&mut self, stamp: Stamp, lane: usize, has_passed: bool, leaps: bool) -> bool {
         let lane = &mut self.lanes[lane];
         if !stamp.is_behind {
-            lane.lags_from = None;
-        } else if leaps && lane.heard.ranges().is_empty() {
+            // One that has waited in another queue says nothing of the clock since it came.
+            lane.lags_from.take_if(|_| stamp.arrival >= lane.behind_since);
+            return false;
+        }
+        if lane.lags_from.is_none() {
+            lane.behind_since = stamp.arrival;
+        }
+        if leaps && lane.heard.ranges().is_empty() {
             // An array that has stalled would go on where it stopped.
             lane.lags_from = Some(stamp.arrival);
         } else if has_passed {
@@ -221,6 +229,26 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_packet_that_arrives_afterwards_ends_the_doubt_of_a_clock_that_lags() {
+        let is_overdue = |timely_at| {
+            let mut backlog = Backlog::new(1);
+            let mut judge = |milliseconds, is_behind, has_passed| {
+                let arrival = Duration::from_millis(milliseconds);
+                backlog.judge(
+                    Stamp { arrival, end: 1, is_last_of_heap: true, is_behind },
+                    0,
+                    has_passed,
+                    false,
+                )
+            };
+            judge(100, true, true);
+            judge(timely_at, false, false);
+            judge(1000, true, false)
+        };
+        assert_eq!([50, 150].map(is_overdue), [true, false]);
+    }
 
     #[test]
     fn a_sign_of_a_wrong_clock_outlasts_a_silence_although_the_network_repeats_it() {

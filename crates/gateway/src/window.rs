@@ -161,6 +161,10 @@ impl Window {
                 return self.salvage.save(Cause::Early, span);
             }
         }
+        // Other antennas' packets fall overdue by when this one came, and not by when it is admitted.
+        if !stamp.is_behind && !self.leaps(span, self.placed) {
+            self.heard_front.raise(stamp.arrival, stamp.end);
+        }
         self.long_heaps.push(heap_end, stamp, span);
     }
 

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -59,7 +59,7 @@ struct SalvageFile {
     queued_bytes: AtomicU64,
     salvaged: AtomicU64,
     unsaved: AtomicU64,
-    /// How many files have been moved away or deleted. Each is followed by one with a new name.
+    /// How many files have been moved away, replaced or cut. Each is followed by one with a new name.
     rotations: AtomicU64,
     /// Why the first packet was unsaved.
     problem: OnceLock<String>,
@@ -220,10 +220,7 @@ impl SalvageFile {
         while let Ok(first) = records.recv() {
             let mut batch = Vec::from_iter([first].into_iter().chain(records.try_iter()).take(MAX_BATCH));
             let batch_bytes = batch.iter().map(|(_, it)| record_bytes(it)).sum();
-            // Writing to a deleted file succeeds, and saves nothing.
-            if open.take_if(|_| matches!(self.path().try_exists(), Ok(false))).is_some() {
-                self.rotations.fetch_add(1, Relaxed);
-            }
+            self.leave_if_displaced(&mut open);
             let mut file_bytes = open.as_ref().map_or(0, |it| it.bytes).max(HEADER_BYTES);
             let (max_bytes, why) = self.limit(file_bytes);
             batch.retain(|(_, datagram)| {
@@ -234,12 +231,30 @@ impl SalvageFile {
                 }
                 fits
             });
-            match self.append(&mut open, &batch) {
+            let mut outcome = self.append(&mut open, &batch);
+            // It may have been copied just before the write. A packet that is saved twice does no harm.
+            if self.leave_if_displaced(&mut open) {
+                outcome = self.append(&mut open, &batch);
+            }
+            match outcome {
                 Ok(file) => _ = written.send((file, batch.len() as u64)),
                 Err(error) => self.lose(batch.len() as u64, &error.to_string()),
             }
             self.queued_bytes.fetch_sub(batch_bytes, Relaxed);
         }
+    }
+
+    /// Lets go of a file that has been deleted, replaced or cut, since a write to it would succeed and save nothing.
+    fn leave_if_displaced(&self, open: &mut Option<OpenFile>) -> bool {
+        let is_displaced = |open: &mut OpenFile| match (self.path().metadata(), open.file.metadata()) {
+            (Ok(named), Ok(ours)) => {
+                (named.dev(), named.ino()) != (ours.dev(), ours.ino()) || ours.len() < open.bytes
+            }
+            (Err(error), _) | (_, Err(error)) => {
+                matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle)
+            }
+        };
+        open.take_if(is_displaced).inspect(|_| _ = self.rotations.fetch_add(1, Relaxed)).is_some()
     }
 
     /// Packets count as salvaged once they are synced. One sync serves all that was written during the last.
@@ -276,9 +291,12 @@ impl SalvageFile {
     }
 
     fn create(&self) -> io::Result<OpenFile> {
+        // An earlier file may have been given the next name.
+        while self.path().metadata().is_ok_and(|it| it.len() > 0) {
+            self.rotations.fetch_add(1, Relaxed);
+        }
         let path = self.path();
         std::fs::create_dir_all(path.parent().expect("it is in a folder"))?;
-        // The name is random, so only an earlier attempt that failed can have left an empty file of it.
         let file = File::create(&path)?;
         sync_folder(&path)?;
         tracing::info!("what cannot go into the stream is being saved in {}", path.display());
