@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. With credentials and no `--senders`, a gateway still takes packets from any address, and SPEAD cannot show that an address is not forged.
+Fixed. Beyond loopback a gateway needs `--senders`, except on a multicast group, whose senders the network's routing chooses. SPEAD cannot show that an address is not forged.
 
 ## How it showed
 

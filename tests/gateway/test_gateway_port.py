@@ -30,6 +30,14 @@ def test_without_credentials_a_gateway_keeps_to_loopback(bed, address):
     assert "credentials" in gateway.stderr.read()
 
 
+@pytest.mark.parametrize("options", [[], ["--senders", "0.0.0.0/0,::/0"]])
+def test_beyond_loopback_a_gateway_must_be_told_who_may_send(bed, options):
+    gateway, line = start_gateway(bed, "--listen", "0.0.0.0:0", *options, credentials=True)
+
+    assert bool(line) == bool(options)
+    assert line or "--senders" in gateway.stderr.read()
+
+
 def test_a_stranger_cannot_put_samples_in(bed):
     """Its heaps come first, so they would stand."""
     options = ["--listen", "127.0.0.1:0", "--senders", "127.0.1.0/24"]

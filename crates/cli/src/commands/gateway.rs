@@ -33,9 +33,9 @@ pub struct Gateway {
     /// The address of the interface on which to join a multicast group [default: as the system routes it]
     #[arg(long, value_name = "IP")]
     interface: Option<Ipv4Addr>,
-    /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [default: any, or loopback without credentials]
+    /// Take packets only from these addresses or subnets, such as 10.0.3.0/24 [needed beyond loopback, except for a multicast group]
     // Keeps a stranger's heaps from being stored in place of a digitiser's. Its cost was not measured. Off
-    // because only the site knows its addresses. Turn it on for every gateway beyond loopback, but note that
+    // because only the site knows its addresses. Turn it on for a multicast group too, but note that
     // addresses can be forged. See journal/bugs/D10-gateway-port-and-table-hashes.md.
     #[arg(long, value_name = "SUBNET", value_delimiter = ',')]
     senders: Vec<Subnet>,

@@ -91,6 +91,13 @@ impl Gateway {
         options: GatewayOptions,
     ) -> Result<Gateway> {
         let (epoch, address) = (Instant::now(), socket.local_addr().map_err(Error::Listen)?);
+        let ip = address.ip().to_canonical();
+        if options.senders.is_empty() && !ip.is_loopback() && !ip.is_multicast() {
+            return Err(Error::Invalid(format!(
+                "anybody who reaches {ip} could put samples in, so name the digitisers with --senders, or give \
+                 --senders 0.0.0.0/0,::/0"
+            )));
+        }
         let unix_epoch = UNIX_EPOCH.elapsed().unwrap_or_default();
         let (run, graph) = client.run().await?;
         let client = client.for_run(run);
