@@ -42,6 +42,11 @@ def test_fields_in_camel_case_that_put_the_imaginary_part_first_are_refused(bed,
     )
 
 
+@pytest.mark.parametrize("names, is_sound", [("I_R Q_R", True), ("Q_R I_R", False), ("i_R r_R", False)])
+def test_a_polarisation_in_both_names_says_nothing_of_their_order(bed, names, is_sound):
+    assert is_taken(bed, "ci8[antenna=1]", pairs(names))[0] == is_sound
+
+
 def test_control_such_fields_with_underscores_are_refused(bed):
     assert not is_taken(bed, "ci8[antenna=1]", pairs("imag_part real_part"))[0]
 

@@ -153,15 +153,19 @@ impl Gateway {
             let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
             let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
             self.clock.vote(span.lane, stamp, heap_end);
-            self.admit(heap_end, stamp, span);
+            let heap = (piece.heap_bytes as u64 / settings.cell_bytes()) as f64;
+            let is_long =
+                settings.sample_rate.is_some_and(|it| heap > it * settings.tolerance().as_secs_f64());
+            self.admit(heap_end, is_long, stamp, span);
         }
         Ok(span.lane)
     }
 
-    /// A heap has one timestamp, so if one of its packets is early, so are those that come with it.
-    fn admit(&mut self, heap_end: u64, mut stamp: Stamp, span: Span) {
+    /// A heap has one timestamp, so if one of its packets is early, so are those that come with it. That is applied
+    /// only if it `is_long`, since packets of a heap within the tolerance differ by no more than right clocks may.
+    fn admit(&mut self, heap_end: u64, is_long: bool, mut stamp: Stamp, span: Span) {
         let is_early = |stamp| matches!(self.clock.judge(self.now, stamp), Verdict::Doubt | Verdict::Salvage);
-        if is_early(Stamp { end: heap_end, ..stamp }) {
+        if is_long && is_early(Stamp { end: heap_end, ..stamp }) {
             let last_early = &mut self.last_early[span.lane];
             if is_early(stamp) {
                 let shared = Stamp { is_last_of_heap: false, ..stamp };

@@ -252,14 +252,14 @@ fn merge_fields(header: &str) -> Option<(String, Vec<&str>)> {
 
 /// Whether the names of two fields contradict a real part and then an imaginary one.
 fn are_swapped(names: [&str; 2]) -> bool {
-    let [first, second] = names.map(|name| {
-        let words = words_of(name);
-        move |word| words.split(' ').any(|it| it == word)
-    });
-    ["im", "imag", "imaginary", "quadrature"].into_iter().any(&first)
-        || ["re", "real", "inphase"].into_iter().any(&second)
-        || (first("i") && second("r"))
-        || (first("q") && second("i"))
+    let words = names.map(words_of);
+    let count = |field: usize, word: &str| words[field].split(' ').filter(|&it| it == word).count();
+    // A letter that both have names something else, such as the polarisation in `(I_R, Q_R)`.
+    let marks = |field: usize, letter| count(field, letter) > count(1 - field, letter);
+    ["im", "imag", "imaginary", "quadrature"].into_iter().any(|it| count(0, it) > 0)
+        || ["re", "real", "inphase"].into_iter().any(|it| count(1, it) > 0)
+        || (marks(0, "i") && marks(1, "r"))
+        || (marks(0, "q") && marks(1, "i"))
 }
 
 /// The words of a name such as `im_x` or `ImX`, in lower case and with spaces between them.
