@@ -51,6 +51,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [B81](B81-salvage-goes-to-a-replaced-file.md) | Salvage went to a file that had been replaced | with its tests | [test_salvage_file.py](../../tests/gateway/test_salvage_file.py) | Three more calls of `stat` for each batch |
 | [A104](A104-two-antennas-got-unequal-gains.md) | With two working antennas, a third one's noise set their gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | None is known |
 | [C105](C105-the-trigger-waited-for-a-controller.md) | With no controller, the trigger stopped after its next candidate | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | A kill just after a candidate is a little likelier to repeat earlier ones |
 | [C106](C106-a-dump-waited-for-dead-nodes.md) | `dump` did not return when the nodes were dead | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | A `dump` no longer rides out the loss of all nodes, or of both copies, for over 15 s |
