@@ -11,11 +11,11 @@ The guards took the member for a learner, so both others started, and an update 
 
 ## Fix
 
-If a rejoining member's log is newer than every voter's, the voter with the oldest log waits too, and the guards say what to do.
+If a rejoining member's log is newer than every voter's, the voter with the oldest log waits too, and the guards say what to do. `retune up` had the same fault, and now refuses in that case.
 
 ## Tests
 
-[test_an_old_disk_does_not_help_to_outvote_a_member_that_was_just_promoted](../../tests/control/test_old_etcd_disk.py)
+[test_an_old_disk_does_not_help_to_outvote_a_member_that_was_just_promoted](../../tests/control/test_old_etcd_disk.py), [test_unfinished_rejoin.py](../../tests/control/test_unfinished_rejoin.py)
 
 ## Cost
 

@@ -46,6 +46,12 @@ pub enum Error {
     NoEtcd,
     #[error("no port is free on {0}")]
     NoPort(std::net::Ipv4Addr),
+    #[error(
+        "{name} was rejoining, and may hold a commit that the other members lack; remove {} to start it with its data. \
+         If no majority forms then, it had no vote: run `retune down`, move its folder away, and remove every \
+         `.rejoining` file", marker.display()
+    )]
+    LearnerAhead { name: String, marker: PathBuf },
     #[error("{name} keeps stopping. The end of {}:\n{last_words}", log.display())]
     Stopped { name: String, log: PathBuf, last_words: String },
     #[error("still waiting for {names}; their logs are in {}", logs.display())]

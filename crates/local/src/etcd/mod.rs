@@ -70,6 +70,13 @@ pub(crate) fn must_rejoin(
 ) -> Result<Option<usize>> {
     let members: Vec<_> = processes.iter().filter(|process| process.role == Role::Etcd).collect();
     if let Some(unfinished) = members.iter().position(|member| marker(member).exists()) {
+        // It may have been promoted, and hold a commit whose other holder has gone back to an old disk.
+        let own = LogEnd::read(&members[unfinished].dir);
+        let mut others = (0..members.len()).filter(|&member| member != unfinished);
+        if !others.clone().all(&is_running) && others.all(|member| LogEnd::read(&members[member].dir) < own) {
+            let member = members[unfinished];
+            return Err(Error::LearnerAhead { name: member.name.clone(), marker: marker(member) });
+        }
         return Ok(Some(unfinished));
     }
     if (0..members.len()).all(&is_running) {
