@@ -56,4 +56,5 @@ Without patches, on the same machine, the members had reached 64 to 68 MiB after
 ## What still grows
 
 The mean patch grows with the square root of its section, until that reaches its budget. That may be what is left in etcd.
-This build still kept every guest that the run had had, which is the likely cause in controllers and nodes. Ended guests are now forgotten, but the hour has not been run again since.
+This build still kept every guest that the run had had, which is the likely cause in controllers and nodes. Ended guests are now forgotten.
+In one later run of 36 minutes, with a debug build, 108 guests and 506 epochs, the highest figure for a controller in each sixth was 40, 42, 40, 40, 43 and 43 MiB. That for a node rose from 39 to 41. A whole hour has not been run again.
