@@ -16,7 +16,7 @@
 
 **Elections.** To a client, an election looks like a cut link. A node therefore carries links only while its own leader is prompt, and a new leader takes none for 1.5 s. A try at a node comes between two plain dials, and does not add to their backoff.
 
-**Beside a stream.** A gateway, a trigger or a feed also has an operator, and opens sources and retrievers later. An operator takes detours once it has opened a stream, and hands its list of nodes to each machine that it starts.
+**Beside a stream.** A gateway, a trigger or a feed also has an operator, and opens sources and retrievers later. An operator takes detours only if a stream depends on it. It hands its list of nodes to each machine that it starts.
 
 **Old releases.** A client with a view asks only at version 30. One with no view asks at random on half of its dials, after five have failed. An old controller hangs up on those.
 

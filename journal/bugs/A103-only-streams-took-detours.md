@@ -11,7 +11,7 @@ A trigger hung, and its subscription stopped ingress. A standby could not take o
 
 ## Fix
 
-Every machine of a client that streams takes [detours](../detours.md), and starts with a list of nodes.
+Every machine that a stream depends on takes [detours](../detours.md), and starts with a list of nodes. At first the operators of plain readers did too, which halved the readers that a node could carry.
 
 ## Tests
 

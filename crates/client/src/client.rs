@@ -65,17 +65,14 @@ impl Client {
         Client { operator: Arc::new(operator), ..self.clone() }
     }
 
-    /// A stream depends on this client too, so from now on it goes through nodes if it cannot reach the leader.
-    pub(crate) fn allow_detours(&self) -> Carriers {
-        self.operator.act(|operator| {
-            let carriers = Carriers::of(&operator.resolved().view);
-            operator.allow_detours(carriers.clone());
-            carriers
-        })
+    /// From now on it goes through nodes if it cannot reach the leader. They have room for few, so call this only if a
+    /// stream depends on this client's own view or requests.
+    pub(crate) fn allow_detours(&self) {
+        self.operator.act(|operator| operator.allow_detours(Carriers::of(&operator.resolved().view)));
     }
 
     pub(crate) fn with_detours<M: StateMachine>(&self, mut machine: M) -> M {
-        machine.allow_detours(self.allow_detours());
+        machine.allow_detours(self.operator.look(|operator| Carriers::of(&operator.resolved().view)));
         machine
     }
 

@@ -33,6 +33,7 @@ impl Masks {
     pub async fn new(client: &Client, spectra: StreamId) -> Result<Masks> {
         let ((run, graph), retriever) = (client.run().await?, client.retriever().await?);
         let in_force = whiteners(&graph, spectra).into_iter().map(|stage| (stage, Bytes::new())).collect();
+        client.allow_detours();
         Ok(Masks { client: client.clone(), run, retriever, graph, spectra, in_force, next: 0 })
     }
 

@@ -97,6 +97,7 @@ impl FlaggedSlice {
     /// Has it wait out any outage, as a feed that has begun does.
     pub fn patient(mut self) -> FlaggedSlice {
         self.client.patience = Duration::MAX;
+        self.client.allow_detours();
         self
     }
 
