@@ -11,7 +11,7 @@ A replacement does not end a guest that is added after it was queued, and the su
 
 ## Fix
 
-A replacement takes over at its start, whatever runs there. A guest that it displaces without ending may take over again later.
+A replacement takes over at its start, whatever runs there. A guest that it displaces without ending may take over again later, if no other can. The run remembers the scan that relieved it. An independent test of the first fix showed the need for both.
 
 ## Tests
 

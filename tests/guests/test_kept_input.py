@@ -286,13 +286,18 @@ def test_a_best_effort_look_at_the_fault_frees_nothing(bed):
     assert_a_mend_gets_all(bed, FAILS_AT)
 
 
+def long_firing(bed, first):
+    """A program whose second firing begins at this token, and fails."""
+    stage = FRAGILE.replace('Read(i32["lane"]', f'Read(i32["lane"], pop={first}')
+    (bed.folder / "long.py").write_text(stage.replace(str(DATA[FAILS_AT, 0]), str(DATA[first, 0])))
+    return program(bed, "long.py:fragile")
+
+
 @pytest.mark.parametrize("how", ["joined", "joined_at_its_start", "next_scan"])
 def test_a_program_that_starts_inside_a_failed_firing_frees_none_of_it(bed, how):
     cluster, first = bed.start(3), 16 * FRAME
     cluster.submit(program(bed))
-    stage = FRAGILE.replace('Read(i32["lane"]', f'Read(i32["lane"], pop={first}')
-    (bed.folder / "long.py").write_text(stage.replace(str(DATA[FAILS_AT, 0]), str(DATA[first, 0])))
-    cluster.replace(program(bed, "long.py:fragile"), "scan2", at=0)
+    cluster.replace(long_firing(bed, first), "scan2", at=0)
     if how == "next_scan":
         cluster.replace(program(bed), "other", at=2 * first - FRAME)
     else:
@@ -316,3 +321,15 @@ def test_a_sound_output_of_the_failed_scan_frees_nothing_when_the_mend_fails_too
     with pytest.raises(retune.StageFault):
         cluster.read("mended.out").all()
     assert not eventually(lambda: floor(bed) > FAILS_AT + 10, 6)
+
+
+@pytest.mark.parametrize("at", [7936, 6000])
+def test_a_side_guest_that_fails_across_a_handover_keeps_nothing(bed, at):
+    cluster = bed.start(3)
+    cluster.submit(program(bed))
+    cluster.add(long_firing(bed, 4096), "side", at=0)
+    cluster.replace(program(bed), "scan2", at=at)
+    side, *_ = (Reader(cluster, name) for name in ("side.out", "out", "scan2.out"))
+    cluster.feed("x", DATA)
+    require(side.call.ends_within(40) and isinstance(side.call.error, retune.StageFault), "the fault")
+    assert eventually(lambda: floor(bed) > 8192, 30), bed.waiting_for()

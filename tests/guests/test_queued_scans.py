@@ -6,6 +6,7 @@ import time
 import numpy as np
 import pytest
 import test_slow_guest as slow
+from files_kit import Shell
 from test_main_program import RECEIVER
 from testbed import Call, Reader, eventually, require
 
@@ -82,3 +83,62 @@ def test_a_monitor_stays_best_effort_in_the_scan_after_a_failed_one(bed, fails):
         slow.evicted(cluster),
         cluster.status()["waiting_for"],
     )
+
+
+@pytest.mark.parametrize("swapped", [True, pytest.param(False, id="control")])
+def test_no_stand_in_labels_a_forgotten_scan(bed, swapped):
+    sh, S, N = Shell.of_cluster(bed, 2, memory="512MiB"), 16384, 14
+    (bed.folder / "p.toml").write_text(RECEIVER.format(band=""))
+    sh.does("submit p.toml --keep 600")
+    for i in range(1, N + 1):
+        sh.does(f"replace p.toml --name s{i} -D frequency={800 + i}e6 --at {i * S}")
+    names = ["spectra"] + [f"s{i}.spectra" for i in range(1, N + 1)]
+    if swapped:
+        sh.does(f"add p.toml --name s1b -D frequency=801e6 --at {S + S // 2}")
+        sh.does(f"remove s1 --at {S + S // 2}")
+        names.append("s1b.spectra")
+    [Reader(bed.cluster, n) for n in names]
+    bed.keep_feeding(np.ones((8192, 1, 2), np.int8), 5)
+    require(
+        eventually(lambda: "s4.spectra" not in str(bed.cluster.status()["run"]["outputs"]), 90),
+        "s4 to be forgotten",
+    )
+    got = {}
+    for i in range(2, N + 1):
+        ok, said = sh.tries(f"dump --from {i * S + 2000} --to {i * S + 2100} -o {i}.dada")
+        require(ok or "forgotten" in said, said)
+        got[800 + i] = ok and float(re.search(rb"FREQ\s+(\S+)", (bed.folder / f"{i}.dada").read_bytes())[1])
+    assert all(v in (False, k) for k, v in got.items()), str(got)
+
+
+@pytest.mark.parametrize("fault", [40965])
+@pytest.mark.parametrize("swapped", [True, pytest.param(False, id="control")])
+def test_the_mend_labels_its_scan(bed, swapped, fault):
+    sh, text = Shell.of_cluster(bed, 2, memory="512MiB"), RECEIVER.format(band="")
+    (
+        sh.write("p.toml", text.encode()),
+        sh.write("check.py", CHECK.format(elem="ci8", axis="antenna", part=".real").encode()),
+    )
+    sh.write(
+        "bad.toml",
+        (
+            text.replace('from = "x"', 'from = "check"') + '\n[stages.check]\nkind = "check.py"\nfrom = "x"\n'
+        ).encode(),
+    )
+    sh.does("submit p.toml --keep 600")
+    sh.does("replace p.toml --name s1 -D frequency=801e6 --at 8192")
+    sh.does("replace bad.toml --name s2 -D frequency=802e6 --at 32768")
+    if swapped:
+        sh.does("add p.toml --name s1b -D frequency=801e6 --at 16384"), sh.does("remove s1 --at 16384")
+    [Reader(bed.cluster, n + "spectra") for n in ["", "s1.", "s2."] + ["s1b."] * swapped]
+    data = np.ones((65536, 1, 2), np.int8)
+    data[fault] = 77
+    bed.cluster.feed("x", data)
+
+    def kept():
+        return re.search(r"--at (\d+)", str(bed.cluster.status()["waiting_for"]))
+
+    require(eventually(kept, 30), "kept input"), time.sleep(2)
+    sh.does(f"add p.toml --name mended -D frequency=802e6 --at {kept()[1]}")
+    sh.does("dump --from 50000 --to 50100 -o x.dada")
+    assert float(re.search(rb"FREQ\s+(\S+)", (bed.folder / "x.dada").read_bytes())[1]) == 802

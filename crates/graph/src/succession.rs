@@ -43,6 +43,8 @@ enum Claim {
     /// It takes over at its start, whatever has become of the program that it was to replace.
     Replacement,
     Left,
+    /// It stood in for an earlier program, and has been relieved.
+    Again,
 }
 
 impl Outputs<'_> {
@@ -144,7 +146,10 @@ impl Graph {
                 _ if self.is_replacement(next.guest()) && next.from() >= since => {
                     Some((next.from(), Claim::Replacement))
                 }
-                Some(end) if next.outlast(end) => Some((next.from().max(end), Claim::Left)),
+                Some(end) if next.outlast(end) => {
+                    let has_served = mains.iter().any(|main| main.guest == next.guest());
+                    Some((next.from().max(end), if has_served { Claim::Again } else { Claim::Left }))
+                }
                 _ => None,
             };
             let next = waiting
@@ -157,6 +162,22 @@ impl Graph {
             mains.push(MainProgram { guest: next.guest(), from, end: next.end() });
         }
         mains
+    }
+
+    /// Each main program that only stood in, with the replacement that relieves it. That was queued before it joined,
+    /// and so does not end it.
+    pub fn stand_ins(&self, input: usize) -> Vec<(MainProgram, MainProgram)> {
+        let mains = self.succession(input);
+        let pairs = mains.iter().copied().zip(mains.iter().copied().skip(1));
+        pairs.filter(|(old, new)| self.relieves(new.guest, old.guest)).collect()
+    }
+
+    fn relieves(&self, new: Option<u64>, old: Option<u64>) -> bool {
+        self.is_replacement(new) && !self.is_replacement(old) && self.rank(old) > self.rank(new)
+    }
+
+    fn rank(&self, guest: Option<u64>) -> Option<usize> {
+        self.guests.iter().position(|it| Some(it.id) == guest)
     }
 
     /// Whether this guest was added by `replace`.
@@ -172,12 +193,8 @@ impl Graph {
         place: usize,
     ) -> Outputs<'a> {
         let next = waiting.remove(place);
-        let rank = |program: Outputs| self.guests.iter().position(|it| Some(it.id) == program.guest());
-        let goes_on = |old: &Outputs| {
-            self.is_replacement(next.guest()) && !self.is_replacement(old.guest()) && rank(*old) > rank(next)
-        };
-        if let Some(old) = present.replace(next).filter(goes_on) {
-            waiting.insert(waiting.partition_point(|&it| rank(it) < rank(old)), old);
+        if let Some(old) = present.replace(next).filter(|old| self.relieves(next.guest(), old.guest())) {
+            waiting.insert(waiting.partition_point(|it| self.rank(it.guest()) < self.rank(old.guest())), old);
         }
         next
     }

@@ -27,9 +27,13 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
     }
     let oldest = view.plans.log.iter().min_by_key(|entry| entry.revision)?;
     let (graph, oldest_graph) = (&run.graph, &run.plans.get(&oldest.epoch)?.graph);
+    if !graph.guests.iter().any(|guest| has_retired(oldest_graph, guest)) {
+        return None;
+    }
     // Only the record of a guest's fault shows that input is kept for it.
     let failed = KeptInput::all(view, graph).filter_map(|kept| graph.outputs[kept.output].life.guest);
     let (mut count, mut share, mut needed, mut forgotten) = (0, 0.0, BTreeSet::from_iter(failed), Vec::new());
+    let stand_ins = Vec::from_iter((0..graph.inputs.len()).flat_map(|input| graph.stand_ins(input)));
     for (guest, entry) in graph.guests.iter().rev().zip(view.amendments.guests().rev()) {
         if has_retired(oldest_graph, guest) {
             count += 1;
@@ -45,6 +49,8 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
             }
         }
         needed.extend(graph.guests_read_by(guest));
+        // Only the scan that relieved it shows where its term ended.
+        needed.extend(stand_ins.iter().filter(|it| it.0.guest == Some(guest.id)).filter_map(|it| it.1.guest));
     }
     (!forgotten.is_empty()).then(|| Compaction {
         amendments: view.amendments.compacted(

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use retune_graph::{Graph, MainProgram, Position, StageId};
+use retune_graph::{Graph, Position, StageId};
 
 use crate::model::view::View;
 
@@ -14,14 +14,9 @@ use crate::model::view::View;
 pub(crate) fn best_effort_stages(graph: &Graph, view: &View) -> BTreeSet<StageId> {
     let guests = view.holding_subscriptions().map(|it| graph.outputs[it.output].life.guest);
     let mains = (0..graph.inputs.len()).flat_map(|input| {
-        let all = graph.mains_from(input, Position(0));
-        // A replacement that was queued before a guest joined takes over from it without ending it.
-        let rank = |main: &MainProgram| graph.guests.iter().position(|it| Some(it.id) == main.guest);
-        let is_relieved = |place: usize| {
-            all.get(place + 1)
-                .is_some_and(|next| next.from <= view.marks.floor && rank(next) < rank(&all[place]))
-        };
-        Vec::from_iter((0..all.len()).filter(|&place| !is_relieved(place)).map(|place| all[place]))
+        let relieved = graph.stand_ins(input).into_iter().filter(|(_, next)| next.from <= view.marks.floor);
+        let relieved = Vec::from_iter(relieved.map(|(old, _)| old));
+        graph.mains_from(input, Position(0)).into_iter().filter(move |main| !relieved.contains(main))
     });
     let mut relied_on: BTreeSet<Option<u64>> = guests.chain([None]).collect();
     relied_on.extend(mains.map(|main| main.guest));

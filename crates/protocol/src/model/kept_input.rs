@@ -117,11 +117,12 @@ fn first_orphaned(
                     && !mended.contains(&it.life.guest)
             });
             let from = first.clone().map(next_turn).fold(unused, Position::max);
+            let covered = first.clone().map(next_turn).fold(next_turn(ours), Position::max);
             let read_until = first.map(end).fold(at, Position::max);
             let follows = |it: &Endpoint| {
                 graph.is_replacement(it.life.guest)
                     && ours.life.from < it.life.from
-                    && it.life.from <= next_turn(ours)
+                    && it.life.from <= covered
             };
             let mends = |it: &Endpoint| joined(it) > Some(failed) && it.life.from <= from;
             let is_heir = |it: &&Endpoint| {
