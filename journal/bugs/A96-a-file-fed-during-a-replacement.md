@@ -14,6 +14,8 @@ The client of `replace` checks the slices' records once, before its request, and
 The leader orders records and amendments, so the check has moved there from the client. It runs when a guest is proposed, and again in the step that commits it, or a removal.
 A feed or a gateway checks the program again once its record is committed, before it sends a new sample. Whichever comes second is refused.
 
+An independent test of this found two gaps where the leader does not hear a source. So the leader now goes by what the nodes hold, and a gateway stops at the first sample that would be misread.
+
 A digest of the records in the request was not built: each new file changes it, so a loop of short feeds could have starved `replace`.
 
 ## Tests

@@ -144,3 +144,19 @@ def test_a_guest_that_takes_over_by_a_discard_keeps_its_bits_and_then_guards_the
     assert not is_fed and "unpack" in said
     shell.does("feed x --close")
     assert np.array_equal(bed.cluster.read("guest.y").all()[: len(before)], before)
+
+
+def test_samples_that_were_stored_with_no_controller_are_not_misread(bed):
+    shell = submit_odd(bed, PROGRAM.replace("antenna=1", "antenna=2"), 3)
+    shell.write("x.vdif", two_bit_frames(voltages(END * SAMPLES, 1)))
+    feed = bed.processes["feed"] = shell.start(f"feed x --slice antenna=0 --from x.vdif --rate {RATE}B/s")
+
+    def sources():
+        return [it for it in bed.cluster.status()["run"]["sources"] if it["input"] == "x"]
+
+    require(eventually(lambda: any(it["acknowledged"] for it in sources()), 20), "a running feed")
+    bed.processes["controller"].kill()
+    time.sleep(8)
+    feed.kill()
+    bed.spawn("controller", bed.processes["controller"].args)
+    assert "would misread" in shell.tries(f"replace next.toml --at {CHANGE * SAMPLES}")[1]

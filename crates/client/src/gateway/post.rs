@@ -12,7 +12,7 @@ use super::Role;
 use super::coverage::Coverage;
 use super::placement::{Placement, binding};
 use super::zeros_file::ZerosFile;
-use crate::record::{Record, Senders, check_packing};
+use crate::record::{Record, Senders};
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
 
 /// The sources of a gateway that has been deposed say so within this time.
@@ -92,10 +92,7 @@ impl Post {
             source.keep(earlier).await?;
             return Err(error);
         }
-        // The program may have been replaced before the record was there to prevent that.
-        self.packing.zip(source.latest_graph()).map_or(Ok(()), |(packing, (_, graph))| {
-            check_packing(&graph, samples.input, packing, self.present.max(source.position())..u64::MAX)
-        })
+        Ok(())
     }
 
     /// Fences whoever had them.

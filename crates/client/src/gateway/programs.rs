@@ -1,15 +1,17 @@
-//! Keeps a gateway's decoder told which program will unpack the samples of each position.
+//! Keeps a gateway told which program will unpack the samples of each position.
 
 use std::convert::Infallible;
+use std::ops::Range;
 
-use retune_formats::Stated;
+use retune_formats::{Packed, Stated};
 use retune_graph::Position;
 use retune_stages::expected_of;
 
 use super::decoder::Decoder;
 use super::post::Post;
 use super::shared::Shared;
-use crate::Result;
+use crate::record::check_packing;
+use crate::{Result, Source};
 
 /// Returns the revision of the program that it has told.
 pub(super) fn tell_programs(post: &Post, shared: &Shared) -> usize {
@@ -34,5 +36,34 @@ pub(super) async fn follow_programs(post: &Post, shared: &Shared) -> Result<Infa
         let told = tell_programs(post, shared);
         let has_changed = |revision| Ok((revision != told).then_some(()));
         post.client.operator.until_seen(|it| has_changed(it.resolved().view.amendments.revision())).await?;
+    }
+}
+
+/// Stops a gateway of a fixed packing at the first sample that a program would misread. The leader refuses such a
+/// program only while it hears the gateway.
+pub(super) struct PackingGuard {
+    packing: Option<Packed>,
+    first: u64,
+    /// The revision of the program that is known to read all later samples rightly.
+    sound_revision: Option<usize>,
+}
+
+impl PackingGuard {
+    pub fn new(post: &Post) -> PackingGuard {
+        PackingGuard {
+            packing: post.packing.filter(|&it| it != Packed::AnyVdif),
+            first: post.present,
+            sound_revision: None,
+        }
+    }
+
+    pub fn check(&mut self, source: &Source, tokens: Range<u64>) -> Result<()> {
+        let Some(packing) = self.packing else { return Ok(()) };
+        let unchecked = source.latest_graph().filter(|it| Some(it.0) != self.sound_revision);
+        let Some((revision, graph)) = unchecked else { return Ok(()) };
+        let check =
+            |end| check_packing(&graph, source.slice().input, packing, tokens.start.max(self.first)..end);
+        self.sound_revision = check(u64::MAX).is_ok().then_some(revision);
+        check(tokens.end)
     }
 }

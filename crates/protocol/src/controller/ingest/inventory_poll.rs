@@ -185,6 +185,12 @@ impl Ingest {
         newest.filter(|it| it.question.began >= since && it.roster == seen.view().roster.changed)
     }
 
+    /// How many tokens a source has stored, by its own reports or by the latest poll.
+    pub fn known_extent(&self, seen: Observed, source: SourceId) -> u64 {
+        let reported = seen.acknowledged(seen.running(), source);
+        self.inventory_poll(seen, Time::ZERO).map_or(reported, |it| it.extent(source, reported))
+    }
+
     /// For each input, the tokens that are stored without a gap. That covers all that was acknowledged before `since`,
     /// and perhaps a little that is about to be. `None` until the nodes have said.
     pub fn stored_since(&mut self, seen: Observed, since: Time) -> Option<Vec<u64>> {

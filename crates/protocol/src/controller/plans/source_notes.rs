@@ -5,6 +5,7 @@
 
 use retune_graph::{Graph, Position};
 
+use crate::controller::ingest::Ingest;
 use crate::controller::observed::Observed;
 use crate::model::view::GuestEntry;
 use crate::wire::request::RequestError;
@@ -33,20 +34,25 @@ impl SourceNotes {
     /// `joined` has the guest, but not yet the ends of what it replaces.
     pub fn check_guest(
         &self,
-        seen: Observed,
+        (seen, ingest): (Observed, &Ingest),
         joined: &Graph,
         guest: &GuestEntry,
         replaces: bool,
     ) -> Result<(), RequestError> {
         let ends = joined.handovers(guest.id, guest.from).into_iter().filter(|_| replaces);
         let amended = ends.fold(joined.clone(), |graph, (at, outputs)| graph.with_removal(&outputs, at));
-        self.check(seen, &amended, guest.from)
+        self.check((seen, ingest), &amended, guest.from)
     }
 
-    pub fn check(&self, seen: Observed, amended: &Graph, from: Position) -> Result<(), RequestError> {
+    pub fn check(
+        &self,
+        (seen, ingest): (Observed, &Ingest),
+        amended: &Graph,
+        from: Position,
+    ) -> Result<(), RequestError> {
         let view = seen.view();
         let slices = Vec::from_iter(view.sources.iter().enumerate().map(|(id, entry)| {
-            let stored = seen.acknowledged(seen.running(), id).max(entry.acknowledged);
+            let stored = ingest.known_extent(seen, id).max(entry.acknowledged);
             let end = if seen.is_source_connected(id) { u64::MAX } else { stored };
             NotedSlice {
                 input: entry.input,

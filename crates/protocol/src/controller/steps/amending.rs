@@ -55,7 +55,12 @@ impl Controller {
             self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?;
         if let Amendment::Add(guest) = &amending.amendment {
             let joined = &amending.approved.plan.graph;
-            self.source_notes.check_guest(self.observed(), joined, guest, baggage.replaces)?;
+            self.source_notes.check_guest(
+                (self.observed(), &self.ingest),
+                joined,
+                guest,
+                baggage.replaces,
+            )?;
         }
         pending.attempts += 1;
         (pending.polled, pending.finished) = (None, None);
@@ -173,7 +178,7 @@ impl Controller {
         }
         check_room_to_subscribe(self.observed(), &subscriptions)?;
         let joined = &self.observed().running().plans[&self.view().plans.last_epoch].graph;
-        self.source_notes.check_guest(self.observed(), joined, guest, replaces)?;
+        self.source_notes.check_guest((self.observed(), &self.ingest), joined, guest, replaces)?;
         for entry in edit!(self, tables).iter_mut().filter(|entry| tables.contains(&entry.update)) {
             entry.from = Some(Position(0));
         }
@@ -223,7 +228,11 @@ impl Controller {
         check_inputs_stay_read(&graph, &outputs, wanted, discard_unread)?;
         if !discard_unread {
             // A guest may take over as the main program.
-            self.source_notes.check(self.observed(), &graph.with_removal(&outputs, wanted), wanted)?;
+            self.source_notes.check(
+                (self.observed(), &self.ingest),
+                &graph.with_removal(&outputs, wanted),
+                wanted,
+            )?;
             match self.check_ends(&Ends::from([(wanted, outputs.clone())]))? {
                 Verdict::Clear => {}
                 Verdict::Undecided => {
