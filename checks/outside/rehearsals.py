@@ -36,6 +36,22 @@ def bad_plan(t: Trial) -> None:
     t.finish([39, 141])
 
 
+@scene(**HEAVY_STATE | {"toil": 3000}, tune=False, etcd=False, sliced=False)
+def busy_plan(t: Trial) -> None:
+    """Three nodes are busy with state. A plan shares it with a fourth, whose link cannot carry that."""
+    t.log("at stake", promises=[141])
+    slow, *busy = t.dice.sample(t.nodes, len(t.nodes))
+    assert place_state(t, busy).ok, "the state could not be spread"
+    time.sleep(5)
+    t.operate("updates")
+    with t.fault(*crawl(t, slow, "link")):
+        time.sleep(5)
+        for owners in [slow, *busy], [*busy, slow]:
+            assert catches_up(t), "the cores cannot carry even the present plan"
+            propose_in_vain(t, owners, force=False)
+    t.finish([39, 141])
+
+
 @scene(
     **HEAVY_STATE | {"toil": [0, 300], "readers": ["who,plain,loop,casual", "who,plain,loop,trailing"]},
     trails="loop",

@@ -157,8 +157,7 @@ class Site:
         self.say(f"{name} runs the {release} release")
 
     def replace_node(self, node: str, release: str) -> None:
-        # A drain is a switch, which a long pause can have called off.
-        wait_for(f"{node} to be drained", lambda: self.call("old", "drain", node).returncode == 0)
+        self.retune("old", "drain", node)
         self.restart(node, release)
 
     def replace_client(self, client: str) -> None:
