@@ -5,7 +5,8 @@ import time
 import pytest
 from durability_kit import await_state, kill, start
 from slow_link import SharedLink, slow_down_clients
-from testbed import noise
+from testbed import HANG_SECONDS, noise
+from witness import assert_in_time
 
 FRAME, LANES, FRAMES, PERIOD = 4096, 16, 100, 0.1
 
@@ -24,4 +25,6 @@ def test_a_link_that_carries_one_and_a_quarter_copies_keeps_up(bed):
     for frame in range(FRAMES):
         time.sleep(max(0, began + frame * PERIOD - time.monotonic()))
         source.send(tokens)
-    assert (FRAMES - source.acknowledged / FRAME) * PERIOD < 2
+    behind, span = (FRAMES - source.acknowledged / FRAME) * PERIOD, (began, time.monotonic())
+    source.flush(timeout=HANG_SECONDS)
+    assert_in_time(behind < 2, f"the source is {behind:.1f} s behind", span)
