@@ -65,8 +65,9 @@ def test_output_without_tables_keeps_up_with_a_source_that_has_lost_the_leader(b
     assert eventually(lambda: reader.tokens >= due, 25), f"output stands at {reader.tokens} of {due}"
 
 
-def test_output_goes_on_while_only_the_nodes_reach_the_leader(bed):
-    controllers = ThreeControllers(bed, 3, without_proxy=["n0", "n1", "n2"])
+@pytest.mark.parametrize("nodes", [["n0", "n1", "n2"], []], ids=["all", "none"])
+def test_output_goes_on_while_only_the_nodes_reach_the_leader(bed, nodes):
+    controllers = ThreeControllers(bed, 3, without_proxy=nodes)
     submit(bed)
     bed.keep_feeding(SAMPLES, times_a_second=100)
     reader = flowing(Reader(bed.cluster))

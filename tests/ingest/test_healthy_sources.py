@@ -3,18 +3,14 @@
 import time
 
 import numpy as np
-from cuttable_link import CuttableLink
-from testbed import HANG_SECONDS, RETUNE, Call, require
+from cuttable_link import CuttableLink, way_of_nodes
+from testbed import HANG_SECONDS, Call, require
 
 import retune
 
 
 def test_a_source_that_waits_for_the_controller_is_not_filled(bed):
-    way_of_nodes, command = CuttableLink(bed.port), bed.command
-    bed.write_cluster_file(bed.folder / "nodes.toml", way_of_nodes.port)
-    bed.command = lambda *words: (
-        [RETUNE, "-c", bed.folder / "nodes.toml", *words] if words[0] == "node" else command(*words)
-    )
+    detours = way_of_nodes(bed)
     cluster, ones = bed.start(3), np.ones((64, 4), np.float32)
     cluster.submit(bed.copying(64, 8), fill_after=2)
     link = CuttableLink(bed.port)
@@ -25,7 +21,7 @@ def test_a_source_that_waits_for_the_controller_is_not_filled(bed):
             source.send(ones)
             source.flush()
             # Or a node would carry its link to the controller.
-            way_of_nodes.refuse_new_connections()
+            detours.refuse_new_connections()
             link.cut()
             bed.keep_feeding(ones, 10, source=other)
 

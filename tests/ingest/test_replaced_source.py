@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 import pytest
-from cuttable_link import CuttableLink
+from cuttable_link import CuttableLink, way_of_nodes
 from durability_kit import await_all_clear, await_state
 from testbed import Call, eventually, require
 
@@ -15,6 +15,7 @@ FRAME, LANES = 64, 8
 
 def start_with_one_machine_behind_a_link(bed):
     """Four machines with a node each. Only `host0` reaches the controller through the link."""
+    bed.detours = way_of_nodes(bed)
     bed.write_files(credentials=True)
     bed.spawn("controller", bed.command("controller", "--dir", bed._data / "controller"))
     link, bed.names = CuttableLink(bed.port), [f"n{index}" for index in range(4)]
@@ -34,6 +35,7 @@ def frames(value, count, lanes=LANES):
 
 
 def cut_off(bed, link):
+    bed.detours.refuse_new_connections()
     link.cut()
     await_state(bed, "down", "n0")
     await_all_clear(bed)

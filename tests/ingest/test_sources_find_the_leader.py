@@ -8,6 +8,7 @@ import pytest
 
 import retune
 from control_plane import through_proxy
+from cuttable_link import way_of_nodes
 from testbed import Call, Reader, eventually, require
 from witness import assert_in_time
 
@@ -17,6 +18,7 @@ FRAME = 256
 def restart_the_controller(bed, *, lateness):
     """Two sources send all the time, and `fill_after` is 1 s. The controller restarts, and one source reaches it
     `lateness` seconds after the other. A new leader is meant to allow three."""
+    detours = way_of_nodes(bed)
     cluster = bed.start(3)
     cluster.submit(bed.copying(FRAME, lanes=2), fill_after=1)
     proxy, remote = through_proxy(bed)
@@ -35,10 +37,13 @@ def restart_the_controller(bed, *, lateness):
     bed.signal(["controller"], signal.SIGKILL)
     bed.processes["controller"].wait()
     proxy.cut()
+    # The nodes find it again, but carry no source's link.
+    detours.refuse_new_connections(after=len(bed.names))
     bed.spawn("controller", bed.command("controller", "--dir", bed.folder / "data/controller"))
     cluster.status()
     time.sleep(lateness)
     proxy.heal()
+    detours.heal()
     time.sleep(4)
     filled = cluster.status()["run"]["filled"]
     story = f"zeros: {filled}; the source was told: {feeds[1].error}"

@@ -117,8 +117,10 @@ def test_input_outlives_all_but_the_end_of_the_job(job, tmp_path, fault):
                 os.kill(pid, signal.SIGSTOP)
                 next(tmp_path.glob("retune-*/controller")).rename(tmp_path / "lost")
             os.kill(pid, signal.SIGTERM if fault == "signal to the tasks" else signal.SIGKILL)
+        if fault in ("controller", "srun"):
+            wait_for("the script to notice", lambda: f"{fault} has ended" in log())
         time.sleep(3)
-        assert script.poll() is None
+        assert script.poll() is None and "error: the controller" not in log()
         resource.prlimit(script.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
         assert len(list(tmp_path.glob("retune-data-*"))) == 2
         assert np.array_equal(cluster.read("out").all(), samples) and script.poll() is None

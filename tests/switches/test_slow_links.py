@@ -42,6 +42,11 @@ def test_a_switch_between_rare_frames_does_not_stall(bed, for_clients):
     dealt(bed, 5, for_clients=for_clients).through(lambda: bed.cluster.switch("fetched"), settle=8, watch=30)
 
 
+@pytest.mark.timed
+def test_control_rare_frames_have_no_stall(bed):
+    dealt(bed, 5).through(None, settle=8, watch=30)
+
+
 def busy(bed, link_rate, load):
     """Four nodes get 5.7 MB/s. Under `fetched`, each would get 0.7 MB/s from the others."""
     limit_links(bed, 4, link_rate, for_clients=False)
@@ -52,6 +57,11 @@ def busy(bed, link_rate, load):
 @pytest.mark.timed
 def test_a_busy_cluster_does_not_take_a_plan_that_fills_its_links(bed):
     assert not busy(bed, 3e5, 0.7).through(lambda: bed.cluster.switch("fetched"), watch=12)
+
+
+@pytest.mark.timed
+def test_nor_does_an_idle_one(bed):
+    assert not busy(bed, 3e5, 0.1).through(lambda: bed.cluster.switch("fetched"), watch=12)
 
 
 @pytest.mark.timed

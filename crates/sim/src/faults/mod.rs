@@ -114,6 +114,8 @@ pub enum Fault {
     CutLink(Target, Target, Duration),
     /// The same for good.
     LoseLink(Target, Target),
+    /// The leader does not hear the client, and no detour carries its link either.
+    Unheard(Target, Duration),
     /// The target's own calls to nodes go unanswered, as behind a firewall. It reaches the controllers, and can be called.
     Firewall(Target, Duration),
     /// No call to the target gets through, although its own do.
@@ -412,6 +414,11 @@ impl World {
             }
             Fault::OneWay { target, duration, .. } => self.cut(Side::All, self.side(target)?, None, duration),
             Fault::CutLink(from, to, duration) => self.cut(self.side(from)?, self.side(to)?, None, duration),
+            Fault::Unheard(client, duration) => {
+                let (client, leader) = (self.side(client)?, self.side(Target::Leader)?);
+                self.network.barred_detours.push((client, self.now() + duration));
+                self.cut(client, leader, None, duration)
+            }
             Fault::Firewall(target, duration) => {
                 self.block_calls(self.side(target)?, Side::NodesFrom(0), duration)
             }

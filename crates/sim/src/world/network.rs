@@ -57,6 +57,8 @@ pub struct Network {
     pub cuts: Vec<(Cut, Time)>,
     /// Connections that the first side dials to the second carry nothing, until the time given.
     pub firewalls: Vec<(Side, Side, Time)>,
+    /// Whose detours fail, and until when.
+    pub barred_detours: Vec<(Side, Time)>,
     /// Connection n has the ends 2n, which dialled, and 2n + 1.
     ends: Vec<End>,
     stalled: BTreeSet<usize>,
@@ -116,6 +118,10 @@ impl Network {
         self.firewalls.iter().any(|(from, to, _)| from.has(caller) && to.has(called))
     }
 
+    fn bars_detours(&self, host: Host, now: Time) -> bool {
+        self.barred_detours.iter().any(|&(side, until)| side.has(host) && now < until)
+    }
+
     pub fn passes(&self, from: Host, to: Host) -> bool {
         !self.dark.contains(&to) && self.between(from, to).all(|cut| cut.delay.is_some())
     }
@@ -145,6 +151,12 @@ impl World {
         let end = match (process.links.get(&link), link) {
             (Some(&end), _) => end,
             (None, Link::Caller(_)) => return,
+            (None, Link::Controller)
+                if matches!(message, Message::Detour { .. })
+                    && self.network.bars_detours(process.host, self.agenda.now) =>
+            {
+                return;
+            }
             (None, Link::Controller) => {
                 let via = if let Message::Detour { via } = message { via.and_then(address) } else { None };
                 process.dials += usize::from(via.is_none());

@@ -55,7 +55,7 @@ fn unheard(faults: &[(u64, Fault)]) -> Tally {
 }
 
 fn cut_from_leader(milliseconds: u64) -> Fault {
-    Fault::CutLink(Target::Source(0), Target::Leader, ms(milliseconds))
+    Fault::Unheard(Target::Source(0), ms(milliseconds))
 }
 
 #[test]

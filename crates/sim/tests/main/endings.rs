@@ -32,7 +32,7 @@ fn stopped_at(mut scenario: Scenario, at: u64) -> Scenario {
 
 /// The leader hears none of the first eight sources for six seconds.
 fn unheard_sources(from: u64) -> Vec<(u64, Fault)> {
-    (0..8).map(|feed| (from, Fault::CutLink(Target::Source(feed), Target::Leader, ms(6000)))).collect()
+    (0..8).map(|feed| (from, Fault::Unheard(Target::Source(feed), ms(6000)))).collect()
 }
 
 fn new_leader(at: u64) -> (u64, Fault) {

@@ -32,7 +32,7 @@ fn forget_both(index: u64, accept_loss: bool) -> Fault {
 #[test]
 fn the_first_seeds_keep_one_content_when_both_holders_cannot_be_forgotten() {
     // The controller never hears of the last acknowledgements, so nothing but the holders can tell of them.
-    let unheard = Fault::CutLink(Target::Source(0), Target::Leader, AWAY);
+    let unheard = Fault::Unheard(Target::Source(0), AWAY);
     let tally = holds(0..24, |index| {
         script(index, 100, 30, &[(700, unheard), (1000, forget_both(index, false)), (1001, OTHER_BYTES)])
     });

@@ -123,7 +123,7 @@ fn no_task_runs_without_its_versions_when_the_floor_overtakes_a_best_effort_read
         workload.readings.truncate(1);
         (workload.readings[0].is_best_effort, workload.cost) = (true, ms(1200));
         // It goes on asking for what the nodes know to be below the floor.
-        let cut = Fault::CutLink(Target::Consumer(0), Target::Leader, ms(5000));
+        let cut = Fault::Unheard(Target::Consumer(0), ms(5000));
         scenario.faults = [4000, 12_000].map(|millis| (When::After(ms(millis)), cut)).into();
         scenario
     });
