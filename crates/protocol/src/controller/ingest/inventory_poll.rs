@@ -61,17 +61,17 @@ pub struct InventoryPoll {
 
 /// The tokens of each source that nodes have shown.
 #[derive(Default)]
-struct Stretches(BTreeMap<SourceId, Vec<Range<u64>>>);
+pub(super) struct Stretches(BTreeMap<SourceId, Vec<Range<u64>>>);
 
 impl Stretches {
-    fn add(&mut self, stretches: Vec<(SourceId, Range<u64>)>) {
+    pub fn add(&mut self, stretches: Vec<(SourceId, Range<u64>)>) {
         for (source, tokens) in stretches {
             self.0.entry(source).or_default().push(tokens);
         }
     }
 
     /// The first token from `from` on that no node has shown.
-    fn first_gap(&self, source: SourceId, from: u64) -> u64 {
+    pub fn first_gap(&self, source: SourceId, from: u64) -> u64 {
         let mut stretches = Vec::from_iter(self.0.get(&source).into_iter().flatten());
         stretches.sort_by_key(|tokens| tokens.start);
         stretches.iter().fold(from, |end, it| if it.start <= end { end.max(it.end) } else { end })
@@ -277,7 +277,6 @@ impl Ingest {
         to_probe: BTreeSet<(SourceId, u64)>,
         claims: BTreeMap<SourceId, Adopted>,
     ) {
-        let (view, run) = (seen.view(), seen.running());
         let mut stretches = 0;
         let claims = claims.into_iter().take_while(|(_, claim)| {
             let has_room = stretches < MAX_CLAIMED_STRETCHES;
@@ -285,14 +284,11 @@ impl Ingest {
             has_room
         });
         let question = Question {
-            began: seen.now,
-            run: run.id,
-            version: view.routing().max(seen.log.term_began),
-            known: (0..view.sources.len()).map(|source| seen.acknowledged(run, source)).collect(),
             probed: to_probe.into_iter().collect(),
             claims: claims.collect(),
+            ..plain_question(seen)
         };
-        self.inventory_polls.newest = Some(InventoryPoll::new(question, view));
+        self.inventory_polls.newest = Some(InventoryPoll::new(question, seen.view()));
     }
 
     /// Begins an inventory poll if one is wanted, and the last has had its answers.
@@ -329,12 +325,39 @@ impl Ingest {
         Some((inventory_poll.question.clone(), links))
     }
 
+    /// The same for the question about [silent sources](super::silence).
+    pub fn question_about_silences(&mut self, seen: Observed) -> Option<(Question, Vec<Link>)> {
+        let poll = self.inventory_polls.newest.as_ref().map(|it| it.question.began);
+        let question = self.silences.due_question(seen, poll)?;
+        let links = seen.view().roster.iter().filter_map(|(node, _)| seen.membership.detector().link(node));
+        Some((question, links.collect()))
+    }
+
+    /// How many tokens of each silent source the nodes have lately shown to be on two of them.
+    pub fn replicated_by_the_silent(&mut self, seen: Observed) -> Vec<(SourceId, u64)> {
+        self.silences.take_findings(seen)
+    }
+
     /// Records a node's answer, and returns whether it is the one that makes the inventory poll conclusive.
     pub fn hear_answer(&mut self, node: NodeId, answer: Answer) -> bool {
+        let Some(answer) = self.silences.hear_answer(node, answer) else { return false };
         let Some(poll) = &mut self.inventory_polls.newest else { return false };
         let was_conclusive = poll.is_conclusive();
         poll.record(node, answer);
         poll.is_conclusive() && !was_conclusive
+    }
+}
+
+/// A question that probes no token and checks no claim.
+pub(super) fn plain_question(seen: Observed) -> Question {
+    let (view, run) = (seen.view(), seen.running());
+    Question {
+        began: seen.now,
+        run: run.id,
+        version: view.routing().max(seen.log.term_began),
+        known: (0..view.sources.len()).map(|source| seen.acknowledged(run, source)).collect(),
+        probed: Vec::new(),
+        claims: Vec::new(),
     }
 }
 

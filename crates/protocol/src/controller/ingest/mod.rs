@@ -11,6 +11,7 @@ pub mod disks;
 pub mod endings;
 mod gateways;
 mod inventory_poll;
+mod silence;
 pub mod sources;
 
 use std::time::Duration;
@@ -19,6 +20,7 @@ use self::absence::Absences;
 use self::dealer::Dealer;
 use self::gateways::Gateways;
 use self::inventory_poll::InventoryPolls;
+use self::silence::Silences;
 use crate::model::block::SourceId;
 use crate::model::deals::DealLog;
 use crate::model::view::View;
@@ -30,6 +32,7 @@ pub struct Ingest {
     /// There is one for as long as the committed view has a run.
     dealer: Option<Dealer>,
     absences: Absences,
+    silences: Silences,
     inventory_polls: InventoryPolls,
     gateways: Gateways,
 }
@@ -40,6 +43,7 @@ impl Ingest {
         Ingest {
             dealer: view.run_id().map(|run| Dealer::resume(run, deals, view.version().next().0, now)),
             absences: Absences::of_new_leader(now),
+            silences: Silences::of_new_leader(now),
             inventory_polls: InventoryPolls::default(),
             gateways: Gateways::default(),
         }
@@ -47,12 +51,13 @@ impl Ingest {
 
     /// Forgets what belongs to the run that has been stopped. The dealer goes on until the stop is committed.
     pub fn end_run(&mut self) {
-        (self.absences, self.inventory_polls, self.gateways) = Default::default();
+        (self.absences, self.silences, self.inventory_polls, self.gateways) = Default::default();
     }
 
     /// Records a source's report. `has_advanced` says that more of its tokens are acknowledged than before.
     pub fn hear_source(&mut self, now: Time, report: &SourceReport, has_advanced: bool) {
         self.absences.hear(now, report);
+        self.silences.hear_source(now, report.source);
         if has_advanced {
             self.absences.excuse(now, report.source);
         }
@@ -61,6 +66,7 @@ impl Ingest {
     /// A source that has just been opened gets its full time before it counts as absent.
     pub fn opened(&mut self, now: Time, source: SourceId) {
         self.absences.excuse(now, source);
+        self.silences.hear_source(now, source);
     }
 
     /// The controller itself did not run for this long, which is held against no source.

@@ -170,6 +170,15 @@ impl Controller {
         }
     }
 
+    /// Counts what silent sources have had acknowledged. They may never say so, and output must not wait for that.
+    pub(in crate::controller) fn notice_silences(&mut self) {
+        for (source, tokens) in self.ingest.replicated_by_the_silent(observed!(self)) {
+            self.progress.acknowledge(source, tokens);
+        }
+        let Some((question, links)) = self.ingest.question_about_silences(observed!(self)) else { return };
+        links.into_iter().for_each(|link| self.callers.send_question(observed!(self), link, &question));
+    }
+
     /// Marks the sources that have trailed the others, with nothing on its way, for as long as the program allows.
     pub(in crate::controller) fn notice_absences(&mut self) {
         if self.view().run.as_ref().is_none_or(|run| run.fill_after.iter().all(Option::is_none)) {

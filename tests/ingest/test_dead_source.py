@@ -23,13 +23,7 @@ os._exit(0)
 """
 
 
-@pytest.mark.parametrize(
-    "is_heard",
-    [
-        pytest.param(False, marks=pytest.mark.open_bug("C98", shows="stuck at")),
-        pytest.param(True, id="control"),
-    ],
-)
+@pytest.mark.parametrize("is_heard", [False, True], ids=["unheard", "heard"])
 def test_all_that_a_dead_source_had_acknowledged_has_its_output(bed, is_heard):
     cluster = bed.start(3)
     (bed.folder / "gain.toml").write_text(GAIN)
