@@ -64,7 +64,6 @@ def test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system(bed
     read_all(bed, expected)
 
 
-@pytest.mark.open_bug("C54", shows="stuck at", timing=True)
 def test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots(bed):
     allow(240)
     delay, cluster = 70, start_on_own_file_systems(bed, "--disk", "130MiB")

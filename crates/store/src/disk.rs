@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use crate::huge_pages::{self, HUGE_PAGE};
 use crate::space::Extent;
 
 const TMPFS: FsWord = 0x0102_1994;
+/// Btrfs, ZFS and bcachefs. They need new room even to write a page again.
+const COPY_ON_WRITE: [FsWord; 3] = [0x9123_683e, 0x2fc1_2fc1, 0xca45_1a4e];
 /// The pages in a huge page.
 const HUGE_PAGES: u64 = (HUGE_PAGE / PAGE) as u64;
 
@@ -26,6 +28,8 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// How many pages the file system has left, for this file and all others.
     fn free_pages(&self) -> io::Result<u64>;
+    /// How many of the file's pages can surely be written while the file system is full.
+    fn rewritable_pages(&self) -> u64;
     /// Has the file system set room aside for the pages, if it can. What they read as does not change.
     fn allocate(&self, extent: Extent);
     /// Gives the pages back to the file system, if it can take them.
@@ -114,6 +118,12 @@ impl Disk for File {
     fn free_pages(&self) -> io::Result<u64> {
         let system = fstatvfs(self)?;
         Ok(system.f_bavail.saturating_mul(system.f_frsize) / PAGE as u64)
+    }
+
+    fn rewritable_pages(&self) -> u64 {
+        let copies_on_write = fstatfs(self).is_ok_and(|system| COPY_ON_WRITE.contains(&system.f_type));
+        let metadata = self.metadata().ok().filter(|_| !copies_on_write);
+        metadata.map_or(0, |metadata| metadata.blocks() * 512 / PAGE as u64)
     }
 
     fn allocate(&self, extent: Extent) {

@@ -28,6 +28,7 @@
 mod canary;
 mod disk;
 mod file_name;
+mod headroom;
 mod huge_pages;
 mod journal;
 mod lock;

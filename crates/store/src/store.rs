@@ -11,6 +11,7 @@ use retune_buffer::{Buffer, PAGE};
 use crate::canary::Pattern;
 use crate::disk::{self, Disk, Writes};
 use crate::file_name::FileName;
+use crate::headroom::Headroom;
 use crate::journal::{Entry, FIRST_EXTENT, Head, PAGES_PER_LEAF, deal};
 use crate::lock::{Lock, sync_folder};
 use crate::payload::{Paged, Place, pages_for};
@@ -62,23 +63,6 @@ pub struct Store {
     scrubbed: u64,
     name: Option<FileName>,
     _lock: Option<Lock>,
-}
-
-/// Room that is kept for the favoured records. What they do not fill of it is the lowest free pages of the file, so it
-/// is found again after a restart.
-struct Headroom {
-    is_favoured: fn(&[u8]) -> bool,
-    pages: u64,
-    /// So many free pages above those are kept for [urgent](Store::write_urgently) records.
-    urgent_pages: u64,
-    /// The pages of the favoured records, until they can be used again.
-    used: u64,
-}
-
-impl Headroom {
-    fn share_of(&self, label: &[u8], extents: &[Extent]) -> u64 {
-        if (self.is_favoured)(label) { pages(extents) } else { 0 }
-    }
 }
 
 /// Reads records from any thread, while the store goes on writing.
@@ -292,6 +276,22 @@ impl Store {
         self.allocate_headroom();
     }
 
+    /// Whether records of so many bytes would take room that the headroom needs, because the file system has not set it
+    /// aside. Those that can wait should then not be written.
+    pub fn would_crowd_headroom(&self, bytes: usize) -> bool {
+        let (disk, wanted) = (&self.reader.disk, bytes.div_ceil(PAGE) as u64);
+        let in_use = self.live_pages + pages(&self.head.extents);
+        let set_aside = disk.rewritable_pages().saturating_sub(in_use);
+        if set_aside >= self.headroom.unused_pages() {
+            return false;
+        }
+        // If all of the allowance fits, the caller's own sums protect the headroom.
+        let needed = self.headroom.pages_to_leave(self.live_pages).saturating_add(wanted);
+        let needed = needed.min(self.allowed_pages.saturating_sub(in_use));
+        // On a file system that is quite full, the write itself must say so.
+        disk.free_pages().is_ok_and(|free| free >= wanted && free.saturating_add(set_aside) < needed)
+    }
+
     /// Hands free space that no write since the last call has come near back to the file system.
     ///
     /// Writing there again is slower, so call this only every so many seconds.
@@ -314,8 +314,7 @@ impl Store {
 
     /// The free pages below this one are the headroom.
     fn headroom_end(&self) -> u64 {
-        let Headroom { pages, used, urgent_pages, .. } = self.headroom;
-        let end = self.space.end_of_lowest(pages.saturating_sub(used).saturating_add(urgent_pages));
+        let end = self.space.end_of_lowest(self.headroom.unused_pages());
         end.min(self.allowed_pages).max(self.favoured_end())
     }
 

@@ -112,6 +112,8 @@ pub enum Event {
 pub enum WriteError {
     #[error("the disk allowance is used up")]
     OverAllowance,
+    #[error("the file system is full, but for the room that snapshots and the oldest input need")]
+    OnlyHeadroom,
     /// An I/O error, or a full file system.
     #[error("{0}")]
     Disk(String),

@@ -439,6 +439,21 @@ fn the_headroom_leaves_most_of_a_small_file_system_to_others() {
 }
 
 #[test]
+fn a_backlog_leaves_free_whatever_headroom_the_file_system_has_not_set_aside() {
+    let headroom = (2 * SNAPSHOT / retune_buffer::PAGE) as u64;
+    for (cannot_allocate, left) in [(true, 2 * headroom), (false, 0)] {
+        let (mut store, disk) = on_frail_disk(1 << 30);
+        disk.state().cannot_allocate = cannot_allocate;
+        disk.state().full_from = Some(8 * headroom);
+        keep_headroom(&mut store);
+        (0..).find(|&label| {
+            store.would_crowd_headroom(100_000) || store.write(&[record(label, 100_000, 0)]).is_err()
+        });
+        assert!((left..left + 50).contains(&disk.free_pages().unwrap()), "{cannot_allocate}");
+    }
+}
+
+#[test]
 fn headroom_that_was_taken_behind_a_backlog_outlasts_a_lower_allowance() {
     let (mut store, disk) = on_frail_disk(16 << 20);
     store.write(&[record(0, 8 << 20, 0)]).unwrap();

@@ -25,6 +25,8 @@ pub struct State {
     pub calls_left: Option<u32>,
     /// Pages from here on find the file system full.
     pub full_from: Option<u64>,
+    /// Whether the file system sets nothing aside, as one without `fallocate` does.
+    pub cannot_allocate: bool,
     pub bad_reads: Option<BadReads>,
     pub syncs: u64,
     pub bytes_read: usize,
@@ -157,8 +159,14 @@ impl Disk for FrailDisk {
     }
 
     fn free_pages(&self) -> io::Result<u64> {
-        let len = self.pages()?;
+        let len = self.rewritable_pages();
         Ok(self.state().full_from.unwrap_or(u64::MAX).saturating_sub(len))
+    }
+
+    fn rewritable_pages(&self) -> u64 {
+        let state = self.state();
+        let is_allocated = |page: &&[u8]| !state.cannot_allocate || page.iter().any(|&byte| byte != 0);
+        state.cache.chunks(PAGE).filter(is_allocated).count() as u64
     }
 
     fn allocate(&self, extent: Extent) {

@@ -211,7 +211,9 @@ impl Storage {
         match outcome {
             Ok(()) => self.disk.wrote(),
             // Without a table the node can do no work, so for that there must be room.
-            Err(error @ WriteError::OverAllowance) if !matches!(label.key, Key::Table { .. }) => {
+            Err(error @ (WriteError::OverAllowance | WriteError::OnlyHeadroom))
+                if !matches!(label.key, Key::Table { .. }) =>
+            {
                 self.disk.found_no_room(error.to_string())
             }
             Err(error) => self.disk.write_failed(error.to_string(), label.len),
