@@ -100,7 +100,7 @@ fn open_store(settings: &Settings) -> retune_store::Result<(Store, Found)> {
 /// Returns the boot of the last process, if the store provably has all that it synced.
 fn attach_witness(store: &mut Store, settings: &Settings, boot: u64) -> Option<u64> {
     let folder = PathBuf::from(format!("/dev/shm/retune-witnesses-{}", rustix::process::geteuid().as_raw()));
-    let witness = Witness::open(&folder, &settings.dir, boot).inspect_err(|error| {
+    let witness = Witness::open(&folder, &settings.dir, &settings.name, boot).inspect_err(|error| {
         let folder = folder.display();
         tracing::warn!(
             "cannot use {folder}: {error}; after its next restart this node will have to catch up"

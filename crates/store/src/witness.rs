@@ -16,6 +16,7 @@ use crate::seal::{seal, unseal};
 use crate::{Lock, Result, checksum};
 
 const NOTE_FILE: &str = "note";
+const ANCESTORS_FILE: &str = "ancestors";
 
 /// A journal, and how many of its leaves are synced with all their records.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +43,40 @@ impl Note {
     fn read(path: &Path) -> Option<Note> {
         postcard::from_bytes(unseal(&fs::read(path).ok()?).ok()?).ok()
     }
+
+    /// Whether the store has been deleted, and is not only out of this process's sight. The number of a namespace is
+    /// used again, so what is left of the path must also be the very folder that the writer saw, on the store's device.
+    fn is_orphan(&self, witness_folder: &Path) -> bool {
+        let is_gone = matches!(self.store_folder.try_exists(), Ok(false));
+        // An older release noted no ancestors.
+        let Ok(bytes) = fs::read(witness_folder.join(ANCESTORS_FILE)) else { return is_gone };
+        let then: Vec<Option<FolderId>> = postcard::from_bytes(&bytes).unwrap_or_default();
+        let deepest = ancestors(&self.store_folder).into_iter().zip(&then).find(|(now, _)| now.is_some());
+        match (deepest, then.first()) {
+            (Some((Some(now), Some(seen))), Some(Some(store))) => {
+                is_gone && now == *seen && now.device == store.device
+            }
+            _ => false,
+        }
+    }
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct FolderId {
+    device: u64,
+    inode: u64,
+}
+
+/// The folder and each one above it, or `None` for those that are not there.
+fn ancestors(folder: &Path) -> Vec<Option<FolderId>> {
+    let id = |path| fs::metadata(path).ok().map(|it| FolderId { device: it.dev(), inode: it.ino() });
+    folder.ancestors().map(id).collect()
+}
+
+/// Reads the note that an older release has left in `folder`, unless its process still runs.
+fn unnamed_note(folder: &Path) -> Option<Note> {
+    let _lock = folder.exists().then(|| Lock::take(folder))?.ok()?;
+    Note::read(&folder.join(NOTE_FILE))
 }
 
 /// The witness of one store. Give it to [`Store::attach_witness`](crate::Store::attach_witness).
@@ -55,21 +90,25 @@ pub struct Witness {
 
 impl Witness {
     /// Opens the witness of the store in `store_folder`, for a process with the random number `writer`.
+    /// `name` tells apart the stores of containers that share `folder`, and have their data under the same path.
     ///
     /// `folder` must be on a file system in memory, and is made if need be. It must be private to this user, since
     /// whoever can put an old note back can pass off an old store as current.
-    pub fn open(folder: &Path, store_folder: &Path, writer: u64) -> Result<Witness> {
+    pub fn open(folder: &Path, store_folder: &Path, name: &str, writer: u64) -> Result<Witness> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let metadata = fs::symlink_metadata(folder)?;
         if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
             return Err(io::Error::other("other users can write to it").into());
         }
         let store_folder = fs::canonicalize(store_folder)?;
-        let own_folder = folder.join(format!("{:08x}", checksum(store_folder.as_os_str().as_bytes())));
+        let path_key = format!("{:08x}", checksum(store_folder.as_os_str().as_bytes()));
+        let own_folder = folder.join(format!("{path_key}-{:08x}", checksum(name.as_bytes())));
         // The store's own lock does not show that the last process has ended, since its folder may have been swapped.
         let lock = Lock::take(&own_folder)?;
         let path = own_folder.join(NOTE_FILE);
-        let previous = Note::read(&path);
+        let previous = Note::read(&path).or_else(|| unnamed_note(&folder.join(path_key)));
+        let ancestors = postcard::to_stdvec(&ancestors(&store_folder)).expect("plain data");
+        fs::write(own_folder.join(ANCESTORS_FILE), ancestors)?;
         let note =
             Note { writer, end: JournalEnd::default(), store_folder, mount_namespace: mount_namespace() };
         Ok(Witness { file: File::create(path)?, note, previous, _lock: lock })
@@ -84,7 +123,7 @@ impl Witness {
         for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
             if Note::read(&path.join(NOTE_FILE))
                 .filter(|note| note.mount_namespace == mount_namespace)
-                .is_some_and(|note| matches!(note.store_folder.try_exists(), Ok(false)))
+                .is_some_and(|note| note.is_orphan(&path))
             {
                 // Another process may have been quicker.
                 let _ = fs::remove_dir_all(path);

@@ -21,8 +21,8 @@ impl Machine {
     /// Returns the store, and the earlier process whose records it is proven to have.
     fn start(&self, writer: u64) -> (Store, Option<u64>) {
         let mut store = Store::open(&self.path("store"), 1 << 26).unwrap().0;
-        let proven =
-            store.attach_witness(Witness::open(&self.path("memory"), &self.path("store"), writer).unwrap());
+        let proven = store
+            .attach_witness(Witness::open(&self.path("memory"), &self.path("store"), "n0", writer).unwrap());
         (store, proven)
     }
 }
@@ -68,7 +68,7 @@ fn a_store_that_lacks_only_the_last_record_is_not_proven() {
 fn a_process_that_still_runs_vouches_for_no_other() {
     let machine = Machine::new();
     let _running = machine.start(1);
-    assert!(Witness::open(&machine.path("memory"), &machine.path("store"), 2).is_err());
+    assert!(Witness::open(&machine.path("memory"), &machine.path("store"), "n0", 2).is_err());
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn a_folder_that_others_can_write_to_is_refused() {
     let machine = Machine::new();
     machine.start(1);
     fs::set_permissions(machine.path("memory"), fs::Permissions::from_mode(0o777)).unwrap();
-    assert!(Witness::open(&machine.path("memory"), &machine.path("store"), 2).is_err());
+    assert!(Witness::open(&machine.path("memory"), &machine.path("store"), "n0", 2).is_err());
 }
 
 #[test]
@@ -100,4 +100,40 @@ fn a_process_with_other_mounts_keeps_the_witness_of_a_store_that_it_cannot_see()
     Witness::remove_orphans_of(&machine.path("memory"), Some(0));
     fs::rename(machine.path("hidden"), machine.path("store")).unwrap();
     assert_eq!(machine.start(2).1, Some(1));
+}
+
+#[test]
+fn a_process_that_sees_another_folder_above_the_store_keeps_its_witness() {
+    let machine = Machine::new();
+    let start = |writer| {
+        let mut store = Store::open(&machine.path("data/store"), 1 << 26).unwrap().0;
+        store.attach_witness(
+            Witness::open(&machine.path("memory"), &machine.path("data/store"), "n0", writer).unwrap(),
+        )
+    };
+    start(1);
+    // As in another container, which has been given the number of the first one's namespace.
+    fs::rename(machine.path("data"), machine.path("hidden")).unwrap();
+    fs::create_dir(machine.path("data")).unwrap();
+    Witness::remove_orphans(&machine.path("memory"));
+    fs::rename(machine.path("hidden"), machine.path("data")).unwrap();
+    assert_eq!(start(2), Some(1));
+}
+
+#[test]
+fn nodes_whose_stores_have_the_same_path_each_have_a_witness() {
+    let machine = Machine::new();
+    machine.start(1);
+    let _neighbour = Witness::open(&machine.path("memory"), &machine.path("store"), "n1", 7).unwrap();
+    assert_eq!(machine.start(2).1, Some(1));
+}
+
+#[test]
+fn the_witness_of_an_older_release_still_proves_its_store() {
+    let machine = Machine::new();
+    machine.start(1);
+    let witness = fs::read_dir(machine.path("memory")).unwrap().next().unwrap().unwrap();
+    let unnamed = machine.path("memory").join(&witness.file_name().to_str().unwrap()[..8]);
+    fs::rename(witness.path(), unnamed).unwrap();
+    assert_eq!([2, 3].map(|writer| machine.start(writer).1), [Some(1), Some(2)]);
 }
