@@ -26,6 +26,6 @@ def join_halfway(bed, host):
     source = cluster.source("x")
     source.send(tokens[: 150 * FRAME])
     source.flush()
-    join(bed, "small", host, disk="16MiB")
+    join(bed, "small", host, disk="16MiB", state="drained")
     Call(lambda: (source.send(tokens[150 * FRAME :]), source.close()))
     return Reader(cluster, expected=program.reference(x=tokens)["out"]), len(tokens)

@@ -84,6 +84,7 @@ pub(super) fn waiting_for(
     let late = seen.view().holding_subscriptions().filter_map(|it| waiting_for_consumer(seen, run, it));
     lines.extend(late.take(MAX_MENTIONED));
     lines.extend(waiting_for_reports(seen));
+    lines.extend(waiting_for_new_hosts(seen));
     lines
 }
 
@@ -201,6 +202,16 @@ fn waiting_for_hosts(seen: Observed) -> Vec<String> {
         )
     });
     lines.take(MAX_MENTIONED).collect()
+}
+
+fn waiting_for_new_hosts(seen: Observed) -> Option<String> {
+    let waiting = seen.view().roster.iter().filter(|(_, member)| member.awaits_room());
+    let host = &waiting.clone().next()?.1.profile.host;
+    let names = seen.names(waiting.map(|(node, _)| node));
+    Some(format!(
+        "room on host `{host}`, which is too small for its copy of the input; all input lies on one host, and none on \
+         {names}; add nodes there, or `retune drain --host {host}`"
+    ))
 }
 
 fn waiting_for_room(seen: Observed, run: &ResolvedRun) -> Option<String> {

@@ -10,7 +10,7 @@ use crate::controller::observed::Observed;
 use crate::model::frames::{first_frame_needed, input_position, least_frames};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::storage::{NoRoom, StorageNeeds, Unopened};
-use crate::model::view::{Member, Standing, View};
+use crate::model::view::{Member, Profile, Standing, View};
 use crate::wire::request::RequestError;
 
 /// Fails with advice unless `graph` can run in units of `span`, with the tables and the sources of `view`.
@@ -91,8 +91,25 @@ pub fn check_room_without(seen: Observed, leaving: &BTreeSet<NodeId>) -> Result<
     Ok(())
 }
 
+/// Whether these nodes would stop a program that runs on one host by coming into service. Every block would then need a
+/// copy on them, and they lack room for the input that is needed at once.
+pub fn would_stop_the_run<'a>(
+    seen: Observed<'a>,
+    newcomers: impl Iterator<Item = &'a Profile> + Clone,
+) -> bool {
+    let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return false };
+    let serving = view.roster.serving().map(|node| &view.roster[node].profile);
+    let mut hosts = serving.clone().map(|profile| &profile.host);
+    let Some(only) = hosts.next().filter(|&first| hosts.all(|host| host == first)) else { return false };
+    let needs = StorageNeeds::new(&run.graph, view, None, Unopened::OneSource);
+    let positions = least_frames(&run.graph, run.longest_span()).saturating_mul(run.graph.frame);
+    newcomers.clone().any(|profile| profile.host != *only)
+        && needs.check(positions, serving.clone(), false).is_ok()
+        && needs.check(positions, serving.chain(newcomers), false).is_err()
+}
+
 /// The hosts beside the largest, if they lack room for their copy of the backlog or of what the program needs at once,
-/// while the largest could do without them. A node that joins is not checked as a drain is.
+/// while the largest could do without them.
 pub fn hosts_too_small(seen: Observed<'_>) -> BTreeSet<&str> {
     let roster = &seen.view().roster;
     let host = |node: NodeId| roster[node].profile.host.as_str();

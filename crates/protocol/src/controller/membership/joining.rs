@@ -3,8 +3,9 @@
 use retune_compiler::NodeId;
 
 use super::doubts::new_doubt;
+use crate::controller::ingest::disks::would_stop_the_run;
 use crate::controller::observed::Observed;
-use crate::model::view::{Member, Profile, Standing};
+use crate::model::view::{ClusterVersion, Member, Profile, Standing, State};
 use crate::{Link, ViewVersion};
 
 /// A node that may join.
@@ -61,10 +62,32 @@ pub fn judge_join(
         old.is_relied_on() && (!is_disk_proven || old.doubt.is_some_and(|doubt| doubt.has_restarted))
     };
     let doubt = old.as_ref().filter(may_have_lost_blocks).and_then(|_| new_doubt(seen, true));
+    // One that may hold blocks always serves, and input waits for its host.
+    let awaits_room = *seen.view().cluster_version >= ClusterVersion::V30
+        && !old.as_ref().is_some_and(Member::is_relied_on)
+        && would_stop_the_run(seen, [&profile].into_iter());
+    let state = if awaits_room { State::Drained } else { State::Up };
     let shrunk = match old {
         Some(old) if profile.memory_bytes < old.profile.memory_bytes => seen.log.next(),
         old => old.map_or(ViewVersion(0), |old| old.shrunk),
     };
-    let member = Member { doubt, shrunk, ..Member::new(profile, boot, seen.log.next()) };
+    let member = Member {
+        doubt,
+        shrunk,
+        state,
+        was_drained: awaits_room,
+        ..Member::new(profile, boot, seen.log.next())
+    };
     Some(Joining { node, new_process: Some(member) })
+}
+
+/// The nodes that [await room](Member::awaits_room), once they would no longer stop the run by serving together.
+pub fn nodes_with_room(seen: Observed) -> Vec<NodeId> {
+    let waiting = seen.view().roster.iter().filter(|(_, member)| member.awaits_room());
+    let nodes = Vec::from_iter(waiting.clone().map(|(node, _)| node));
+    if nodes.is_empty() || would_stop_the_run(seen, waiting.map(|(_, member)| &member.profile)) {
+        Vec::new()
+    } else {
+        nodes
+    }
 }

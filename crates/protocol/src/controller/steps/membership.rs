@@ -11,7 +11,7 @@ use crate::controller::log::edit;
 use crate::controller::membership::doubts::{narrower_doubt_limit, new_doubt, settled_doubts};
 use crate::controller::membership::failed_disks::failed_disks;
 use crate::controller::membership::hosts::separation_changes;
-use crate::controller::membership::joining::{Joining, judge_join};
+use crate::controller::membership::joining::{Joining, judge_join, nodes_with_room};
 use crate::controller::membership::leaving::{
     DrainStep, blocked_drains, next_drain_step, selected_nodes, standing_once_forgotten,
 };
@@ -129,6 +129,7 @@ impl Controller {
         self.name_chairs();
         self.clear_doubts();
         self.undo_drains_without_room();
+        nodes_with_room(self.observed()).into_iter().for_each(|node| self.undo_drain(node));
         self.review_hosts();
     }
 
@@ -261,6 +262,12 @@ impl Controller {
     /// Returns whether all the nodes are drained by now.
     pub(in crate::controller) fn drain(&mut self, nodes: &BTreeSet<NodeId>) -> Result<bool, RequestError> {
         let step = next_drain_step(self.observed(), nodes)?;
+        for &node in nodes {
+            if self.view().roster[node].awaits_room() {
+                // The operator may now turn it off, so it must not come into service by itself.
+                edit!(self, roster)[node].was_drained = false;
+            }
+        }
         self.membership.note_drain(self.now, self.log.next(), step);
         let next = match step {
             DrainStep::Wait => return Ok(false),

@@ -44,6 +44,7 @@ pub struct Member {
     pub doubt: Option<Doubt>,
     pub standing: Standing,
     /// Whether it was drained when it went down. Unless it has been restarted, it then comes back drained.
+    /// On a node that is drained now, it means [`Member::awaits_room`].
     pub was_drained: bool,
     /// Plans that were proposed in this version or earlier may count on more memory or speed than it has now.
     pub shrunk: ViewVersion,
@@ -96,6 +97,11 @@ impl Member {
     /// Whether anybody may be counting on a copy that it has.
     pub(crate) fn is_relied_on(&self) -> bool {
         self.doubt.is_some() || matches!(self.state, State::Up | State::Draining)
+    }
+
+    /// Whether it has joined as drained, because its host is too small, and is to serve once that has room.
+    pub(crate) fn awaits_room(&self) -> bool {
+        self.state == State::Drained && self.was_drained
     }
 
     /// Whether its number may go to another node. To all others, that looks like a restart with an empty disk.
