@@ -98,7 +98,8 @@ def test_a_running_source_keeps_its_buffer_while_nodes_that_were_given_up_are_aw
     require(eventually(lambda: bed.nodes_that_are("down") == gone, SECONDS), "the nodes to be marked down")
     for name in gone:
         subprocess.run(bed.command("forget", name, "--accept-loss"), check=True, timeout=SECONDS)
-    feeding.ends_within(3)
+    if not feeding.ends_within(3):
+        assert "given up" in str(bed.waiting_for())
     for name in gone:
         bed.spawn(name, bed.processes[name].args)
     reader = Reader(cluster, expected=tokens)

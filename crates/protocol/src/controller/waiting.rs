@@ -14,7 +14,7 @@ use crate::model::frames::{fed_elements, input_position, input_shape, input_widt
 use crate::model::kept_input::KeptInput;
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::units::unit_end;
-use crate::model::view::{Standing, Subscription};
+use crate::model::view::{Member, Standing, Subscription};
 use crate::wire::report::{ConsumerReport, Waiting};
 use crate::wire::status::RunStatus;
 
@@ -143,6 +143,16 @@ fn waiting_for_nodes(seen: Observed, dissenters: usize) -> Vec<String> {
     {
         let why = "which may hold input that a restarted source must not contradict";
         lines.push(format!("{away}, {why} (or `retune forget --accept-loss`)"));
+    }
+    // A source that has not restarted adopts nothing less than it knows to be acknowledged.
+    let is_given_up = |it: &Member| it.is_awaited() && it.standing == Standing::WrittenOff;
+    if let given_up = seen.names(view.roster.iter().filter(|(_, it)| is_given_up(it)).map(|(node, _)| node))
+        && is_scanning
+        && !given_up.is_empty()
+    {
+        lines.push(format!(
+            "{given_up}, given up, but with input that a running source may need (or stop the run)"
+        ));
     }
     let has_unreadable = |&node: &NodeId| seen.report(node).is_some_and(|it| it.unreadable_copies > 0);
     if let names = seen.names(view.roster.alive().filter(has_unreadable))

@@ -134,3 +134,16 @@ fn a_source_goes_on_after_a_power_cut_from_which_one_node_returns_only_much_late
     assert!(member < ms(15_000), "an output was {member:?} late");
     open_bug("C34", || assert!(feeder < ms(15_000), "an output was {feeder:?} late"));
 }
+
+#[test]
+fn a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors() {
+    let faults =
+        [0, 1, 2].map(|node| (1000, Fault::CutLink(Target::Source(0), Target::Node(node), ms(20_000))));
+    let worst_delay = |trusts_sources| {
+        holds(0..4, |seed| Scenario { neighbours: 1, trusts_sources, ..even_script(seed, 5, &faults) })
+            .worst_delay
+    };
+    let [member, feeder] = [true, false].map(worst_delay);
+    assert!(member < ms(8000), "an output was {member:?} late");
+    open_bug("C104", || assert!(feeder < ms(8000), "an output was {feeder:?} late"));
+}
