@@ -25,7 +25,7 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 17] = [
+const SUBJECTS: [Subject; 20] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
@@ -42,6 +42,9 @@ const SUBJECTS: [Subject; 17] = [
     blocks::RELAY,
     blocks::RECEIPT,
     blocks::JURY,
+    blocks::TWO_HOSTS,
+    blocks::ROOM_BY_HOST,
+    blocks::SUCCESSOR,
     Subject {
         name: "protocol",
         source: "crates/protocol/src",

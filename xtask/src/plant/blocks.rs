@@ -93,3 +93,45 @@ pub(super) const JURY: Subject = staged_by(
         broken: "HEDGE_DELAY => ballot.next_ask.iter().map(|&(juror, _)| juror).collect(),",
     }],
 );
+
+pub(super) const TWO_HOSTS: Subject = staged_by(
+    "nothing_rests_on_one_host",
+    &[
+        Bug {
+            name: "waive the rule of two hosts once input has waited",
+            breaks: "TwoCopies",
+            file: "controller/membership/hosts.rs",
+            sound: "self.is_alone && self",
+            broken: "(self.is_alone || self.seen.flow().arrivals.lull(self.seen.now).as_millis() > 1500) && self",
+        },
+        Bug {
+            name: "call a snapshot safe on any two nodes",
+            breaks: "TwoCopies",
+            file: "model/view/roster.rs",
+            sound: "holders.any(is_apart) ||",
+            broken: "true || holders.any(is_apart) ||",
+        },
+    ],
+);
+
+pub(super) const ROOM_BY_HOST: Subject = staged_by(
+    "no_more_is_admitted_than_the_smaller_host",
+    &[Bug {
+        name: "count room by nodes and not by hosts",
+        breaks: "TwoCopies",
+        file: "model/host_rooms.rs",
+        sound: "hosts.entry(host)",
+        broken: "hosts.entry(&host[..0])",
+    }],
+);
+
+pub(super) const SUCCESSOR: Subject = staged_by(
+    "a_source_that_is_replaced_while_it_renews",
+    &[Bug {
+        name: "let a replaced source write on while its renewal is unanswered",
+        breaks: "OneContent",
+        file: "client/source/opening.rs",
+        sound: " && entry.is_opened_by(id.incarnation.next(), id.secret)",
+        broken: "",
+    }],
+);

@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use retune_graph::Position;
 use retune_protocol::block::Key;
+use retune_protocol::frames::input_shape;
 use retune_protocol::view::{RunId, View};
 
 use super::machine_of_node;
@@ -17,11 +19,18 @@ pub(crate) struct HostCheck {
     excused: BTreeSet<(RunId, String)>,
     /// The nodes that have ever synced each chunk of a table or a snapshot.
     synced: BTreeMap<(RunId, Key), BTreeSet<usize>>,
+    /// The frame after the last of which any node has synced input.
+    unsent_from: BTreeMap<RunId, u64>,
+    /// The limit of ingress in the last commit.
+    limit: Position,
 }
 
 impl HostCheck {
     pub fn synced(&mut self, node: usize, run: RunId, key: Key) {
-        if !matches!(key, Key::Input { .. }) {
+        if let Key::Input { frame, .. } = key {
+            let unsent_from = self.unsent_from.entry(run).or_default();
+            *unsent_from = frame.saturating_add(1).max(*unsent_from);
+        } else {
             self.synced.entry((run, key)).or_default().insert(node);
         }
     }
@@ -65,6 +74,41 @@ pub(crate) fn check_hosts_of_commit(world: &mut World) {
         check_hosts(world, run, &holders, "the snapshot at the floor");
     }
     tables.iter().for_each(|holders| check_hosts(world, run, holders, "a table in force"));
+    check_limit(world);
+}
+
+/// The limit of ingress may rise only so far that a copy of what is still to come fits outside the largest host.
+/// A cluster that has changed is not judged, since it must let in what the program needs at once, whatever its room.
+fn check_limit(world: &mut World) {
+    let (view, check) = (&world.control.records.view, &mut world.mischief.hosts);
+    let has_risen = std::mem::replace(&mut check.limit, view.marks.limit) < view.marks.limit;
+    let is_as_built = [view.roster.serving().count(), view.roster.0.len()] == [world.scenario.nodes; 2]
+        && world.disks.len() == world.scenario.nodes
+        && world.mischief.moved.is_empty()
+        && !world.scenario.is_garbled;
+    let record = world.observer.runs.iter().find(|record| Some(record.id) == view.run_id());
+    let Some(record) = record.filter(|_| has_risen && is_as_built) else { return };
+    if check.excused.iter().any(|(run, _)| *run == record.id) {
+        return;
+    }
+    let mut rooms = BTreeMap::<&str, u128>::new();
+    for (_, member) in view.roster.iter() {
+        *rooms.entry(&member.profile.host).or_default() += u128::from(member.profile.disk_bytes);
+    }
+    let room = rooms.values().sum::<u128>() - rooms.values().max().unwrap_or(&0);
+    let graph = &record.graph;
+    let unsent = Position(check.unsent_from.get(&record.id).map_or(0, |frame| frame * graph.frame));
+    let bytes_of = |input: usize| {
+        let tokens =
+            graph.input_before(input, view.marks.limit).saturating_sub(graph.input_before(input, unsent));
+        // A rare token may come early in its period.
+        u128::from(tokens.saturating_sub(1)) * input_shape(graph, input).bytes() as u128
+    };
+    let admitted: u128 = (0..graph.inputs.len()).map(bytes_of).sum();
+    if admitted > room {
+        let what = format!("the limit admits {admitted} more bytes, but the smaller hosts have only {room}");
+        world.observer.violate(Promise::TwoCopies, what);
+    }
 }
 
 /// Checks all input that is still needed, without the copies of a node whose drain has just returned.

@@ -3,7 +3,7 @@
 use retune_protocol::request::RequestError;
 use retune_protocol::{Failure, Packing, Source, StateMachine, Time};
 
-use super::{Input, SECRET, Seat, Shell, Turn, build};
+use super::{Input, Seat, Shell, Turn, build, new_secret};
 use crate::observer::Promise;
 use crate::world::World;
 
@@ -20,7 +20,7 @@ impl FillerShell {
         let packing = if seed.is_multiple_of(2) { Packing::Always } else { Packing::Never };
         world.tally.fillers += 1;
         Some(FillerShell(
-            Source::filler(run, input, entry.range.clone(), max_bytes, build, seed, SECRET)
+            Source::filler(run, input, entry.range.clone(), max_bytes, build, seed, new_secret(world))
                 .with_packing(packing)
                 .with_right(world.scenario.right_of_sources()),
         ))

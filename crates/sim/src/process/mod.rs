@@ -34,6 +34,13 @@ use crate::world::{Event, Host, World};
 /// That of every honest source.
 pub const SECRET: Secret = Secret([1; 16]);
 
+/// A secret for the next source or filler, by which it tells its own renewal from a successor. If a rogue is to stand for
+/// a broken source, all have the one that it knows.
+fn new_secret(world: &World) -> Secret {
+    let has_rogue = world.scenario.faults.iter().any(|(_, fault)| matches!(fault, crate::Fault::Rogue(_)));
+    if has_rogue { SECRET } else { Secret((world.processes.len() as u128).to_le_bytes()) }
+}
+
 /// An index into the world's processes. It is never used again.
 pub type Pid = usize;
 

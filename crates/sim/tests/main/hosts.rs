@@ -1,0 +1,59 @@
+//! An acknowledgement means two hosts, also where one of them is small, slow or full. `cargo xtask plant` runs these.
+
+use std::time::Duration;
+
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Scenario, Target};
+
+use crate::holds;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// The last node has a host to itself. In every other seed the sources have only the right to feed.
+fn on_unequal_hosts(seed: u64, nodes: usize, faults: &[(u64, Fault)]) -> Scenario {
+    let mut scenario = Scenario::without_faults(seed, Some(nodes), true);
+    scenario.programs.truncate(1);
+    scenario.programs[0].lengthen(100, ms(80));
+    let faults = faults.iter().map(|&(at, fault)| (When::After(ms(at)), fault)).collect();
+    Scenario { neighbours: nodes - 1, trusts_sources: seed % 4 < 2, is_calm: false, faults, ..scenario }
+}
+
+#[test]
+fn nothing_rests_on_one_host_while_the_other_is_slow_or_full() {
+    holds(0..24, |seed| {
+        let troubles = [
+            Fault::SlowLinks(Target::Node(3), ms(4000)),
+            Fault::StuckDisk(3, ms(4000)),
+            Fault::FullDisk(3, ms(4000)),
+        ];
+        on_unequal_hosts(seed, 4, &[(1000, troubles[seed as usize % 3])])
+    });
+}
+
+#[test]
+fn no_more_is_admitted_than_the_smaller_host_can_hold() {
+    let tally = holds(0..12, |seed| {
+        let mut scenario = on_unequal_hosts(seed, 6, &[(0, Fault::StopReading(0, ms(10_000)))]);
+        scenario.shrink_disks();
+        scenario
+    });
+    assert!(tally.sources_at_limit > 0, "no source ever reached the limit");
+}
+
+#[test]
+fn a_source_that_is_replaced_while_it_renews_takes_no_acknowledgement_from_the_floor() {
+    // It reaches only n0, which reaches no controller. So it asks for a better jury, and hears only of newer views.
+    let tally = holds(0..8, |index| {
+        let scenario = crate::copies::script(index, 4, 200, 100, &[]);
+        let controllers = (0..scenario.controllers).map(Target::Controller);
+        let cuts = controllers.flat_map(|it| [(Target::Source(0), it), (Target::Node(0), it)]);
+        let cuts = cuts.chain((1..4).map(|node| (Target::Source(0), Target::Node(node))));
+        let cuts = cuts.map(|(a, b)| (1000, Fault::CutLink(a, b, ms(20_000))));
+        let successor = Fault::RestartSource { feed: 0, contradicts: true, zombie: Some(ms(1)) };
+        let faults = cuts.chain([(12_000, successor)]).map(|(at, fault)| (When::After(ms(at)), fault));
+        Scenario { trusts_sources: false, neighbours: 1, faults: faults.collect(), ..scenario }
+    });
+    assert!(!tally.longest_takeover.is_zero(), "no source was replaced");
+}
