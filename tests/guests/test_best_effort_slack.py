@@ -3,8 +3,9 @@
 import time
 
 import pytest
+from durability_kit import kill, restart
 from test_slow_guest import FRAME, LANES, WITH_STATE, load
-from testbed import Reader, eventually, noise, require
+from testbed import Call, Reader, eventually, noise, require
 
 RATE = 8000
 
@@ -30,6 +31,30 @@ def test_a_best_effort_reader_may_trail_by_under_five_seconds_with_little_memory
     while casual.position < target:
         next(casual)
     require(casual.missed or behind > 3.5 * RATE, "the stream to keep its rate")
+    assert not casual.missed
+
+
+@pytest.mark.parametrize("event", ["end", "restart"])
+def test_a_reader_that_trails_misses_nothing_when_input_ends_or_the_controller_restarts(bed, event):
+    cluster, sent = bed.start(3, disk="2GiB"), []
+    cluster.submit(bed.copying(1024, 4), tune=False)
+    Reader(cluster)
+    casual, source = cluster.read("out", subscription="casual", best_effort=True), cluster.source("x")
+
+    def feed():
+        for frame in range(300 if event == "end" else 500):
+            if frame == 300:
+                kill(bed, "controller")
+                restart(bed, "controller")
+            time.sleep(0.02)
+            sent.append(time.monotonic())
+            source.send(noise(1024, 4))
+        source.close()
+
+    Call(feed)
+    for _ in casual:
+        frame = (casual.position - 1) // 1024
+        time.sleep(max(0, sent[frame] + min(3, frame / 70) - time.monotonic()))
     assert not casual.missed
 
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use retune_graph::Position;
 
 use super::frontier::Frontier;
+use super::loan::Loan;
 use super::savers::Savers;
 use super::trail::Trail;
 use crate::Time;
@@ -29,6 +30,7 @@ pub struct Flow {
     pub state: Gauge,
     pub trail: Trail,
     pub arrivals: Arrivals,
+    pub loan: Loan,
     pub savers: Savers,
 }
 

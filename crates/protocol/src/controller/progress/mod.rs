@@ -11,6 +11,7 @@ pub mod frontier;
 pub mod history;
 mod input;
 mod leading_sources;
+mod loan;
 mod readers;
 pub mod reports;
 mod savers;
@@ -99,6 +100,11 @@ impl StreamProgress {
     /// Records when ingress got to `marks.ingested`, which turns the run's `lead` and `keep` into positions.
     pub fn record_ingested(&mut self, now: Time, marks: &Watermarks, lead: Duration, keep: Duration) {
         self.flow.trail.record(now, marks, lead, keep);
+    }
+
+    /// Records how far the subscriptions that hold input have `confirmed`, which times the loan to best-effort ones.
+    pub fn record_confirmed(&mut self, now: Time, confirmed: Position, marks: &Watermarks) {
+        self.flow.loan.record(now, confirmed, marks.ingested);
     }
 
     /// `done` are the savers that have the next snapshot, and `serving` is the number of nodes in service.

@@ -92,34 +92,39 @@ pub fn move_bounds(seen: Observed, run: &ResolvedRun, marks: &mut Watermarks) {
     marks.window = next_window(seen, run, marks);
 }
 
-/// How far the floor may rise.
-fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Position {
+/// The position of the first token that a subscription has not confirmed.
+fn next_position(run: &ResolvedRun, subscription: &Subscription) -> Position {
+    let stream = run.graph.outputs[subscription.output].stream;
+    let is_finished = subscription.confirmed >= run.length(stream);
+    if is_finished { Position(u64::MAX) } else { run.graph.position_of(stream, subscription.confirmed) }
+}
+
+/// How far the floor could rise, but for best-effort consumers and shadows.
+pub fn held_from(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Position {
     let view = seen.view();
     if run.awaits_any_subscriber(view) {
         return Position(0);
     }
-    let position = |subscription: &Subscription| {
-        let stream = run.graph.outputs[subscription.output].stream;
-        let is_finished = subscription.confirmed >= run.length(stream);
-        if is_finished { Position(u64::MAX) } else { run.graph.position_of(stream, subscription.confirmed) }
-    };
     // A guest's fault can leave no output at all. The input from there on is kept for another guest.
     let kept = KeptInput::of(view, &run.graph).map(|kept| kept.from);
     let usable = kept.into_iter().chain(run.graph.last_removal()).fold(marks.ingested, Position::min);
-    let held = view.holding_subscriptions().map(position).fold(usable, Position::min);
+    view.holding_subscriptions().map(|it| next_position(run, it)).fold(usable, Position::min)
+}
+
+/// How far the floor may rise.
+fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Position {
+    let (view, held, loan) = (seen.view(), held_from(seen, run, marks), &seen.flow().loan);
     // A best-effort consumer that is a moment behind the others should miss nothing, and a shadow needs its input
     // too. They are lent only room that the run can spare, so they can never keep the floor from rising.
     let spare = marks.limit.0.saturating_sub(run.least_limit(marks.floor));
     // The window may have been cut to fit in memory, but what is lent lies on the disks.
     let grace = (BEST_EFFORT_WINDOWS * marks.window.max(seen.flow().ingress.over(WINDOW))).min(spare / 4);
-    let connected =
-        view.subscriptions.iter().filter(|it| it.is_best_effort && seen.consumer_of(it).is_some());
-    let shadow = view.plans.rehearsed().map(|entry| entry.cut);
-    connected
-        .map(position)
-        .chain(shadow)
-        .fold(held, Position::min)
-        .max(Position(held.0.saturating_sub(grace)))
+    let lent = grace.max(held.0.saturating_sub(loan.start(seen.now).0).min(spare / 4));
+    let within = |most: u64, position: Position| position.max(Position(held.0.saturating_sub(most)));
+    let is_connected = |it: &Subscription| loan.covers_the_unheard() || seen.consumer_of(it).is_some();
+    let connected = view.subscriptions.iter().filter(|it| it.is_best_effort && is_connected(it));
+    let shadow = view.plans.rehearsed().map(|entry| within(grace, entry.cut));
+    connected.map(|it| within(lent, next_position(run, it))).chain(shadow).fold(held, Position::min)
 }
 
 /// How far beyond the acknowledged input the quicker sources will be after one [`WINDOW`].

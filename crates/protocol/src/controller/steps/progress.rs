@@ -14,7 +14,7 @@ use crate::controller::progress::tables::{
     check_is_live, is_ready_to_set, passed_tables, tables_with, too_late, unused_tables,
 };
 use crate::controller::progress::watermarks::{
-    finished_savers, furthest_delivered, furthest_state, move_bounds, move_live,
+    finished_savers, furthest_delivered, furthest_state, held_from, move_bounds, move_live,
 };
 use crate::controller::requests::{Outcome, wait_for};
 use crate::limits::MAX_GUEST_TABLES;
@@ -74,6 +74,8 @@ impl Controller {
         self.progress.record_ingested(self.now, &marks, lead, keep);
         let (done, serving) = (finished_savers(self.observed()), self.view().roster.serving().count());
         self.progress.time_savers(self.now, &marks, &done, serving);
+        let confirmed = held_from(self.observed(), run, &marks);
+        self.progress.record_confirmed(self.now, confirmed, &marks);
         move_bounds(self.observed(), run, &mut marks);
         marks.live_frame = self.ingest.live_frame(self.observed(), run);
 
