@@ -181,14 +181,15 @@ impl Store {
     /// Checks that a restart would find the records, and writes a new journal if it finds this one damaged.
     ///
     /// Each call reads the journal's head, and then further leaves in turn for as long as it `may_go_on`.
-    pub fn scrub_journal(&mut self, mut may_go_on: impl FnMut() -> bool) -> Result<()> {
+    /// Returns whether it found damage.
+    pub fn scrub_journal(&mut self, mut may_go_on: impl FnMut() -> bool) -> Result<bool> {
         self.check_name()?;
-        let Some(end) = self.next_leaf else { return Ok(()) };
+        let Some(end) = self.next_leaf else { return Ok(false) };
         let next = end.min(self.scrubbed + 1);
         let mut leaves =
             (next..end).chain(1..next).take_while(|_| may_go_on()).inspect(|&index| self.scrubbed = index);
         let is_intact = |index| self.head.is_intact(&*self.reader.disk, index);
-        if is_intact(0) && leaves.all(is_intact) { Ok(()) } else { self.begin_journal(0) }
+        if is_intact(0) && leaves.all(is_intact) { Ok(false) } else { self.begin_journal(0).map(|()| true) }
     }
 
     /// Replaces the memo, which is up to [`MAX_MEMO`] bytes of the caller's. It reaches the disk with the next write or

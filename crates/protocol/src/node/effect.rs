@@ -88,6 +88,8 @@ pub enum Event {
     FileChecked {
         is_deleted: bool,
     },
+    /// The store has found its journal damaged, and has written a new one.
+    JournalDamaged,
     Read(Label, Result<Bytes, ReadError>),
     /// With the table that could not be read, if one could not.
     Prepared {

@@ -430,9 +430,8 @@ impl Storage {
         let index = &self.block_index;
         (report.repaired, report.single_copies) = self.repair.report(agent, index);
         report.blocks = index.held.len() as u64;
-        if !self.disk.holds_copies() {
-            report.single_copies += report.blocks;
-        }
+        report.single_copies +=
+            if self.disk.holds_copies() { self.scrub.unverified() } else { report.blocks };
         report.newest_frame = index.newest_frame();
         report.voted_until = self.juror.voted_until();
         report.unreadable_copies = index.quarantine().items().count() as u64;

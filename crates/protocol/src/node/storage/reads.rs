@@ -38,10 +38,26 @@ impl Storage {
                 if self.block_index.read_failed(label, error, self.disk.condition() == DiskCondition::Sound) {
                     tracing::warn!(key = ?label.key, ?error, "a block is unreadable; keeping it and retrying");
                     self.disk.suspect();
+                    self.scrub.failed(cx.agent.now, &self.block_index);
                 }
             }
         }
         self.dirty.extend(is_news.then_some(label.key));
+        if self.scrub.unverified() > 0 {
+            self.scrub_next(&cx.agent, cx.agent.now);
+        }
+    }
+
+    /// The store has found its journal damaged, so the blocks in the same file may be too.
+    pub fn journal_damaged(&mut self) {
+        tracing::warn!("the store's journal was damaged; reading every block again");
+        self.scrub.doubt_all(&self.block_index);
+    }
+
+    fn scrub_next(&mut self, agent: &Agent, now: Time) {
+        if !self.disk.fails_to_read() {
+            self.scrub.tick(now, &mut self.block_index, agent.is_host_crowded());
+        }
     }
 
     /// Has a read hedged if the disk is slow. Returns whether the disk is to begin it.
@@ -101,9 +117,7 @@ impl Storage {
     pub fn check_disk(&mut self, cx: &mut Context, now: Time) {
         let lull = now.saturating_sub(cx.agent.next_tick() + MAX_TICK_DELAY);
         cx.out.extend(self.disk.tick(now, lull).map(|bytes| Effect::ProbeDisk { bytes }));
-        if !self.disk.fails_to_read() {
-            self.scrub.tick(now, &mut self.block_index, cx.agent.is_host_crowded());
-        }
+        self.scrub_next(&cx.agent, now);
     }
 
     /// Reads the blocks in quarantine again, and asks other nodes for the input among them. A table or a snapshot
