@@ -21,6 +21,7 @@ Suspected faults that were tried, and why they are none.
 - **Two hosts keep single copies after one loss behind a full backlog.** It was seen once at d8f0b98b, whose limit of ingress did not look at hosts. The limit now leaves room outside the largest host despite the loss of a node, and the repair ends: [test_room_by_host.py](../tests/storage/test_room_by_host.py).
 - **One of 75 runs of [B32](bugs/B32-backup-of-a-running-node.md)'s case failed.** Its message is lost. In 24 new runs on two or three nodes, a folder was copied under a stream and put back, and another disk was emptied at the first all clear. All output was exact. How many copies were torn was not counted.
 - **A disk whose syncs take up to 3 s each is marked down as hung.** It is, in 3 of 3 runs, and output was exact and under 1 s late. By reading, one write takes several syncs, so that disk had ended none for 7 s.
+- **The strays of an absent source take the room that its fill needs.** A node admits them as if they were the first frame that is not acknowledged. In 200 seeds of the simulator on the least disks, sources reached only one node for 0.9 s and were then declared absent, three times each. 517 fillers ran, and no seed stalled.
 - **A source can disown its own last tokens.** This was judged by reading. It must hide them from the leader and then ask for a false end while both holders are away. No client of retune does that, since a source ends its stream only at or beyond all that it has acknowledged. [B7](bugs/B7-early-end.md) has the cure that was tried against a lying one, and why it was taken out.
 ## Gateways
 

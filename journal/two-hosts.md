@@ -39,3 +39,17 @@ Only the last was built. The others fail by argument, so they have no figures.
 | 6, 1, 1 | 3 | 0.92 |
 
 The fields that asked for a waiver stay on the wire, and are ignored. A controller of d8f0b98b still waives, for as long as it leads.
+
+## What the simulator catches
+
+`cargo xtask plant blocks` undoes each fix under the scenarios of [hosts.rs](../crates/sim/tests/main/hosts.rs). With nothing undone, all their seeds pass.
+
+| fix undone | invariant | seeds that break it |
+|---|---|--:|
+| The rule is waived once input has waited 1.5 s. | No acknowledged input lies on one host. | 21 of 24 |
+| Any two nodes count as safe. | Nor does the snapshot at the floor. | 2 of 24 |
+| Room is counted by nodes. | What the limit admits fits outside the largest host. | 9 of 12, and 2 more stall |
+| A renewing source ignores its successor ([B46](bugs/B46-false-acknowledgement.md)). | What is acknowledged has the source's own bytes. | B46COUNT |
+
+The last was missed at first, in 96 seeds. The source must be cut off for that race, and all simulated sources had one secret, so none could have told its successor from its own renewal. Each now has its own.
+No invariant covers the refusal of a drain for want of room, or gateways. Those have tests on real processes.

@@ -14,10 +14,13 @@ After each sync, and once a second at rest, the store checks that its file is st
 With fewer than two other sound nodes it stays up. `status` then names its disk, and counts its blocks as single.
 At first it did not count them, which an independent test of operations at 4987c335 turned into a loss on two nodes.
 
+Another, at 86724841, emptied or overwrote the file in place. The node found its bad blocks one by one, at 8 MB/s, and `status` was clear in between. The loss of the other disk then lost input.
+Now damage to the journal, or a second bad block within a minute, has [every block read again at once](../../crates/protocol/src/node/storage/scrub.rs), and each counts as single until it has been. One bad block has eight more read.
+
 ## Tests
 
 [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py), and [files.rs](../../crates/store/src/tests/files.rs)
 
 ## Cost
 
-Two calls of `stat` for each sync. Speed was not measured.
+Two calls of `stat` for each sync, and one reading of the whole store after such damage. Speed was not measured.

@@ -57,7 +57,16 @@ Seeds 40 and 44, which had drifted to 5.9 s and 6.3 s, do not change at all. In 
 
 So a node that has refused was also passed over for longer, beside the 64 requests. The worst of seeds 16 to 48 was 5.2 s with 750 ms, 4.9 s with 1 s, and 5.5 s with 1.25 s.
 That is a gain of 2 s, but under the limit only by luck. And on two or three nodes every passing refusal would stop input for that second. It was dropped.
-A time that grows with each refusal in a row might avoid that, and was not tried.
+A time that grows with each refusal in a row was tried next. It began at 250 ms, doubled up to a cap, and ended with the node's next receipt. These are the worst delays of seeds 0 to 47, in seconds:
+
+| cap | mean | seed 9 | seed 19 | seed 40 | seed 44 |
+|---|--:|--:|--:|--:|--:|
+| 250 ms, as today | 1.32 | 6.6 | 7.4 | 7.0 | 7.5 |
+| 1 s | 1.26 | 8.9 | 7.2 | 6.4 | 6.8 |
+| 2 s | 1.18 | 5.5 | 6.8 | 4.8 | 6.7 |
+| 4 s | 1.21 | 5.4 | 7.4 | 5.7 | 6.5 |
+
+No cap meets the limit, and each would keep input waiting for a node that has room again. It was dropped too.
 
 ## Attacks
 

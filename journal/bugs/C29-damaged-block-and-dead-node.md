@@ -42,7 +42,7 @@ None.
 
 ## What was tried and failed
 
-No fix was built, for the reason above.
+No fix was built, for the reason above. The offer to repeat a block is untried. It needs a digest in the label of every block, which members do not compute today, and a source that sends before it knows where it begins.
 
 ## Attacks
 

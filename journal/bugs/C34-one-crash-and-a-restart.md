@@ -63,6 +63,9 @@ Nothing on the node's own disk can help, since an old copy has it too. These oth
 - **Jurors' knowledge** bounds what was written, if those that have not restarted meet every quorum. On three nodes they do not, after a power cut there are none, and a member has none.
 - **A third witness that is waived only after a lease from the controller has run out** would do where a controller saw both nodes go. It would put a third node and clocks on the path of every block, and after a power cut nobody knows whether it was waived.
 
+A witness that outlives a reboot, as a counter outside the data folder would, was then tried in the simulator. Both marked tests passed with it.
+But when a machine came back from an older image, with its counter, the new source began before acknowledged input in 15 seeds of 16: at token 64 of 464, for example. Today's code waits in all 16. So it was not built.
+
 ## Attacks
 
 The first form of the proof had a source that reaches only two of its nodes, and a reader objected that P41 need not cover that.

@@ -41,7 +41,7 @@ Unit tests in `view/jury.rs`, of which one tries every way to name a chair. `cli
 The view's format has changed. A node's restart rewrites the view's sources, if it was a juror. A jury of four waits for three votes.
 There are more renewals, such as when a cluster gains its second or third host. On real processes with little backlog, one held up input for about 0.1 s.
 
-Input waits after the loss of one of two hosts until a controller has marked its nodes down. A source still waits if it is cut off from most of its jurors, and after the two faults of [C34](C34-one-crash-and-a-restart.md), unless its jury has four or five nodes.
+Input waits after the loss of one of two hosts until a controller has marked its nodes down. A source still waits if it is cut off from most of its jurors ([C104](C104-cut-off-from-the-jurors.md)), and after the two faults of [C34](C34-one-crash-and-a-restart.md), unless its jury has four or five nodes.
 
 ## What was tried and failed
 

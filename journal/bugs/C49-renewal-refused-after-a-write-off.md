@@ -36,8 +36,8 @@ By someone who did not write the fix. None broke it. Seed 10251115 now keeps P42
   Each time the source went on and the output was exact. In one run none came back, and `stop` ended the wait with an error.
 - **Chance.** The test passed 26 times of 26, with up to four at once on one core. Blocks are placed at random, so now and then none is only on the three nodes. With 3 frames for 40 the source went on without them in three runs of six, and all six passed.
 
-Two things are left. While such a source waits, `status` says only that nothing has been acknowledged, and does not name the nodes (`controller/waiting.rs` leaves out those that were given up).
-And the source goes on as soon as it finds every token, so a node that returns a moment later is expelled.
+While such a source waited, `status` did not name the nodes that were given up. It now does, and the test checks that.
+The source goes on as soon as it finds every token, so a node that returns a moment later is expelled.
 
 ## Cost
 

@@ -1,7 +1,6 @@
 # C54: with state, no node had room for the snapshot that would free a backlog
 
-**Status.** Open in part. On a file system with room for under ten snapshots the stream still stops: a third independent tester showed that with 135 MiB and snapshots of 18 MiB.
-`test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots` is marked as this bug. With only 65 MiB left it also stopped in one run of 18 with the room allocated, which was not traced.
+**Status.** Open in part. A backlog [no longer takes the room](#a-backlog-leaves-the-room-free) for a snapshot, on any file system. Another file still can, where less than five times that room was ever free.
 
 **How it showed.** Found by two independent testers, one of the core and one of operations.
 Behind a backlog, the nodes were restarted with less `--disk` than they held, or another file filled their file system.
@@ -26,7 +25,6 @@ To refuse a lower `--disk` would not have helped a full file system, and would k
 **What it does not cover.** These follow from the design, and were not staged.
 A file system must have five times the room free when the run starts, or at one of the tries that follow every 15 s. With less, a part is allocated, or none.
 One without `fallocate`, or one that copies on write, promises nothing.
-Room for the oldest blocks of a source that lags is still only counted against `--disk`.
 
 ## Attacks
 
@@ -37,3 +35,15 @@ That case ran to its end before the fix.
 
 A further tester reran the six nodes on one small ext4, which now finish with exact output. But the limit of five times the room brings the first stall back: two nodes, each alone on a file system of 135 MiB of which another file took 55, with snapshots of 18 MiB, stopped behind a backlog in 3 runs of 3.
 The code before that limit passed 4 of 4, and a file system of 200 MiB 3 of 3. With only 65 MiB left, 1 run of 18 stalled although the room was allocated, which was not traced.
+
+## A backlog leaves the room free
+
+On a file system with room for under ten snapshots, nothing was set aside, and the backlog itself filled it. Input is now counted against the space that is really free.
+Unless the headroom is set aside, a node refuses input that the floor does not need yet, and spilled output, once less would be left than [the headroom takes](../../crates/store/src/headroom.rs).
+That includes the room for a source that lags. It also serves file systems without `fallocate`, and those that copy on write, though neither was run on a real one.
+
+`test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots` has lost its mark. The store has `a_backlog_leaves_free_whatever_headroom_the_file_system_has_not_set_aside`.
+It costs two calls of `stat` for each group of such blocks, and a small file system holds less backlog. Speed was not measured.
+
+Room that is only left free can be taken by another file. To allocate it regardless is the attempt that failed above, on six nodes that shared a file system.
+`test_privileged_a_small_file_system_keeps_room_for_snapshots_from_other_files` is marked for that. The one stall in 18 with the room allocated was not traced.

@@ -26,7 +26,6 @@ By hand, two clusters of two nodes were started in turn, each with its own mount
 ## Cost
 
 The witness of a container that is gone for good may stay until a reboot. It takes one page of memory.
-The kernel reuses the number of a namespace that has ended, so a container that starts while another is down can still delete the other's witness. That can only cause the wait.
 
 ## What was tried and failed
 
@@ -38,6 +37,7 @@ None yet by anybody but its author.
 
 ## What a second reader found
 
-A witness is named by its store's path alone. Containers that share `/dev/shm` and all keep their data under the same path therefore share one witness, and only one of them
-gets a proof. That is safe, and costs only the wait of [C34](C34-one-crash-and-a-restart.md), under which it is listed. It was found by reading, and has not been staged.
-To add the node's name to the key would mend it.
+Two more ways to lose a witness were found by reading. Both are mended, with tests in the same file, and neither was staged in real containers.
+
+- A witness was named by its store's path alone, so containers that share `/dev/shm` and keep their data under the same path shared one. The node's name is now part of the key. The note of an older release is still read.
+- The kernel reuses the number of a namespace that has ended. So a witness now also records the folders above its store. It is deleted only if the deepest that is left is the very same folder, on the store's device.

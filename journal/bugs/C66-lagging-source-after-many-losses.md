@@ -2,13 +2,12 @@
 
 ## Status
 
-Open. Nothing acknowledged is lost, and no output is wrong. The stream goes on once nodes are added.
-[C30](C30-lagging-source-on-full-disks.md) foresaw it under Cost, but it had not been staged.
+Open in part. It is mended where a node can hold all the input that the program needs at once, and is rarer on smaller nodes. Nothing acknowledged is lost, and no output is wrong. The stream goes on once nodes are added.
 
 ## How it showed
 
 In the simulator, eight nodes of ten are lost at once, and one of two sources pauses for 5 s. The disks are the least on which two nodes can run the program.
-When that source resumes, both nodes refuse its oldest block for good. `status` names the source and the lost nodes, but not the full disks.
+When that source resumes, both nodes refuse its oldest block for good.
 
 ## Cause
 
@@ -18,8 +17,24 @@ Those are acknowledged, and have no third copy, so none may be freed.
 
 ## Tests
 
-`blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags`, in the simulator's `room`, is marked. It also shows that two new nodes end the stall.
+In the simulator's `room`, `blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags` has lost its mark.
+`a_source_that_lags_finds_room_on_four_small_nodes_that_are_left_of_twelve` is marked.
 
 ## What was tried
 
-Nothing was built. Every node could keep room for all the input that is needed at once, and not only for its share. But large clusters are accepted on disks that are smaller than that, and they would then take one frame at a time.
+Input that the floor does not need yet now leaves more room for the frames that it does need, and that are not acknowledged. The table counts the seeds that stalled.
+The first column is the case above, under four timings. The second has ten programs on twelve nodes, of which only as many are left as can carry each.
+
+| a later block leaves room for | two nodes left, of 64 | two to five left, of 80 |
+|---|--:|--:|
+| the node's share of those frames, as before | 64 | 42 |
+| the rest of each frame that the node has a part of | 10 | not run |
+| all of those frames | 0 | 0 |
+| all if the node can hold all that is needed at once, and else the rest of its own | 0 | 2 |
+
+The last was chosen. The third would hold every source within a few frames of a silent one wherever a node's disk is smaller than those frames, as in a large cluster, and a gateway cannot wait. That is by argument, and was not measured.
+A node does not watch all others, so it cannot go by the nodes that are heard.
+
+## Cost
+
+While one source lags, the others stop sooner on nearly full disks, by up to the input that is needed at once.

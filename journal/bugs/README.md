@@ -34,6 +34,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | Nothing. A larger reserve would make input crawl on small disks |
+| [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |

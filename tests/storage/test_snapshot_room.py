@@ -64,7 +64,8 @@ def test_privileged_reading_clears_a_backlog_that_has_filled_the_file_system(bed
     read_all(bed, expected)
 
 
-def test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots(bed):
+def fill_room_for_four_snapshots(bed):
+    """Returns the output that is expected."""
     allow(240)
     delay, cluster = 70, start_on_own_file_systems(bed, "--disk", "130MiB")
     for name in bed.names:
@@ -80,4 +81,18 @@ def test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four
     require(eventually(lambda: "full" in str(cluster.status()["waiting_for"]), 60), "the disks to fill")
     expected = tokens.cumsum(axis=0, dtype=np.uint32)
     expected[delay:] += expected[:-delay].copy()
+    return expected
+
+
+def test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots(bed):
+    read_all(bed, fill_room_for_four_snapshots(bed), 25)
+
+
+@pytest.mark.open_bug("C54", shows="stuck at")
+def test_privileged_a_small_file_system_keeps_room_for_snapshots_from_other_files(bed):
+    expected = fill_room_for_four_snapshots(bed)
+    for name in bed.names:
+        folder = Path(f"/proc/{bed.processes[f'{name}-disk'].pid}/root{bed.folder / name}")
+        with pytest.raises(OSError, match="No space"):
+            (folder / "the rest").write_bytes(bytes(100 << 20))
     read_all(bed, expected, 25)
