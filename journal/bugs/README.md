@@ -30,11 +30,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another host's reboot, a restarted source waits for a person | 2b6f07bf | [a_source_goes_on_beside_a_dead_node_although_it_went_down_in_a_reboot](../../crates/sim/tests/main/machines.rs) | Mended within a host, for restarts of a process, and for sources that restart later. Its file shows that no fix can be complete |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
-| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_reading_clears_a_backlog_on_a_file_system_with_room_for_four_snapshots](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
+| [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_a_small_file_system_keeps_room_for_snapshots_from_other_files](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
-| [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags](../../crates/sim/tests/main/room.rs) | Nothing. A larger reserve would make input crawl on small disks |
-| [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |
+| [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [a_source_that_lags_finds_room_on_four_small_nodes_that_are_left_of_twelve](../../crates/sim/tests/main/room.rs) | A larger reserve has mended most of it. The largest would hold sources back in large clusters |
+| [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |

@@ -42,11 +42,12 @@ def test_a_reader_that_trails_misses_nothing_when_input_ends_or_the_controller_r
     casual, source = cluster.read("out", subscription="casual", best_effort=True), cluster.source("x")
 
     def feed():
-        for frame in range(300 if event == "end" else 500):
-            if frame == 300:
+        began = time.monotonic()
+        for frame in range(450 if event == "end" else 700):
+            if frame == 450:
                 kill(bed, "controller")
                 restart(bed, "controller")
-            time.sleep(0.02)
+            time.sleep(max(0, began + frame / 50 - time.monotonic()))
             sent.append(time.monotonic())
             source.send(noise(1024, 4))
         source.close()
@@ -54,7 +55,7 @@ def test_a_reader_that_trails_misses_nothing_when_input_ends_or_the_controller_r
     Call(feed)
     for _ in casual:
         frame = (casual.position - 1) // 1024
-        time.sleep(max(0, sent[frame] + min(3, frame / 70) - time.monotonic()))
+        time.sleep(max(0, sent[frame] + min(3.5, frame / 70) - time.monotonic()))
     assert not casual.missed
 
 

@@ -45,14 +45,16 @@ fn no_more_is_admitted_than_the_smaller_host_can_hold() {
 #[test]
 fn a_source_that_is_replaced_while_it_renews_takes_no_acknowledgement_from_the_floor() {
     // It reaches only n0, which reaches no controller. So it asks for a better jury, and hears only of newer views.
-    let tally = holds(0..8, |index| {
-        let scenario = crate::copies::script(index, 4, 200, 100, &[]);
+    let tally = holds(0..12, |index| {
+        let scenario = crate::copies::script(index, 4, 300, 100, &[]);
         let controllers = (0..scenario.controllers).map(Target::Controller);
         let cuts = controllers.flat_map(|it| [(Target::Source(0), it), (Target::Node(0), it)]);
         let cuts = cuts.chain((1..4).map(|node| (Target::Source(0), Target::Node(node))));
-        let cuts = cuts.map(|(a, b)| (1000, Fault::CutLink(a, b, ms(20_000))));
+        let cuts = cuts.map(|(a, b)| (1000, Fault::CutLink(a, b, ms(30_000))));
         let successor = Fault::RestartSource { feed: 0, contradicts: true, zombie: Some(ms(1)) };
-        let faults = cuts.chain([(12_000, successor)]).map(|(at, fault)| (When::After(ms(at)), fault));
+        // Most successors go back, and are refused for their other bytes.
+        let successors = (0..16).map(|round| (14_000 + 700 * round, successor));
+        let faults = cuts.chain(successors).map(|(at, fault)| (When::After(ms(at)), fault));
         Scenario { trusts_sources: false, neighbours: 1, faults: faults.collect(), ..scenario }
     });
     assert!(!tally.longest_takeover.is_zero(), "no source was replaced");

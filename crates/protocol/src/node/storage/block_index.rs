@@ -268,6 +268,8 @@ impl BlockIndex {
             new.arrived = new.arrived.min(arrived);
             self.free(old.label);
         }
+        // In place of an unreadable copy it is as old as that, or repair would not wait for its second copy.
+        new.arrived = self.quarantine.arrivals(label.key).fold(new.arrived, Ord::min);
         self.held_bytes += self.footprint.on_disk(new.body_len);
         self.unpacked_bytes += self.footprint.on_disk(label.len);
         self.held.insert(label.key, new);

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::block_index::Held;
-use crate::Time;
 use crate::machine::ms;
 use crate::model::block::{Item, Key, Label};
 use crate::node::ReadError;
+use crate::{Time, ViewVersion};
 
 const MIN_RETRY_DELAY: Duration = ms(125);
 const MAX_RETRY_DELAY: Duration = ms(2000);
@@ -86,6 +86,11 @@ impl Quarantine {
 
     pub fn under(&self, key: Key) -> impl Iterator<Item = Item> {
         self.blocks.get(&key).into_iter().flatten().map(|it| it.held.item)
+    }
+
+    /// When each block under `key` [arrived](Held::arrived).
+    pub fn arrivals(&self, key: Key) -> impl Iterator<Item = ViewVersion> {
+        self.blocks.get(&key).into_iter().flatten().map(|it| it.held.arrived)
     }
 
     /// The blocks whose bytes are most probably lost.

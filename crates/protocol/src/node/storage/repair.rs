@@ -445,6 +445,17 @@ mod tests {
     }
 
     #[test]
+    fn a_single_block_is_not_repaired_by_being_written_again_after_a_failed_read() {
+        let mut node = Holder0::new(&["a", "b", "c"]);
+        let label = node.store(b"samples");
+        assert!(node.hear_of_copy(1, label));
+        node.set_state(1, State::Down);
+        assert!(node.block_index.read_failed(label, crate::node::ReadError::Io, true));
+        node.block_index.written(label, true, ViewVersion(2));
+        assert_eq!(node.report(), (ViewVersion(0), 1));
+    }
+
+    #[test]
     fn flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has() {
         for state in [State::Down, State::Draining] {
             let mut node = Holder0::new(&["a", "b", "c"]);
