@@ -39,6 +39,7 @@ Suspected faults that were tried, and why they are none.
 ## Not yet followed
 
 - A `--mirror` whose syncs take 1.5 to 2.9 s slows every commit, and `status` does not name it. One switch took 29 s. To leave it behind sooner would leave commits on one disk.
+- After the folders of two running nodes are deleted at once, both stay stale although all their blocks were copied, and plain `forget` is refused. By reading, doubts of two hosts that are down never end by repair, even if those nodes still run and can be read.
 - A gateway of VDIF that hears from no controller throughout a `replace` checks frames against the old program. That matters only if its senders also fail to change their mode.
 - On full disks, [a kill of the trigger can lose a burst](candidates.md#full-disks). Two tries on two disks of 64 MiB lost none: a burst of DM 60 at sample 12,000,000, and a kill at 11,900,000 or 12,500,000. They did not check that the trigger had let scores go, so they rule nothing out.
 - `dump` had not returned after 170 s with all nodes dead. It was seen once.

@@ -49,7 +49,7 @@ The fields that asked for a waiver stay on the wire, and are ignored. A controll
 | The rule is waived once input has waited 1.5 s. | No acknowledged input lies on one host. | 21 of 24 |
 | Any two nodes count as safe. | Nor does the snapshot at the floor. | 2 of 24 |
 | Room is counted by nodes. | What the limit admits fits outside the largest host. | 9 of 12, and 2 more stall |
-| A renewing source ignores its successor ([B46](bugs/B46-false-acknowledgement.md)). | What is acknowledged has the source's own bytes. | B46COUNT |
+| A renewing source ignores its successor ([B46](bugs/B46-false-acknowledgement.md)). | What is acknowledged has the source's own bytes. | 5 of 12 |
 
-The last was missed at first, in 96 seeds. The source must be cut off for that race, and all simulated sources had one secret, so none could have told its successor from its own renewal. Each now has its own.
+The last was missed by three earlier scenarios. The source must be cut off for that race, and all simulated sources had one secret, so none could have told its successor from its own renewal. Each now has its own.
 No invariant covers the refusal of a drain for want of room, or gateways. Those have tests on real processes.
