@@ -2,8 +2,9 @@
 
 ## Status
 
-Fixed. If *every* node of the plan comes back with too little, they run it all the same, since the stream comes first. They then go beyond `--memory`,
-until another plan has taken over or, if none fits, for good. `why` says so.
+Fixed. At first, if *every* node of the plan came back with too little, they ran it all the same and went beyond `--memory` for good.
+From cluster version 30 each of them checks the plan itself, and lets its tasks wait if it does not fit. A smaller plan then takes over without waiting for the old one to finish.
+If none fits, output waits and `why` names the memory that is needed. The two tests `test_if_all_nodes_restart_...` in `tests/memory/test_small_node.py` show both.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # C57: in plain use at full speed, a small node goes beyond its memory
 
-**Status.** Open. [C56](C56-numpy-in-a-node.md) was a part of it.
+**Status.** Fixed. [C56](C56-numpy-in-a-node.md) was a part of it.
 
 **How it showed.** Found by an independent tester of the core.
 Three nodes ran a loop of four stages, which was fed at full speed for 20 s and read at once, with no fault.
@@ -21,11 +21,17 @@ All of these were development builds, on cores that other work shared.
   How much of that is bytes on their way, and how much is gaps between buffers, was not measured.
 - Idle buffers may fill all that the last reading left free, so whatever the heap gains until the next reading is too much.
 
-**Fix.** None of these three. A larger `PROCESS_BYTES` would raise the least memory of a node and of every program.
+## Fix
 
-**Tests.** `test_a_loop_that_is_fed_at_full_speed_stays_within_memory` in `tests/large/test_small_nodes.py` is marked as this bug, and runs only when named.
+The pool releases its gaps, the node unmaps code that it does not use, and caches and new work make do with what is really left. [The decision](../true-memory.md) has the gain of each.
 
-**Cost.** None.
+## Tests
+
+[test_small_nodes.py](../../tests/large/test_small_nodes.py), which runs only when named, and `gaps_between_small_buffers_do_not_take_the_pool_beyond_its_limit` in [pool.rs](../../crates/buffer/src/pool.rs).
+
+## Cost
+
+Small nodes cache fewer blocks, and take more page faults when nearly full. Speed was not measured.
 
 **What was tried and failed.** Idle buffers were made to leave 8 MiB free. In one run each, nodes of 128 MiB then peaked at 120 to 125 MiB instead of 127 to 132, and took a quarter less input.
 Nodes of 48 MiB gained nothing, since their buffers are in use. It was not kept.

@@ -62,7 +62,9 @@ With no busy loops, 1,000 and 2,000 callers that kept reporting took about the s
 ## What was tried and failed
 
 The index alone left the large test within 0.2 s of its limit in two runs of three. Turns do not help a call that is still in the kernel's queue.
-A cheaper way to take calls was not tried. It would only raise the rate that a flood needs, so a cure needs a limit for each address ahead of that queue, as a firewall has.
+
+The unfinished handshakes were then indexed by address, so that taking a call visited none of the others. In one run of the marked test, the flood made 60,679 calls in 40 s, and the new caller still found no controller. It was not kept.
+A cure needs a limit for each address ahead of that queue, as a firewall has. A socket filter on the listener could drop the first packets of crowded addresses. That is untried, and would also hold up honest callers that share such an address.
 
 ## Attacks
 

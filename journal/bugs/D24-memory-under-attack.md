@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No run showed memory that kept growing.
+Fixed. No run showed memory that kept growing.
 
 ## How it showed
 
@@ -23,16 +23,16 @@ This was a debug build. Larger nodes were not measured.
 
 ## Fix
 
-None, beyond [D17](D17-unread-replies.md), [D18](D18-fetches.md), [D19](D19-ballots-of-many-sources.md) and [D21](D21-crowds-of-connections.md).
+The pool now releases the gaps, and what the rest of the process takes comes out of the caches and of new work. See [the decision](../true-memory.md).
 
 ## Tests
 
-`test_nodes_keep_to_their_memory_under_all_rights_at_once` in `tests/large/test_attacks.py` is marked as this bug, and runs only when named.
-It failed five times of five: a node of 128 MiB went from about 60 MiB to between 133 and 140.
+`test_nodes_keep_to_their_memory_under_all_rights_at_once` in [test_attacks.py](../../tests/large/test_attacks.py) runs only when named.
+Without the fix it failed five times of five, at 133 to 140 MiB of 128. With it a node peaked at 119 MiB, and the honest reader's longest gap was 0.8 s.
 
 ## Cost
 
-None.
+As for C57.
 
 ## What was tried and failed
 
@@ -44,4 +44,3 @@ While a node had clients, it measured its resident memory every 5 ms, and droppe
 | with | 128 to 130 | 1.7 to 5.6 |
 
 It still failed twice, and the honest reader waited longer in every run, so it was left out. The likely reason is that the cache drops its youngest blocks first, which a live reader needs, while the attackers ask for old ones.
-The next step would be to keep small buffers in chunks of their own, and to drop first the blocks that only watchers have asked for.

@@ -78,7 +78,6 @@ def test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out(v
     assert attacked <= calm + SLACK_SECONDS, "a new caller was kept out"
 
 
-@pytest.mark.open_bug("D24", shows="a node went beyond its memory", timing=True)
 def test_nodes_keep_to_their_memory_under_all_rights_at_once(victim):
     victim.start(f"{MEMORY_MIB}MiB")
     calm = measure(victim, [], 45)

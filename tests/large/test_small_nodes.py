@@ -1,9 +1,8 @@
-"""Nodes with the least memory run a loop at full speed. How far they get beyond it depends on timing."""
+"""Nodes with the least memory run a loop at full speed."""
 
 import time
 
 import numpy as np
-import pytest
 
 import retune
 from testbed import Reader
@@ -32,7 +31,6 @@ late = "again"
 """
 
 
-@pytest.mark.open_bug("C57", shows="the nodes peaked at", timing=True)
 def test_a_loop_that_is_fed_at_full_speed_stays_within_memory(tmp_path):
     (tmp_path / "loop.toml").write_text(PROGRAM)
     tokens = np.random.default_rng(0).random((4096, 17, 16))

@@ -1,4 +1,4 @@
-"""A program is refused for want of memory. On nodes of the size that the refusal names, it runs to its end in about that much."""
+"""A program is refused for want of memory. On nodes of the size that the refusal names, it runs to its end within that much."""
 
 import re
 
@@ -47,7 +47,7 @@ def run_in_the_named_memory(bed, stages, tokens, nodes):
 
 
 def assert_within(bed, mib):
-    assert peak_mib(bed) <= 1.25 * mib, f"a node with --memory {mib}MiB has had {peak_mib(bed)} MiB resident"
+    assert peak_mib(bed) <= mib, f"a node with --memory {mib}MiB has had {peak_mib(bed)} MiB resident"
 
 
 @pytest.mark.parametrize("name", PROGRAMS)

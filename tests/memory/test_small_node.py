@@ -82,3 +82,42 @@ def test_a_node_that_restarts_with_too_little_memory_stays_within_it(bed):
     assert eventually(lambda: any(words in it["reason"] for it in bed.cluster.why() for words in decisions), 60), bed.cluster.why()
     before = reader.tokens
     assert eventually(lambda: reader.tokens > before, 60), "output has stopped"
+
+
+def restart_all_with(bed, memory):
+    old = {name: bed.processes[name] for name in bed.names}
+    for process in old.values():
+        process.kill()
+        process.wait()
+    for name, process in old.items():
+        place = process.args.index("--memory") + 1
+        bed.spawn(name, [*process.args[:place], memory, *process.args[place + 1 :]])
+
+
+def run_on_large_nodes(bed, count):
+    bed.start(count, memory="1GiB", disk="1GiB")
+    bed.cluster.submit(load(bed, KESTREL), layout="dealt", tune=False)
+    source = bed.cluster.source("antennas")
+    source.send(np.ones((4 * 8192, 256, 2), np.int8))
+    reader = Reader(bed.cluster)
+    require(eventually(lambda: reader.tokens == 3, 30), "output to flow")
+    return source, reader
+
+
+def test_if_all_nodes_restart_with_too_little_memory_the_run_waits_for_more(bed):
+    source, reader = run_on_large_nodes(bed, 3)
+    restart_all_with(bed, "64MiB")
+    assert eventually(lambda: any("would need" in it["reason"] for it in bed.cluster.why()), 60), bed.cluster.why()
+    assert not eventually(lambda: max(peak_of(bed, name) for name in bed.names) > 64, 5), "a node went beyond its memory"
+
+    restart_all_with(bed, "1GiB")
+    source.send(np.ones((4 * 8192, 256, 2), np.int8))
+    assert eventually(lambda: reader.tokens == 7, 60), bed.cluster.why()
+
+
+def test_if_all_nodes_restart_with_memory_only_for_another_plan_that_one_takes_over(bed):
+    source, reader = run_on_large_nodes(bed, 6)
+    restart_all_with(bed, "150MiB")
+    source.send(np.ones((4 * 8192, 256, 2), np.int8))
+    assert eventually(lambda: reader.tokens == 7, 60), bed.cluster.why()
+    assert max(peak_of(bed, name) for name in bed.names) <= 150, "a node went beyond its memory"

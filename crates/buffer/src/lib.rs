@@ -13,6 +13,7 @@
 
 #![allow(unsafe_code)] // This crate hands out raw memory.
 
+mod code;
 mod pool;
 mod region;
 
@@ -22,6 +23,7 @@ use std::ptr::NonNull;
 
 use bytes::Bytes;
 
+pub use code::Code;
 pub use pool::{Usage, limit, reserve, usage};
 
 /// The alignment of every buffer, and the unit of its capacity. It suits direct disk I/O and any SIMD load.

@@ -14,6 +14,8 @@ use crate::region::{CHUNK, Region};
 
 const REGION: usize = 1 << 30;
 const SLACK: usize = 4 * CHUNK;
+/// Gaps that stay resident even beyond the limit, so that not every small message costs a fault.
+const WARM_GAPS: usize = CHUNK / 8;
 /// How many seconds a peak of demand is remembered.
 const REMEMBERED: usize = 4;
 
@@ -161,6 +163,11 @@ impl Pool {
         for region in self.regions.iter_mut().rev() {
             excess = excess.saturating_sub(region.release(excess));
         }
+        // One small buffer keeps a whole chunk, so the gaps can be as large as all that is lent.
+        let mut excess = self.resident().saturating_sub(self.limit.max(self.lent + WARM_GAPS));
+        for region in self.regions.iter_mut().rev() {
+            excess = excess.saturating_sub(region.release_gaps(excess));
+        }
     }
 }
 
@@ -195,6 +202,19 @@ mod tests {
         pool.give_back(last, (32 << 20) / PAGE);
         pool.limit(40 << 20);
         assert_eq!(pool.resident(), 40 << 20);
+    }
+
+    #[test]
+    fn gaps_between_small_buffers_do_not_take_the_pool_beyond_its_limit() {
+        let mut pool = Pool::new();
+        let rest = CHUNK / PAGE - 1;
+        let pairs: Vec<_> = (0..16).map(|_| [pool.take(1), pool.take(rest)]).collect();
+        pairs.iter().for_each(|&[_, large]| pool.give_back(large, rest));
+        pool.limit(8 << 20);
+        assert_eq!(pool.resident(), (16 + 3 * rest) * PAGE);
+        // Pages that were released count again when they are lent.
+        pairs.iter().for_each(|&[_, large]| assert_eq!(pool.take(rest), large));
+        assert_eq!(pool.resident(), 16 * CHUNK);
     }
 
     #[test]
@@ -243,6 +263,7 @@ mod tests {
                     live.swap_remove(victim);
                 }
                 lock().regions[0].release(usize::MAX / 2);
+                lock().regions[0].release_gaps(usize::MAX / 2);
             }
             for (mark, buffer) in &live {
                 prop_assert!(buffer.iter().all(|byte| byte == mark));

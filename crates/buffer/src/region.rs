@@ -1,7 +1,8 @@
-//! One stretch of address space, lent out page by page and returned to the system chunk by chunk.
+//! One stretch of address space, lent out page by page.
 //!
 //! The lowest gap that fits is always taken. That packs buffers onto pages that are already resident, and
-//! leaves the top of the region empty and easy to release.
+//! leaves the top of the region empty and easy to release. Memory returns to the system in whole chunks where that is
+//! enough, since they are huge pages. Otherwise the gaps between buffers return too.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::BTreeMap;
@@ -12,14 +13,16 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
 use crate::PAGE;
 
-/// The size of a huge page, which becomes resident and is released as a whole.
+/// The size of a huge page.
 pub const CHUNK: usize = 2 << 20;
 const CHUNK_PAGES: usize = CHUNK / PAGE;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Chunk {
-    lent_pages: u16,
-    resident: bool,
+    lent_pages: usize,
+    resident_pages: usize,
+    /// Which pages are resident, once a gap has been released. Until then, the first touch brings in all of them.
+    split: Option<Box<[bool; CHUNK_PAGES]>>,
 }
 
 pub struct Region {
@@ -27,7 +30,7 @@ pub struct Region {
     /// First page to number of pages. No two gaps touch.
     gaps: BTreeMap<usize, usize>,
     chunks: Vec<Chunk>,
-    resident_chunks: usize,
+    resident_pages: usize,
 }
 
 // SAFETY: the region never reads or writes through its pointer.
@@ -45,17 +48,15 @@ impl Region {
                 handle_alloc_error(Layout::array::<u8>(bytes).expect("a size that fits in memory"))
             };
             let base = start.map_addr(|address| address.next_multiple_of(CHUNK));
-            // Without huge pages we are only slower.
-            #[cfg(target_os = "linux")]
-            let _ = madvise(base, chunks * CHUNK, Advice::LinuxHugepage);
             NonNull::new_unchecked(base.cast())
         };
         let gaps = BTreeMap::from([(0, chunks * CHUNK_PAGES)]);
-        Region { base, gaps, chunks: vec![Chunk::default(); chunks], resident_chunks: 0 }
+        allow_huge_pages(base, 0..chunks, true);
+        Region { base, gaps, chunks: vec![Chunk::default(); chunks], resident_pages: 0 }
     }
 
     pub fn resident(&self) -> usize {
-        self.resident_chunks * CHUNK
+        self.resident_pages * PAGE
     }
 
     pub fn contains(&self, start: NonNull<u8>) -> bool {
@@ -69,7 +70,7 @@ impl Region {
 
     /// Takes the lowest chunk that is not resident.
     pub fn take_untouched(&mut self) -> Option<NonNull<u8>> {
-        let index = self.chunks.iter().position(|chunk| !chunk.resident)?;
+        let index = self.chunks.iter().position(|chunk| chunk.resident_pages == 0)?;
         Some(self.lend(index * CHUNK_PAGES, CHUNK_PAGES))
     }
 
@@ -79,11 +80,15 @@ impl Region {
         self.gaps.remove(&start);
         let rests = [(start, first - start), (first + pages, after)];
         self.gaps.extend(rests.into_iter().filter(|&(_, pages)| pages > 0));
-        for (index, count) in by_chunk(first..first + pages) {
+        for (index, within) in by_chunk(first..first + pages) {
             let chunk = &mut self.chunks[index];
-            chunk.lent_pages += count;
-            self.resident_chunks += usize::from(!chunk.resident);
-            chunk.resident = true;
+            chunk.lent_pages += within.len();
+            let fresh = match &mut chunk.split {
+                Some(resident) => set_all(&mut resident[within], true),
+                None => CHUNK_PAGES - chunk.resident_pages,
+            };
+            chunk.resident_pages += fresh;
+            self.resident_pages += fresh;
         }
         // SAFETY: every gap lies inside the mapping.
         unsafe { self.base.add(first * PAGE) }
@@ -91,8 +96,8 @@ impl Region {
 
     pub fn give_back(&mut self, start: NonNull<u8>, pages: usize) {
         let first = (start.addr().get() - self.base.addr().get()) / PAGE;
-        for (index, count) in by_chunk(first..first + pages) {
-            self.chunks[index].lent_pages -= count;
+        for (index, within) in by_chunk(first..first + pages) {
+            self.chunks[index].lent_pages -= within.len();
         }
         let joined = pages + self.gaps.remove(&(first + pages)).unwrap_or(0);
         match self.gaps.range_mut(..first).next_back() {
@@ -103,27 +108,94 @@ impl Region {
 
     /// Returns idle chunks to the system, the highest first, until `bytes` are gone. Says how many went.
     pub fn release(&mut self, bytes: usize) -> usize {
-        let idle = self.chunks.iter_mut().enumerate().rev().filter(|(_, c)| c.resident && c.lent_pages == 0);
-        let mut released = 0;
-        for (index, chunk) in idle.take(bytes.div_ceil(CHUNK)) {
-            #[cfg(target_os = "linux")]
-            let advice = Advice::LinuxDontNeed;
-            #[cfg(not(target_os = "linux"))]
-            let advice = Advice::DontNeed;
-            // SAFETY: no buffer lies in this chunk, so nobody sees its contents vanish.
-            let _ = unsafe { madvise(self.base.add(index * CHUNK).as_ptr().cast(), CHUNK, advice) };
-            chunk.resident = false;
-            released += 1;
+        let before = self.resident();
+        for index in (0..self.chunks.len()).rev() {
+            if before - self.resident() >= bytes {
+                break;
+            }
+            let chunk = &mut self.chunks[index];
+            if chunk.lent_pages == 0 && chunk.resident_pages > 0 {
+                // SAFETY: no buffer lies in this chunk.
+                unsafe { discard(self.base, index * CHUNK_PAGES..(index + 1) * CHUNK_PAGES) };
+                self.resident_pages -= chunk.resident_pages;
+                if std::mem::take(chunk).split.is_some() {
+                    allow_huge_pages(self.base, index..index + 1, true);
+                }
+            }
         }
-        self.resident_chunks -= released;
-        released * CHUNK
+        before - self.resident()
+    }
+
+    /// The same for the idle pages of chunks that are partly lent. Those chunks are then no huge pages any more.
+    pub fn release_gaps(&mut self, bytes: usize) -> usize {
+        // The system would round up to its own larger pages, and wipe the buffer after the gap.
+        if rustix::param::page_size() != PAGE {
+            return 0;
+        }
+        let mut released = 0;
+        for (index, within) in
+            self.gaps.iter().rev().flat_map(|(&first, &gap)| by_chunk(first..first + gap).rev())
+        {
+            if released * PAGE >= bytes {
+                break;
+            }
+            let chunk = &mut self.chunks[index];
+            if chunk.lent_pages == 0 || chunk.lent_pages == chunk.resident_pages {
+                continue;
+            }
+            let resident = chunk.split.get_or_insert_with(|| {
+                // Otherwise the system would fill the gaps again, to make a huge page.
+                allow_huge_pages(self.base, index..index + 1, false);
+                Box::new([true; CHUNK_PAGES])
+            });
+            let gone = set_all(&mut resident[within.clone()], false);
+            if gone > 0 {
+                let first = index * CHUNK_PAGES;
+                // SAFETY: no buffer lies in a gap.
+                unsafe { discard(self.base, first + within.start..first + within.end) };
+                chunk.resident_pages -= gone;
+                released += gone;
+            }
+        }
+        self.resident_pages -= released;
+        released * PAGE
     }
 }
 
-/// Each chunk that `pages` touches, and how many of them lie in it.
-fn by_chunk(pages: Range<usize>) -> impl Iterator<Item = (usize, u16)> {
+/// Returns how many of the flags this has changed.
+fn set_all(flags: &mut [bool], to: bool) -> usize {
+    flags.iter_mut().map(|flag| usize::from(std::mem::replace(flag, to) != to)).sum()
+}
+
+/// Returns these pages of the region at `base` to the system.
+///
+/// # Safety
+/// They must lie in the region and in no buffer, since their contents vanish.
+unsafe fn discard(base: NonNull<u8>, pages: Range<usize>) {
+    #[cfg(target_os = "linux")]
+    let advice = Advice::LinuxDontNeed;
+    #[cfg(not(target_os = "linux"))]
+    let advice = Advice::DontNeed;
+    // SAFETY: the caller's promise.
+    let _ = unsafe { madvise(base.add(pages.start * PAGE).as_ptr().cast(), pages.len() * PAGE, advice) };
+}
+
+/// A failure is ignored: without huge pages we are only slower.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+fn allow_huge_pages(base: NonNull<u8>, chunks: Range<usize>, is_allowed: bool) {
+    #[cfg(target_os = "linux")]
+    {
+        let advice = if is_allowed { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
+        let start = base.as_ptr().wrapping_add(chunks.start * CHUNK);
+        // SAFETY: this advice changes no contents.
+        let _ = unsafe { madvise(start.cast(), chunks.len() * CHUNK, advice) };
+    }
+}
+
+/// Each chunk that `pages` touches, and which of its own pages they are.
+fn by_chunk(pages: Range<usize>) -> impl DoubleEndedIterator<Item = (usize, Range<usize>)> {
     (pages.start / CHUNK_PAGES..pages.end.div_ceil(CHUNK_PAGES)).map(move |index| {
-        let count = pages.end.min((index + 1) * CHUNK_PAGES) - pages.start.max(index * CHUNK_PAGES);
-        (index, count as u16)
+        let first = index * CHUNK_PAGES;
+        (index, pages.start.saturating_sub(first)..(pages.end - first).min(CHUNK_PAGES))
     })
 }

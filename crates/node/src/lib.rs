@@ -19,6 +19,7 @@ mod allowance;
 mod batcher;
 mod cores;
 mod meters;
+mod overhead;
 mod pool;
 mod preparer;
 mod reader;

@@ -16,8 +16,19 @@ fn read(clock: ClockId) -> Duration {
     clock_gettime(clock).try_into().unwrap_or_default()
 }
 
-pub fn resident_bytes() -> u64 {
+/// The memory of the whole process.
+#[derive(Clone, Copy)]
+pub struct Resident {
+    pub bytes: u64,
+    /// The part that is code, or is shared with sources.
+    pub file_bytes: u64,
+}
+
+pub fn resident() -> Resident {
     let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    let pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
-    pages * rustix::param::page_size() as u64
+    let [bytes, file_bytes] = [1, 2].map(|field| {
+        let pages = sizes.split(' ').nth(field).and_then(|pages| pages.parse().ok()).unwrap_or(0);
+        pages * rustix::param::page_size() as u64
+    });
+    Resident { bytes, file_bytes }
 }

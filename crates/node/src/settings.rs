@@ -16,8 +16,9 @@ use crate::Error;
 const MIB: u64 = 1 << 20;
 /// More than a connection needs for its buffers.
 const LINK_BYTES: usize = 64 << 10;
-/// Room for the heap to grow between two measurements of it.
-const UNMETERED_BYTES: u64 = 2 * MIB;
+/// One of so many parts of the memory, up to so many bytes, is room for code and heap to grow between two measurements.
+const UNMETERED_MEMORY_PARTS: u64 = 16;
+const MAX_UNMETERED_BYTES: u64 = 16 * MIB;
 /// For each core, between a frame's arrival and the floor's passing it, with some to spare for a pause.
 const FRAMES_IN_FLIGHT: u64 = 18;
 /// An estimate for a block's entries in the store's index, in the node's holdings, and in repair after a restart.
@@ -62,10 +63,9 @@ impl Settings {
     }
 
     /// What the allowance leaves for buffers, busy or idle, if code, stacks and the heap take `other_bytes`.
-    /// They keep half of their budget in any case, less the `client_bytes` that connections take.
     ///
-    /// Also returns how far that falls short of the budget. The view and the links grow with the cluster, so in a large
-    /// one the process can outgrow the fixed share that plans leave for it.
+    /// Also returns how much less than planned may be kept in them, if a quarter of them is to stay in reserve. The
+    /// process can outgrow the fixed share that plans leave for it. The node already allows for the `client_bytes`.
     pub(crate) fn buffer_bytes(
         &self,
         graph: Option<&Graph>,
@@ -73,8 +73,9 @@ impl Settings {
         client_bytes: usize,
     ) -> (usize, usize) {
         let planned = self.buffer_budget(graph).saturating_sub(client_bytes as u64);
-        let left = self.memory_bytes.saturating_sub(other_bytes + UNMETERED_BYTES).max(planned / 2);
-        (left as usize, planned.saturating_sub(left) as usize)
+        let unmetered = (self.memory_bytes / UNMETERED_MEMORY_PARTS).min(MAX_UNMETERED_BYTES);
+        let left = self.memory_bytes.saturating_sub(other_bytes + unmetered);
+        (left as usize, planned.saturating_sub(budget(left)) as usize)
     }
 
     /// The share of the budget that is not set aside for keeping and compiling the program, which the heap does.

@@ -17,14 +17,13 @@ use retune_shell::Links;
 use retune_store::{Found, Store, Witness};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
+use crate::overhead::Overhead;
 use crate::workers::Workers;
 use crate::writer::{Change, Writer};
 use crate::{Error, Settings, meters, reader};
 
 /// A node that has just been killed holds its folder until the system has cleared it away, which can take seconds.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
-/// The heap is trimmed when clients have given back one of so many parts of the memory.
-const TRIMMED_MEMORY_PARTS: usize = 16;
 /// Where the memo lies beside a store of format 1. It counts until the store has a memo of its own.
 const MEMO_FILE: &str = "memo";
 
@@ -70,13 +69,13 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
         workers: Workers::start(settings.cores, &store.reader(), &answers),
         reads: reader::start(store.reader(), answers),
         writer: Writer::new(store, outcomes),
+        overhead: Overhead::new(settings.memory_bytes),
         settings,
         run: None,
         headroom: None,
         refusal: None,
         link_refusal: None,
         disk_trouble: None,
-        peak_client_bytes: 0,
     };
     // A write would keep the release that made a store of format 1 from opening it, so that waits for the first view.
     if !shell.settings.dir.join(MEMO_FILE).exists() {
@@ -179,8 +178,7 @@ struct Shell {
     refusal: Option<ViewRefusal>,
     link_refusal: Option<String>,
     disk_trouble: Option<String>,
-    /// Since the heap was last trimmed.
-    peak_client_bytes: usize,
+    overhead: Overhead,
 }
 
 impl Shell {
@@ -302,15 +300,8 @@ impl Shell {
         self.workers.tick();
         let client_bytes = self.links.client_bytes();
         self.node.meter_client_links(client_bytes);
-        // The caches grow back when a crowd has gone, so the heap must not keep what its connections took.
-        self.peak_client_bytes = self.peak_client_bytes.max(client_bytes);
-        if self.peak_client_bytes - client_bytes > self.settings.memory_bytes as usize / TRIMMED_MEMORY_PARTS
-        {
-            self.peak_client_bytes = client_bytes;
-            retune_buffer::trim_heap();
-        }
-        let (traffic, resident_bytes) = (self.links.total(), meters::resident_bytes());
-        let other_bytes = resident_bytes.saturating_sub(retune_buffer::usage().resident as u64);
+        let (traffic, resident) = (self.links.total(), meters::resident());
+        let other_bytes = self.overhead.review(resident, client_bytes as u64);
         let graph = self.node.resolved().run.as_ref().map(|run| &*run.graph);
         let (buffer_bytes, shortfall) = self.settings.buffer_bytes(graph, other_bytes, client_bytes);
         retune_buffer::limit(buffer_bytes);
@@ -318,7 +309,7 @@ impl Shell {
         self.node.meter(Meters {
             processor: meters::process_time(),
             workers: self.workers.time(),
-            resident_bytes,
+            resident_bytes: resident.bytes,
             received_bytes: traffic.received_bytes,
             sent_bytes: traffic.sent_bytes,
             disk_busy: self.writer.busy(),

@@ -11,7 +11,7 @@ use crate::Epoch;
 use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Reader;
 use crate::machine::ms;
-use crate::model::view::{PlanEntry, State};
+use crate::model::view::{ClusterVersion, PlanEntry, State};
 
 /// A plan without state goes after this long even if no consumer has passed the cut: the one that set the cut may
 /// have left, or lied.
@@ -85,8 +85,15 @@ impl Switcher {
         let stages = |entry: &PlanEntry| run.plans.get(&entry.epoch).map(|plan| plan.graph.stages.len());
         let progress = users.map(|(reader, _)| reader.delivered).reduce(u64::wrapping_add);
         let was_left = progress.is_none() && has_confirmed_beyond(seen, next.cut);
+        // Nodes that came back with too little memory for it will never finish it.
+        let is_too_large = *view.cluster_version >= ClusterVersion::V30
+            && view.plans.basis.iter().all(|&node| view.may_be_too_small(node, entry.epoch));
         Usage {
-            is_superseded: is_overdue || has_saved || was_left || seen.consumers().any(is_done),
+            is_superseded: is_overdue
+                || is_too_large
+                || has_saved
+                || was_left
+                || seen.consumers().any(is_done),
             progress,
             state_reached: (view.marks.ingested > next.cut)
                 .then(|| seen.flow().state.position().min(next.cut)),

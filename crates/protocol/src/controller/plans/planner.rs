@@ -264,8 +264,15 @@ impl Planner {
             Some(fewer) => {
                 let small = self.nodes.iter().filter(|node| !fewer.nodes.contains(node));
                 let names: Vec<_> = small.map(|&node| self.view.roster.name(node)).collect();
-                let reason = format!("{reason}; {} stayed out for want of memory", names.join(", "));
-                fewer.replan(overlap, may_return, reason)
+                let why = format!("{reason}; {} stayed out for want of memory", names.join(", "));
+                let without = fewer.replan(overlap, may_return, why);
+                match (&without.outcome, &outcome) {
+                    // The others cannot do without them, and a pause is better than no plan.
+                    (Replan::NothingFits(_), Replan::Switch(_)) => {
+                        Replanned { nodes: self.nodes, reason, outcome }
+                    }
+                    _ => without,
+                }
             }
             None => Replanned { nodes: self.nodes, reason, outcome },
         }

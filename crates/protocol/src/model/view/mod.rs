@@ -182,9 +182,15 @@ impl View {
         self.plans.basis.iter().copied().filter(has_shrunk)
     }
 
-    /// Whether a node is to be spared the tasks of a plan, for which it may have too little memory. That is so if it has
-    /// shrunk, or is smaller than all that the newest plan counts on. But if none of those is left, the stream comes first.
+    /// Whether a node is to be spared the tasks of a plan, for which it may have too little memory. If no node is left
+    /// that is known to fit, all are asked, and each decides for itself.
     pub(crate) fn is_spared(&self, node: NodeId, epoch: Epoch) -> bool {
+        let is_fit = |&other: &NodeId| self.roster.serves(other) && !self.may_be_too_small(other, epoch);
+        self.may_be_too_small(node, epoch) && self.plans.basis.iter().any(is_fit)
+    }
+
+    /// Whether a node has shrunk since a plan was made, or is smaller than all that the newest plan counts on.
+    pub(crate) fn may_be_too_small(&self, node: NodeId, epoch: Epoch) -> bool {
         let (roster, Plans { log, basis, .. }) = (&self.roster, &*self.plans);
         let Some(plan) = log.iter().find(|entry| entry.epoch == epoch) else { return false };
         let memory = |node| roster.get(node).map(|member| member.profile.memory_bytes);
@@ -193,8 +199,7 @@ impl View {
                 && basis.binary_search(&node).is_err()
                 && basis.iter().all(|&other| memory(other) > memory(node))
         };
-        (roster.has_shrunk(node, plan) || is_small_outsider())
-            && basis.iter().any(|&other| roster.serves(other) && !roster.has_shrunk(other, plan))
+        roster.has_shrunk(node, plan) || is_small_outsider()
     }
 
     pub fn head(&self) -> Head {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_compiler::{Circuit, Compiled, NodeId, budget};
+use retune_compiler::{Circuit, Compiled, Machine, Machines, NodeId, budget, predict};
 use retune_graph::{Fault, Slice, TableId};
 
 use super::tables::Tables;
@@ -12,7 +12,7 @@ use crate::agent::Agent;
 use crate::machine::ms;
 use crate::model::block::Hash;
 use crate::model::kernels::kernels_on;
-use crate::model::view::{RunId, View};
+use crate::model::view::{ClusterVersion, RunId, View};
 use crate::node::{Effect, TableIndex};
 use crate::{Epoch, Time};
 
@@ -33,6 +33,8 @@ pub(super) struct Kernels {
     successes: BTreeSet<(Option<RunId>, Epoch)>,
     /// The epochs whose plans were too large for us, so that their kernels were left out.
     left_out: Vec<Epoch>,
+    /// Whether we have the memory for each plan that the controller has not found to fit us.
+    fits: BTreeMap<(Option<RunId>, Epoch), bool>,
     /// What the built kernels and the workers' buffers take.
     pub resident_bytes: usize,
     /// The part of that which is the shards' tables and tiles, and not the program itself.
@@ -75,6 +77,23 @@ impl Kernels {
         held.filter(must_wait).map(|(_, epoch)| epoch).collect()
     }
 
+    /// The plans that we have too little memory for. Their tasks reach us only if no other node is left, and then wait.
+    pub fn too_large(&mut self, agent: &Agent) -> Vec<Epoch> {
+        let (view, Some(me), Some(run)) = (agent.view(), agent.me, &agent.resolved.run) else {
+            return Vec::new();
+        };
+        // An older controller would wait for us to finish such a plan before it began a smaller one.
+        if *view.cluster_version < ClusterVersion::V30 {
+            return Vec::new();
+        }
+        let too_large = run.plans.iter().filter(|&(&epoch, plan)| {
+            let check = || fits(plan, me, view.roster[me].profile.memory_bytes);
+            view.may_be_too_small(me, epoch)
+                && !*self.fits.entry((view.run_id(), epoch)).or_insert_with(check)
+        });
+        too_large.map(|(&epoch, _)| epoch).collect()
+    }
+
     /// What was being built is ordered again without this plan.
     pub fn failed(&mut self, plan: &Arc<Compiled>, piece: usize, why: String) {
         let run = self.building.as_ref().and_then(|order| order.run);
@@ -108,6 +127,7 @@ impl Kernels {
         let is_listed = |epoch| view.plans.log.iter().chain(&view.plans.proposed).any(|it| it.epoch == epoch);
         self.failures.retain(|&(run, epoch), _| run == view.run_id() && is_listed(epoch));
         self.successes.retain(|&(run, epoch)| run == view.run_id() && is_listed(epoch));
+        self.fits.retain(|&(run, epoch), _| run == view.run_id() && is_listed(epoch));
         let can_build = |&epoch: &Epoch| {
             tables.missing_from.is_none() && !self.failures.contains_key(&(view.run_id(), epoch))
         };
@@ -115,7 +135,9 @@ impl Kernels {
         let order = Order { run: view.run_id(), epochs, tables: tables.index.clone() };
         let is_in_use = view.plans.basis.binary_search(&me).is_ok()
             && !view.plans.log.last().is_some_and(|newest| view.is_spared(me, newest.epoch));
-        let is_counted_on = |epoch: &Epoch| is_in_use && !view.is_spared(me, *epoch);
+        let too_large = self.too_large(agent);
+        let is_counted_on =
+            |epoch: &Epoch| is_in_use && !view.is_spared(me, *epoch) && !too_large.contains(epoch);
         // Kernels are not thrown away just because one table is being fetched.
         if self.building.is_some()
             || (order == self.built && !self.left_out.iter().any(is_counted_on))
@@ -125,7 +147,7 @@ impl Kernels {
         }
         let plan = |&epoch: &Epoch| Some((epoch, agent.resolved.run.as_ref()?.plans.get(&epoch)?.clone()));
         self.plans = order.epochs.iter().filter_map(plan).collect();
-        // The controller gives no work to a node that is too small for it. One that it counts on must do what it can.
+        // The controller gives no work to a node that is too small for it. Nor does that node build what it cannot hold.
         let room = budget(view.roster[me].profile.memory_bytes);
         let left_out =
             self.plans.extract_if(.., |(epoch, plan)| !is_counted_on(epoch) && kernel_bytes(plan, me) > room);
@@ -157,6 +179,16 @@ impl Kernels {
         self.building = Some(order);
         Some(effect)
     }
+}
+
+/// Whether a node has the memory for its own shards of a plan, and for any that it might be asked to stand in for.
+fn fits(plan: &Compiled, node: NodeId, memory_bytes: u64) -> bool {
+    let machines = Machines::new(vec![Machine { memory_bytes, ..Machine::usual(node) }]);
+    let can_stand_in = plan.plan.pieces.iter().enumerate().all(|(index, piece)| {
+        let shard = piece.crew.teams().first().and_then(|team| team.shards.first());
+        shard.is_none_or(|shard| plan.resident_bytes(index, &shard.slice) as u64 <= budget(memory_bytes))
+    });
+    can_stand_in && predict(plan, &machines).check_memory(&machines).is_ok()
 }
 
 fn kernel_bytes(plan: &Compiled, node: NodeId) -> u64 {

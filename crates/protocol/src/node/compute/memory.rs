@@ -24,11 +24,19 @@ const SPILL_READING_PARTS: usize = 16;
 impl Compute {
     /// The part of the room that admitted tasks may fill. It shrinks once pinned results take more than half of the room.
     pub(super) fn room_for_tasks(&self, cx: &Context) -> usize {
-        (self.room(cx) * 2 / 5).min((self.room(cx) * 9 / 10).saturating_sub(self.results.pinned_bytes()))
+        (self.room(cx) * 2 / 5)
+            .min((self.planned_room(cx) * 9 / 10).saturating_sub(self.results.pinned_bytes()))
     }
 
-    /// What the allowance leaves for blocks, tasks and results, after kernels, clients and the process's own needs.
+    /// The room by which new blocks and tasks are let in. It is less than planned if the process has outgrown its share.
     pub fn room(&self, cx: &Context) -> usize {
+        let planned = self.planned_room(cx);
+        planned - cx.shortfall_bytes.min(planned / 2)
+    }
+
+    /// What the allowance leaves for blocks, tasks and results, after kernels, clients and the process's share.
+    /// Results are kept by this, since the plan may need all of it for its state.
+    fn planned_room(&self, cx: &Context) -> usize {
         let allowance = cx.profile.memory_bytes as usize;
         let kernels = self.kernels.resident_bytes + self.kernels.passing_bytes;
         (budget(cx.profile.memory_bytes) as usize)
@@ -53,14 +61,14 @@ impl Compute {
         let unsent = cx.answer_budget.unsent_bytes() + storage.unsent_bytes();
         let results = self.results.bytes() + self.spill.bytes() + self.recall.bytes();
         let spoken_for = tasks + results + storage.blocks().writing_bytes + unsent + cx.shortfall_bytes;
-        if spoken_for + storage.blocks().cached_bytes > self.room(cx) {
+        if spoken_for + storage.blocks().cached_bytes > self.planned_room(cx) {
             let frames: BTreeSet<u64> = self.work.frames_in_hand().collect();
             let counted_twice: usize =
                 frames.into_iter().map(|frame| storage.blocks().cached_plain_in(frame)).sum();
             let frame = cx.agent.resolved.run.as_ref().map_or(1, |run| run.graph.frame);
             let cold = self.work.oldest().map_or(0, |start| (start.0 / frame).saturating_sub(1));
             storage.shrink_cache(
-                (self.room(cx) + counted_twice.min(self.work.bytes())).saturating_sub(spoken_for),
+                (self.planned_room(cx) + counted_twice.min(self.work.bytes())).saturating_sub(spoken_for),
                 cold,
             );
         }
@@ -70,7 +78,7 @@ impl Compute {
     /// While a reader trails, does the same with what is owed.
     fn spill_results(&mut self, cx: &Context, storage: &Storage) {
         let Some(block_bytes) = disk_for_blocks(storage) else { return self.spill.clear() };
-        let (now, room, allowance) = (cx.agent.now, self.room(cx), cx.profile.memory_bytes as usize);
+        let (now, room, allowance) = (cx.agent.now, self.planned_room(cx), cx.profile.memory_bytes as usize);
         self.spill.give_way(block_bytes);
         self.spill.read_more(now, room / SPILL_READING_PARTS);
 
@@ -133,7 +141,7 @@ impl Compute {
         while let Some((part, job, asker)) = self.recall.take_value() {
             self.serve_spilled(cx, part, job, vec![asker]);
         }
-        let most_bytes = self.room(cx) / SPILL_READING_PARTS;
+        let most_bytes = self.planned_room(cx) / SPILL_READING_PARTS;
         self.recall.advance(&mut cx.agent, &mut self.work.puller, most_bytes);
         let mut orphans = self.spill.take_orphans(cx.agent.now);
         orphans.extend(self.recall.take_orphans());
@@ -146,8 +154,10 @@ impl Compute {
     /// tasks really hold: a chain that loses its results to a mere reservation starts again, over and over.
     /// Returns those bytes, since counting them visits every block that a task has.
     fn shrink_results(&mut self, cx: &Context, storage: &Storage) -> usize {
-        let (room, writing) =
-            (self.room(cx), storage.blocks().writing_bytes + self.spill.bytes() + self.recall.bytes());
+        let (room, writing) = (
+            self.planned_room(cx),
+            storage.blocks().writing_bytes + self.spill.bytes() + self.recall.bytes(),
+        );
         let (min_share, share) = (room / 10, room * 3 / 10);
         let (allowance, kept) = (cx.profile.memory_bytes as usize, share.max(self.results.pinned_bytes()));
         let mut held = self.work.held_bytes() + writing;

@@ -397,8 +397,9 @@ impl Compute {
             return true;
         }
         let room = self.room_for_tasks(cx);
-        let untried = self.kernels.untried(cx.agent.view(), &self.tables);
-        self.work.admit(&mut cx.agent, room, &untried);
+        let mut barred = self.kernels.untried(cx.agent.view(), &self.tables);
+        barred.extend(self.kernels.too_large(&cx.agent));
+        self.work.admit(&mut cx.agent, room, &barred);
         if cx.agent.loopback.is_empty() {
             let room = self.room(cx);
             self.work.start(&mut cx.agent, &self.tables, room);

@@ -21,7 +21,7 @@ use super::scratch::Scratch;
 use super::simd::QUAD;
 use super::small_array::SmallArray;
 use super::tiles::{Abandoned, COLUMNS, Sharers, matrix};
-use super::voltages::Voltages;
+use super::voltages::{LINE_TILES, Voltages};
 use super::weights::{Geometry, Weights};
 use crate::chain::channelize::Channelize;
 use crate::chain::detect::Products;
@@ -121,8 +121,13 @@ impl<S: Multiplies> Pipeline<S> {
     }
 
     /// It comes with the room that a [`Corrector`] needs.
-    fn filter_bank<'a>(&self, scratch: &mut Scratch<'a>) -> Option<(FilterBank<'a, S>, &'a mut [S::Words])> {
-        let bank = FilterBank::new(self.simd, self.unpack, self.channelize()?, self.feeds(), scratch);
+    fn filter_bank<'a>(
+        &self,
+        spectra: usize,
+        scratch: &mut Scratch<'a>,
+    ) -> Option<(FilterBank<'a, S>, &'a mut [S::Words])> {
+        let bank =
+            FilterBank::new(self.simd, self.unpack, self.channelize()?, self.feeds(), spectra, scratch);
         Some((
             bank,
             Corrector::<S>::waiting(if self.corrects { self.pols } else { 0 }, self.channels, scratch),
@@ -199,7 +204,7 @@ impl<S: Multiplies> Recipe for Pipeline<S> {
 
     fn scratch_bytes(&self, firings: u64) -> usize {
         let phases = [
-            Scratch::measure(|scratch| self.filter_bank(scratch)),
+            Scratch::measure(|scratch| self.filter_bank(self.sweep(firings), scratch)),
             Scratch::measure(|scratch| self.small_array(scratch)),
             Scratch::measure(|scratch| self.covariance(self.sweep(firings), scratch)),
             Scratch::measure(|scratch| {
@@ -268,15 +273,16 @@ struct Workspace<'a, S: Multiplies> {
 
 impl<'a, S: Multiplies> Workspace<'a, S> {
     fn new(pipeline: &Pipeline<S>, firings: u64, slots: &'a [usize], scratch: &mut Scratch<'a>) -> Self {
-        let Pipeline { antennas, pols, channels, corrects, beams, detection, products, .. } = *pipeline;
+        let Pipeline { channels, corrects, beams, detection, products, .. } = *pipeline;
         let spectra = if (corrects && pipeline.channelize.is_some()) || beams.is_some() {
             pipeline.sweep(firings)
         } else {
             0
         };
         let panels = pipeline.geometry().map_or(0, |geometry| geometry.panels);
+        let line_tiles = Corrector::<S>::least_line_tiles(channels, spectra);
         Workspace {
-            voltages: Voltages::new(antennas, pols, channels, spectra, slots, scratch),
+            voltages: Voltages::new(pipeline.lengths(), spectra, line_tiles, slots, scratch),
             unfinished: scratch.take(if detection.is_some() {
                 channels * panels * products.count()
             } else {
@@ -332,11 +338,21 @@ impl<S: Multiplies> Built<S> {
                     intake.read(window, spectra, &mut voltages, sharers)?;
                 }
                 (Some(_), Some(gains)) => {
-                    let mut records = voltages.by_run();
-                    let bands = records.axis_chunks_iter_mut(COLUMNS, GROUP / QUAD * (channels + 1));
+                    let (line_tiles, mut records) = (voltages.line_tiles(), voltages.by_run());
+                    let bands =
+                        records.axis_chunks_iter_mut(COLUMNS, GROUP / QUAD * (channels + 1) * 2 * line_tiles);
                     self.channelize(window, spectra, bands, sharers, |records, waiting, run| {
                         let records = records.reborrow();
-                        run(&mut Corrector { simd, gains, feeds, pols, channels, waiting, records })
+                        run(&mut Corrector {
+                            simd,
+                            gains,
+                            feeds,
+                            pols,
+                            channels,
+                            waiting,
+                            records,
+                            line_tiles,
+                        })
                     })?;
                 }
                 (Some(filter), None) => {
@@ -394,7 +410,10 @@ impl<S: Multiplies> Built<S> {
         with_sink: impl Fn(B, &mut [S::Words], &mut dyn FnMut(&mut dyn SpectraSink<S>)) + Sync,
     ) -> Result<(), Abandoned> {
         sharers.share(bands.enumerate(), |bands, scratch, poll| {
-            let parts = self.pipeline.filter_bank(scratch).zip(self.filter.as_ref());
+            let parts = self
+                .pipeline
+                .filter_bank((spectra.end - spectra.start) as usize, scratch)
+                .zip(self.filter.as_ref());
             let ((mut bank, waiting), filter) = parts.expect("this pipeline channelizes");
             for (group, band) in bands {
                 poll.check()?;
@@ -421,7 +440,10 @@ impl<S: Multiplies> Built<S> {
         let products = self.pipeline.products;
         let sinks = bands.map(|(tokens, unfinished)| Detector { beams, products, sums, unfinished, tokens });
         let spectra = sums.iter().map(Sum::spectra).sum();
-        if self.pipeline.method() == Method::Covariance {
+        // The other methods read whole lines.
+        let method =
+            if voltages.line_tiles() == LINE_TILES { self.pipeline.method() } else { Method::Panels };
+        if method == Method::Covariance {
             return sharers.share(sinks.enumerate(), |sinks, scratch, poll| {
                 let parts = self.pipeline.covariance(spectra, scratch).zip(self.weights.as_ref());
                 let (mut covariance, weights) = parts.expect("this pipeline forms beams");
@@ -432,7 +454,7 @@ impl<S: Multiplies> Built<S> {
                 Ok(())
             });
         }
-        if self.pipeline.method() == Method::Panels {
+        if method == Method::Panels {
             return self.beamform(voltages, spectra, sinks, sharers);
         }
         sharers.share(sinks.enumerate(), |sinks, scratch, poll| {

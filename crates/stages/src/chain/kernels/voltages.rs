@@ -19,10 +19,13 @@ use crate::chain::Complex;
 /// The spectra that the filter bank makes together. One part of a quad's voltages for them fills a cache line.
 pub const RUN: usize = 16;
 
+/// The tiles of spectra in a whole [`Line`].
+pub const LINE_TILES: usize = RUN / TILE;
+
 /// A word of voltages for each spectrum of a run.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub struct Line([Column; RUN / TILE]);
+pub struct Line([Column; LINE_TILES]);
 
 /// One channel of a run of spectra, in one polarisation of a quad of antennas.
 pub type Record = Complex<Line>;
@@ -38,19 +41,26 @@ pub struct Voltages<'a> {
     slots: &'a [usize],
     /// `[run][quad][pol][slot]`, with a spare slot so that one channel's records spread over cache sets.
     records: &'a mut [Record],
+    /// How many tiles of each line are stored. If that is under [`LINE_TILES`], the records are shorter than their
+    /// type, and [`Voltages::record`] may not be used.
+    line_tiles: usize,
 }
 
 impl<'a> Voltages<'a> {
     pub fn new(
-        antennas: usize,
-        pols: usize,
-        channels: usize,
+        [antennas, pols, channels]: [usize; 3],
         spectra: usize,
+        line_tiles: usize,
         slots: &'a [usize],
         scratch: &mut Scratch<'a>,
     ) -> Self {
         let records = spectra.div_ceil(RUN) * antennas.div_ceil(QUAD) * pols * (channels + 1);
-        Voltages { antennas, pols, channels, slots, records: scratch.take(records) }
+        let records = scratch.take((records * line_tiles).div_ceil(LINE_TILES));
+        Voltages { antennas, pols, channels, slots, records, line_tiles }
+    }
+
+    pub fn line_tiles(&self) -> usize {
+        self.line_tiles
     }
 
     #[inline(always)]
@@ -79,6 +89,14 @@ impl<'a> Voltages<'a> {
         ((run * self.quads() + quad) * self.pols + pol) * (self.channels + 1)
     }
 
+    /// All that is stored from one part of one tile of a record on.
+    #[inline(always)]
+    fn columns_from(&self, record: usize, part: usize, tile: usize) -> &[Column] {
+        // A tile beyond the last spectrum may hold anything.
+        let within = (tile % LINE_TILES).min(self.line_tiles - 1);
+        &cast_slice(self.records)[(2 * record + part) * self.line_tiles + within..]
+    }
+
     /// How many rows the beamformer has for this many spectra. See [`row`].
     pub fn rows(pols: usize, spectra: usize) -> usize {
         if pols == 1 { spectra } else { pols * spectra.next_multiple_of(TILE) }
@@ -95,7 +113,7 @@ impl<'a> Voltages<'a> {
         parts: Complex<&'p mut [Column]>,
     ) -> Complex<&'p mut [Column]> {
         let [re, im] = parts.map(|part| &mut part[..tiles * quads]);
-        let (used, stride) = (self.quads(), self.start(0, 1, 0) * size_of::<Record>() / size_of::<Column>());
+        let (used, stride) = (self.quads(), self.start(0, 1, 0) * 2 * self.line_tiles);
         simd.enter(
             #[inline(always)]
             || {
@@ -103,10 +121,8 @@ impl<'a> Voltages<'a> {
                 for (part, columns) in [&mut *re, &mut *im].into_iter().enumerate() {
                     for (index, columns) in columns.chunks_mut(quads).enumerate() {
                         let (tile, pol) = (index >> (self.pols - 1), index & (self.pols - 1));
-                        let records =
-                            &self.records[self.start(tile * TILE / RUN, 0, pol) + self.slot(channel)..];
-                        let stored =
-                            &cast_slice::<_, Column>(records)[part * RUN / TILE + tile % (RUN / TILE)..];
+                        let record = self.start(tile / LINE_TILES, 0, pol) + self.slot(channel);
+                        let stored = self.columns_from(record, part, tile);
                         let (stored, whole) = (&stored[..=(used - 1) * stride], used / together * together);
                         for (vector, words) in cast_slice_mut(&mut columns[..whole]).iter_mut().enumerate() {
                             // SAFETY: `stored` reaches to the last quad's column.
@@ -126,10 +142,11 @@ impl<'a> Voltages<'a> {
     }
 
     pub fn prefetch(&self, tiles: usize, channel: usize, prefetch: &mut Prefetch) {
-        let (bytes, runs) = (size_of::<Record>(), (tiles / self.pols * TILE).div_ceil(RUN));
+        let (bytes, runs) =
+            (2 * self.line_tiles * size_of::<Column>(), (tiles / self.pols * TILE).div_ceil(RUN));
         let count = runs * self.quads() * self.pols;
         prefetch.strided(
-            &raw const self.records[self.slot(channel)],
+            self.columns_from(self.slot(channel), 0, 0).as_ptr(),
             bytes,
             (self.channels + 1) * bytes,
             count,
@@ -137,15 +154,18 @@ impl<'a> Voltages<'a> {
     }
 
     /// A row for each run of spectra. Each polarisation of each quad has a band of it.
-    pub fn by_run(&mut self) -> Band<'_, Record> {
-        let columns = self.start(1, 0, 0);
-        matrix(self.records, columns)
+    pub fn by_run(&mut self) -> Band<'_, Column> {
+        let (width, columns) = (self.start(1, 0, 0) * 2 * self.line_tiles, cast_slice_mut(self.records));
+        let used = columns.len() / width * width;
+        matrix(&mut columns[..used], width)
     }
 
-    /// The records as `[run][quad and pol][slot]`.
-    pub fn by_quad(&mut self) -> ArrayViewMut3<'_, Record> {
-        let shape = (self.records.len() / self.start(1, 0, 0), self.quads() * self.pols, self.channels + 1);
-        ArrayViewMut3::from_shape(shape, self.records).expect("whole runs")
+    /// The records as `[run][quad and pol][slot]`. `N` must be [`Voltages::line_tiles`].
+    pub fn by_quad<const N: usize>(&mut self) -> ArrayViewMut3<'_, Complex<[Column; N]>> {
+        let runs = self.records.len() * (LINE_TILES / N) / self.start(1, 0, 0);
+        let shape = (runs, self.quads() * self.pols, self.channels + 1);
+        let lines = cast_slice_mut::<_, Column>(self.records).as_chunks_mut().0;
+        ArrayViewMut3::from_shape(shape, lines.as_chunks_mut().0).expect("whole runs")
     }
 
     /// Writes a filter bank's first spectra as `correct`'s own tokens, as many as fit.
@@ -170,10 +190,11 @@ impl<'a> Voltages<'a> {
         let Voltages { antennas, pols, channels, .. } = *self;
         let (mut by_channel, mut by_byte) = ([[[0u8; 2]; BYTES]; STRETCH], [[[0u8; 2]; STRETCH]; BYTES]);
         for (quad, pol) in (0..self.quads() * pols).map(|at| (at / pols, at % pols)) {
-            let records = &self.records[self.start(tile * TILE / RUN, quad, pol)..][..channels];
+            let first = self.start(tile / LINE_TILES, quad, pol);
+            let parts = [0, 1].map(|part| self.columns_from(first, part, tile));
             for (stretch, slots) in self.slots.chunks(STRETCH).enumerate() {
                 for (voltages, &slot) in by_channel.iter_mut().zip(slots) {
-                    let [re, im] = records[slot].each_ref().map(|line| line.0[tile % (RUN / TILE)]);
+                    let [re, im] = parts.map(|part| part[2 * slot * self.line_tiles]);
                     let (re, im): ([u8; BYTES], [u8; BYTES]) = (cast(re), cast(im));
                     let pairs: [u16; BYTES] = from_fn(|byte| u16::from(re[byte]) | u16::from(im[byte]) << 8);
                     *voltages = cast(pairs);
@@ -189,6 +210,15 @@ impl<'a> Voltages<'a> {
                 }
             }
         }
+    }
+}
+
+/// Fills the first tiles of a line. `by_lane` has a vector of spectra for each lane, and so on for later spectra.
+#[inline(always)]
+pub fn fill_short_line<S: Simd>(line: &mut [Column], by_lane: &[S::Floats; RUN], lane: usize) {
+    for (spectrum, column) in (0..).step_by(TILE).zip(line) {
+        let words = &by_lane[spectrum / S::LANES * S::LANES + lane];
+        *column = cast_slice(std::slice::from_ref(words))[spectrum % S::LANES / TILE];
     }
 }
 

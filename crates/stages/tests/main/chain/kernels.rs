@@ -75,6 +75,28 @@ fn every_size_of_fft() {
 }
 
 #[test]
+fn batches_of_less_than_a_run_of_spectra_are_exact() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    for (spectra, beams) in (1..=17).flat_map(|spectra| [(spectra, 1), (spectra, 40)]) {
+        let sizes = Sizes { antennas: 37, channels: 256, taps: 3, beams, integrate: 1 };
+        for stages in [0..2, 2..3, 2..4, 0..3, 0..4] {
+            let what = format!("{spectra} spectra, {beams} beams, stages {stages:?}");
+            check(&Case::new(sizes, stages, 0..spectra, [Level::Usual; 2], true, rng), rng, &what);
+        }
+    }
+}
+
+#[test]
+fn a_batch_of_few_spectra_needs_little_scratch() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let sizes = Sizes { antennas: 128, channels: 2048, taps: 8, beams: 1, integrate: 1 };
+    for stages in [0..2, 2..4, 0..4] {
+        let recipe = Case::new(sizes, stages, 0..1, [Level::Usual; 2], true, rng).recipe(Variant::in_use());
+        assert!(2 * recipe.scratch_bytes(4) < recipe.scratch_bytes(16));
+    }
+}
+
+#[test]
 fn the_standard_array_at_every_level() {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
     let sizes = Sizes { antennas: 512, channels: 4, taps: 8, beams: 256, integrate: 64 };

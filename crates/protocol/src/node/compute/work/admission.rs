@@ -21,11 +21,11 @@ const GATHERING_BYTES_PER_CORE: usize = 32 << 20;
 const LEAST_GATHERING: usize = 2;
 
 impl Work {
-    /// Nothing is admitted of the epochs in `untried`.
-    pub fn admit(&mut self, agent: &mut Agent, most_bytes: usize, untried: &[Epoch]) {
+    /// Nothing is admitted of the epochs in `barred`.
+    pub fn admit(&mut self, agent: &mut Agent, most_bytes: usize, barred: &[Epoch]) {
         let lanes = self.lanes.iter().filter(|(_, lane)| !lane.waiting.is_empty()).map(|(&key, _)| key);
         for key @ (epoch, _, class, _) in lanes.collect::<Vec<_>>() {
-            if untried.contains(&epoch)
+            if barred.contains(&epoch)
                 || agent.view().plans.log.iter().skip(1).any(|entry| entry.epoch == epoch && entry.held)
             {
                 continue;

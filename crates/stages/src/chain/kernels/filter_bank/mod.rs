@@ -109,19 +109,23 @@ pub struct FilterBank<'a, S: Simd> {
 }
 
 impl<'a, S: Simd> FilterBank<'a, S> {
+    /// For sweeps of at most so many `spectra`.
     pub fn new(
         simd: S,
         unpack: Option<Unpack>,
         op: &Channelize,
         feeds: usize,
+        spectra: usize,
         scratch: &mut Scratch<'a>,
     ) -> Self {
         let Channelize { channels, taps, encoding, .. } = *op;
         let run_len = fft::run_len::<S>(channels);
         let shared = (taps - 1) * op.pop() + op.tracking.map_or(0, |geometry| 2 * geometry.max_delay);
         let lines = |tokens: usize| (tokens * encoding.bytes() + fir::OVERREACH).div_ceil(CACHE_LINE);
+        let longest_run = if fft::is_few::<S>(channels) { run_len } else { run_len.min(spectra) };
         // An odd number of lines spreads the feeds over cache sets.
-        let pitch = (lines(run_len * op.pop() + shared) | 1) * CACHE_LINE;
+        let pitch = (lines(longest_run * op.pop() + shared) | 1) * CACHE_LINE;
+        let kept_bytes = if spectra > run_len { shared * encoding.bytes() } else { 0 };
         let together = (POINTS_TOGETHER / channels).clamp(fft::spectra_per_row::<S>(channels), run_len);
         let vectors = together * channels / S::LANES;
         FilterBank {
@@ -133,7 +137,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             together,
             taps,
             encoding,
-            series: scratch.take(feeds.min(GROUP) * (pitch + shared * encoding.bytes())),
+            series: scratch.take(feeds.min(GROUP) * (pitch + kept_bytes)),
             pitch,
             unpacked: scratch.take(Strip::ROOM + transpose::OVERREACH),
             widener: unpack.map(|op| Widener::new(simd, op, scratch)),
@@ -193,7 +197,7 @@ impl<'a, S: Simd> FilterBank<'a, S> {
             let bursts = count.div_ceil(self.spectra_per_row) * filter.fft.bursts();
             prefetch.plan(bundle.len() * bursts, |prefetch| {
                 samples.prefetch(next_bundle, &self.stored(new_in(next_run)), prefetch);
-                if next_run > 0 && bundles.len() > 1 {
+                if next_run > 0 && first_of(next_run) < spectra.end && bundles.len() > 1 {
                     prefetch
                         .all(&self.series[kept_by(next_bundle.start).start..kept_by(next_bundle.end).start]);
                 }

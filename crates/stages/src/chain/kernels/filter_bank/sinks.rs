@@ -10,10 +10,11 @@ use super::tracker::product;
 use super::{Filter, GROUP, Points};
 use crate::chain::Complex;
 use crate::chain::kernels::prefetch::draw_in;
+use crate::chain::kernels::product::Column;
 use crate::chain::kernels::scratch::{CACHE_LINE, Scratch};
-use crate::chain::kernels::simd::{QUAD, Simd};
+use crate::chain::kernels::simd::{QUAD, Simd, TILE};
 use crate::chain::kernels::tiles::{Band, row_of};
-use crate::chain::kernels::voltages::{RUN, Record};
+use crate::chain::kernels::voltages::{LINE_TILES, RUN, Record, fill_short_line};
 
 pub trait SpectraSink<S: Simd> {
     /// Takes the rows of `spectra` of one run, counted within the sweep. Each feed of the group gives that run in turn.
@@ -87,7 +88,9 @@ pub struct Corrector<'a, S: Simd> {
     /// Voltages that wait for the rest of their quad, as `[feed][row]`.
     pub waiting: &'a mut [S::Words],
     /// The group's band of [`Voltages::by_run`](crate::chain::kernels::voltages::Voltages::by_run).
-    pub records: Band<'a, Record>,
+    pub records: Band<'a, Column>,
+    /// See [`Corrector::least_line_tiles`].
+    pub line_tiles: usize,
 }
 
 impl<'a, S: Simd> Corrector<'a, S> {
@@ -95,6 +98,16 @@ impl<'a, S: Simd> Corrector<'a, S> {
         scratch.take(
             QUAD * pols * run_len::<S>(channels) / spectra_per_row::<S>(channels) * Self::pitch(channels),
         )
+    }
+
+    /// The shortest lines in which it can store a sweep. With many channels a frame has only a few spectra, and whole
+    /// lines would take up to four times the memory.
+    pub fn least_line_tiles(channels: usize, spectra: usize) -> usize {
+        if is_few::<S>(channels) {
+            LINE_TILES
+        } else {
+            spectra.div_ceil(TILE).next_power_of_two().min(LINE_TILES)
+        }
     }
 
     /// The length of a row of `waiting`. A spare line spreads the rows over cache sets.
@@ -134,7 +147,8 @@ impl<'a, S: Simd> Corrector<'a, S> {
             #[inline(always)]
             move || {
                 for (row, spectrum) in spectra.step_by(S::LANES).enumerate() {
-                    let records = &mut row_of(records, spectrum / RUN)[first..][..channels];
+                    let records = &mut cast_slice_mut::<_, Record>(row_of(records, spectrum / RUN))[first..]
+                        [..channels];
                     for (pair, records) in records.chunks_mut(2).enumerate() {
                         let of =
                             |antenna: usize| waiting[((antenna * pols + pol) * rows + row) * pitch + pair];
@@ -180,7 +194,7 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
     }
 
     fn end_run(&mut self, feed: usize, spectra: Range<usize>) {
-        let Corrector { simd, pols, channels, .. } = *self;
+        let Corrector { simd, pols, channels, line_tiles, .. } = *self;
         if feed / pols % QUAD < QUAD - 1 && feed + pols < self.feeds {
             return;
         }
@@ -189,16 +203,18 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
         if is_few::<S>(channels) {
             return self.store_few(pol, spectra, first);
         }
+        let record_len = 2 * line_tiles;
         let (waiting, records) = (
             &self.waiting[pol * RUN * pitch..],
-            &mut row_of(&mut self.records, spectra.start / RUN)[first..],
+            &mut row_of(&mut self.records, spectra.start / RUN)[first * record_len..]
+                [..channels * record_len],
         );
         simd.enter(
             #[inline(always)]
             move || {
                 // The real and imaginary parts of two vectors of channels, with a quad in each word.
                 let mut quads = [[[S::Floats::zeroed(); RUN]; 2]; 2];
-                for (column, records) in records[..channels].chunks_exact_mut(2 * S::LANES).enumerate() {
+                for (column, records) in records.chunks_exact_mut(2 * S::LANES * record_len).enumerate() {
                     for spectrum in 0..RUN {
                         let of = |antenna: usize| waiting[(antenna * pols * RUN + spectrum) * pitch + column];
                         let words = simd.transpose_segments(1, [of(0), of(1), of(2), of(3)]);
@@ -206,8 +222,12 @@ impl<S: Simd> SpectraSink<S> for Corrector<'_, S> {
                             quads[spectrum] = cast(*words);
                         }
                     }
-                    for ([re, im], records) in quads.iter().zip(records.chunks_exact_mut(S::LANES)) {
-                        store(simd, &[transposed(simd, *re), transposed(simd, *im)], records);
+                    for ([re, im], records) in quads.iter().zip(records.chunks_mut(S::LANES * record_len)) {
+                        let parts = [transposed(simd, *re), transposed(simd, *im)];
+                        match line_tiles {
+                            LINE_TILES => store(simd, &parts, cast_slice_mut(records)),
+                            _ => store_short::<S>(&parts, line_tiles, records),
+                        }
                     }
                 }
             },
@@ -238,6 +258,14 @@ fn store<S: Simd>(simd: S, parts: &Complex<[S::Floats; RUN]>, records: &mut [Rec
         for (index, words) in cast_slice_mut::<_, S::Words>(record).iter_mut().enumerate() {
             simd.stream(words, cast(parts.as_flattened()[index * S::LANES + lane]));
         }
+    }
+}
+
+/// The same, with only the first `line_tiles` of each line.
+#[inline(always)]
+fn store_short<S: Simd>(parts: &Complex<[S::Floats; RUN]>, line_tiles: usize, records: &mut [Column]) {
+    for (index, line) in records.chunks_mut(line_tiles).enumerate() {
+        fill_short_line::<S>(line, &parts[index % 2], index / 2);
     }
 }
 

@@ -13,11 +13,12 @@ use retune_buffer::Buffer;
 use retune_graph::Window;
 
 use super::filter_bank::{Points, product, transposed};
+use super::product::Column;
 use super::scratch::{CACHE_LINE, Scratch};
 use super::simd::{QUAD, SEGMENT, Simd};
 use super::tiles::{Abandoned, Sharers};
 use super::unpacker::Unpacker;
-use super::voltages::{RUN, Record, Voltages};
+use super::voltages::{LINE_TILES, RUN, Voltages, fill_short_line};
 use crate::chain::Complex;
 pub use layout::Layout;
 use layout::Tile;
@@ -97,7 +98,21 @@ impl<S: Simd> Intake<S> {
         voltages: &mut Voltages,
         sharers: &mut Sharers,
     ) -> Result<(), Abandoned> {
-        self.share_tiles(window, spectra, (voltages.by_quad(), QUAD), sharers, |rows, records| {
+        match voltages.line_tiles() {
+            1 => self.read_lines::<1>(window, spectra, voltages, sharers),
+            2 => self.read_lines::<2>(window, spectra, voltages, sharers),
+            _ => self.read_lines::<LINE_TILES>(window, spectra, voltages, sharers),
+        }
+    }
+
+    fn read_lines<const N: usize>(
+        &self,
+        window: &Window,
+        spectra: Range<u64>,
+        voltages: &mut Voltages,
+        sharers: &mut Sharers,
+    ) -> Result<(), Abandoned> {
+        self.share_tiles(window, spectra, (voltages.by_quad::<N>(), QUAD), sharers, |rows, records| {
             let [spectra, antennas, pols, _] = &rows.tile;
             for first in spectra.clone().step_by(RUN) {
                 for (index, mut records) in
@@ -240,7 +255,12 @@ impl<S: Simd> Intake<S> {
     }
 
     /// Fills the records of one run of one polarisation of a quad, which begins at this spectrum and antenna.
-    fn store(&self, rows: &Rows, [spectrum, antenna, pol]: [usize; 3], records: &mut [Record]) {
+    fn store<const N: usize>(
+        &self,
+        rows: &Rows,
+        [spectrum, antenna, pol]: [usize; 3],
+        records: &mut [Complex<[Column; N]>],
+    ) {
         let simd = self.simd;
         let rows: [[Row<S>; QUAD]; RUN] = std::array::from_fn(|later| {
             std::array::from_fn(|next| self.row(rows, [spectrum + later, antenna + next, pol]))
@@ -270,6 +290,10 @@ impl<S: Simd> Intake<S> {
                             else {
                                 break;
                             };
+                            if N < LINE_TILES {
+                                fill_short_line::<S>(line, &by_lane, lane);
+                                continue;
+                            }
                             for (index, words) in
                                 cast_slice_mut(std::slice::from_mut(line)).iter_mut().enumerate()
                             {
