@@ -21,7 +21,8 @@ A node sets 20 MiB aside for its code, stacks and heap, whatever the size of the
 
 ## Fix
 
-In part: see the status.
+[The fix of C57](../true-memory.md) takes whatever the process needs beyond its share out of its caches and new work, so it may have ended this too.
+In one run of the same overloads with 100 nodes on two cores, at 10 MB/s, a development build peaked at 51.0 MB of 52. The test with 1,000 nodes has not been run since, so it keeps its mark.
 
 ## Tests
 
