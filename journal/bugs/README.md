@@ -20,7 +20,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
-| [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file |  | [test_a_stored_run_stays_within_the_memory_that_it_had](../../checks/finds/operating/test_operating_upgrades.py) | No fix yet |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off stops a program with state |  | [test_audit_slow_link.py](../../checks/finds/audit/test_audit_slow_link.py) | One fix was undone |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
@@ -29,12 +28,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another host's reboot, a restarted source waits for a person | 2b6f07bf | [a_source_goes_on_beside_a_dead_node_although_it_went_down_in_a_reboot](../../crates/sim/tests/main/machines.rs) | Mended within a host, for restarts of a process, and for sources that restart later. Its file shows that no fix can be complete |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_a_small_file_system_keeps_room_for_snapshots_from_other_files](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
-| [C57](C57-small-nodes-at-full-speed.md) | In plain use at full speed, a small node goes beyond its memory | 7f5d7b87, 1c8d3a53 | [test_a_loop_that_is_fed_at_full_speed_stays_within_memory](../../tests/large/test_small_nodes.py) | Traced in part. More slack for idle buffers did not help the smallest nodes |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [a_source_that_lags_finds_room_on_four_small_nodes_that_are_left_of_twelve](../../crates/sim/tests/main/room.rs) | A larger reserve has mended most of it. The largest would hold sources back in large clusters |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
-| [D24](D24-memory-under-attack.md) | Attacks still take a small node up to a fifth beyond its memory |  | [test_nodes_keep_to_their_memory_under_all_rights_at_once](../../tests/large/test_attacks.py) | To shrink the cache by the measured memory saved some 6 MiB, but held up honest readers, and was left out |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [C102](C102-a-slow-node-that-rejoins.md) | With the tuner off, a slow node that joins is given state, and output crawls |  | [a_slow_node_that_rejoins_does_not_make_output_crawl](../../crates/sim/tests/main/moves.rs) | No fix was tried |
 | [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
@@ -50,6 +47,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C57](C57-small-nodes-at-full-speed.md) | in plain use at full speed, a small node goes beyond its memory | with its tests | [test_small_nodes.py](../../tests/large/test_small_nodes.py) | Small nodes cache fewer blocks, and take more page faults when nearly full |
+| [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file | with its tests | [test_small_frames.py](../../tests/gateway/test_small_frames.py) | Batches of up to eight spectra with many channels always form beams by panels |
+| [D24](D24-memory-under-attack.md) | attacks still take a small node up to a fifth beyond its memory | with its tests | [test_attacks.py](../../tests/large/test_attacks.py) | As for C57 |
 | [B82](B82-a-rewritten-block-counts-as-repaired.md) | A block that was written again after a failed read counted as repaired | with its tests | [repair.rs](../../crates/protocol/src/node/storage/repair.rs) | None |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream | with its tests | [test_hosts.py](../../tests/storage/test_hosts.py) | A node that is marked down while it waits for room comes back as plainly drained, and needs `drain --undo` or a restart |
 | [C98](C98-last-acknowledgements-of-a-dead-source.md) | The last input of a dead source has no output until its slice is opened again | with its tests | [test_dead_source.py](../../tests/ingest/test_dead_source.py) | One question and one answer for each node in each round, for as long as an open slice has no source |
