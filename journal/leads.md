@@ -40,13 +40,7 @@ Suspected faults that were tried, and why they are none.
 
 - A `--mirror` whose syncs take 1.5 to 2.9 s slows every commit, and `status` does not name it. One switch took 29 s. To leave it behind sooner would leave commits on one disk.
 - Eight nodes on one full file system no longer stop for a late source (C77), but its output crawls: about 400 frames in 45 s, in 3 runs of 3. The cause is not traced.
-- With `fill_after`, a process that opens its next source while cut off from the only controller is filled (B58), in 3 runs of 3. The opening waits until the link is back.
 - After the folders of two running nodes are deleted at once, both stay stale although all their blocks were copied, and plain `forget` is refused. By reading, doubts of two hosts that are down never end by repair, even if those nodes still run and can be read.
 - A gateway of VDIF that hears from no controller throughout a `replace` checks frames against the old program. That matters only if its senders also fail to change their mode.
-- On full disks, [a kill of the trigger can lose a burst](candidates.md#full-disks). Two tries on two disks of 64 MiB lost none: a burst of DM 60 at sample 12,000,000, and a kill at 11,900,000 or 12,500,000. They did not check that the trigger had let scores go, so they rule nothing out.
-- `dump` had not returned after 170 s with all nodes dead. It was seen once.
-- While no controller leads, nothing repairs etcd's members, so restarts in turn may spread [one member's damage](bugs/A73-one-flipped-bit-in-one-member.md). This has not been staged since the fix.
-- After hundreds of terms, a viewer or a command that was away can be refused as if the store had gone back.
-- etcd also exits with 2 on SIGQUIT or for lack of memory, which its guard takes for a lost log. This is from reading.
 - Guests and joining nodes do not pass the gate of switches.
 - On crowded cores, `bench::switches` once had a sound plan called off for a lag of 653 ms.

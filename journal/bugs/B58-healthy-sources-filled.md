@@ -15,6 +15,8 @@ Both now count as busy. The Python source tells the protocol when it holds token
 An independent test of the first fix found those two, and a regression. The leader takes a busy sparse source to hold its next token, so one that only waited for a mark had the others filled a whole period ahead.
 While that token is beyond the limit, a source now counts as busy only if it is sending.
 
+[Detours](../detours.md) brought the first case back: the mark returned through a node, but the process could not open its next source. That source now starts on a detour if its process is cut off.
+
 ## Tests
 
 [test_healthy_sources.py](../../tests/ingest/test_healthy_sources.py), [test_last_zeros.py](../../tests/ingest/test_last_zeros.py), [test_zeros_run_ahead.py](../../tests/ingest/test_zeros_run_ahead.py), [test_cut_off_gateway.py](../../tests/gateway/test_cut_off_gateway.py)

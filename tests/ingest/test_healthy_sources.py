@@ -44,3 +44,17 @@ def test_a_source_that_gathers_a_long_frame_is_not_filled(bed):
         time.sleep(0.05)
     gathering.flush()
     assert not cluster.status()["run"]["filled"]
+
+
+def test_a_process_that_is_cut_off_opens_its_next_source_before_it_is_filled(bed):
+    cluster, ones = bed.start(3), np.ones((64, 4), np.float32)
+    cluster.submit(bed.copying(64, 8), fill_after=5)
+    link = CuttableLink(bed.port)
+    behind_link = retune.Cluster(link.copy_of(bed.file))
+    with behind_link.source("x", range(4)) as source:
+        bed.keep_feeding(ones, 10, source=cluster.source("x", range(4, 8)))
+        source.send(ones)
+        link.cut()
+    with behind_link.source("x", range(4)) as source:
+        source.send(ones)
+    assert not cluster.status()["run"]["filled"]

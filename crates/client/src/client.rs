@@ -10,7 +10,7 @@ use retune_net::{ClusterFile, Security};
 use retune_protocol::request::{NodeSelection, Reply, Request, Switch};
 use retune_protocol::status::{Decision, Status};
 use retune_protocol::view::{ClusterVersion, OtherVersion, RunId, Versions, View};
-use retune_protocol::{Carriers, Epoch, Failure, Operator, REQUEST_LEASE, StateMachine, ViewRefusal};
+use retune_protocol::{Epoch, Failure, Operator, REQUEST_LEASE, StateMachine, ViewRefusal};
 use retune_shell::build;
 use tokio::time::timeout;
 
@@ -68,11 +68,11 @@ impl Client {
     /// From now on it goes through nodes if it cannot reach the leader. They have room for few, so call this only if a
     /// stream depends on this client's own view or requests.
     pub(crate) fn allow_detours(&self) {
-        self.operator.act(|operator| operator.allow_detours(Carriers::of(&operator.resolved().view)));
+        self.operator.act(|operator| operator.allow_detours(operator.carriers()));
     }
 
     pub(crate) fn with_detours<M: StateMachine>(&self, mut machine: M) -> M {
-        machine.allow_detours(self.operator.look(|operator| Carriers::of(&operator.resolved().view)));
+        machine.allow_detours(self.operator.look(Operator::carriers));
         machine
     }
 

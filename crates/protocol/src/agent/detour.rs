@@ -10,7 +10,7 @@ use retune_compiler::NodeId;
 use super::Agent;
 use super::keep_alive::any_neighbour;
 use crate::machine::ms;
-use crate::model::view::{ClusterVersion, View};
+use crate::model::view::ClusterVersion;
 use crate::{Message, ViewVersion};
 
 /// How long the leader must have been silent before a node is asked.
@@ -22,21 +22,31 @@ const STANDBY_AFTER_DIALS: u32 = 5;
 
 /// The nodes that a client may turn to before it has a view of its own, with their addresses.
 #[derive(Clone, Debug)]
-pub struct Carriers(pub(super) BTreeMap<NodeId, String>);
-
-impl Carriers {
-    pub fn of(view: &View) -> Carriers {
-        let nodes = view.roster.alive().filter(|_| *view.cluster_version >= ClusterVersion::V30);
-        Carriers(nodes.map(|node| (node, view.roster[node].profile.address.clone())).collect())
-    }
+pub struct Carriers {
+    pub(super) addresses: BTreeMap<NodeId, String>,
+    /// Whether the direct way is known to be cut, so that the first dial should not wait for it.
+    is_cut_off: bool,
 }
 
 impl Agent {
+    /// For another machine of this process.
+    pub fn carriers(&self) -> Carriers {
+        let view = self.view();
+        let nodes = view.roster.alive().filter(|_| *view.cluster_version >= ClusterVersion::V30);
+        Carriers {
+            addresses: nodes.map(|node| (node, view.roster[node].profile.address.clone())).collect(),
+            is_cut_off: self.controller.is_by_node || self.controller_silence() >= NODE_AFTER,
+        }
+    }
+
     /// What to open the next connection with, if it is to be a detour. Only sources, readers and clients that were given
     /// [`Carriers`] turn to nodes, which have room for few.
     pub(super) fn choose_detour(&mut self, is_streaming: bool) -> Option<Message> {
         let has_view = self.view().version() > ViewVersion(0);
         let failed_dials = self.controller.failed_dials();
+        if self.carriers.as_mut().is_some_and(|it| std::mem::take(&mut it.is_cut_off)) && !has_view {
+            return self.any_carrier(has_view).map(|node| Message::Detour { via: Some(node) });
+        }
         if failed_dials == 0 || (has_view && *self.view().cluster_version < ClusterVersion::V30) {
             return None;
         }
@@ -55,6 +65,10 @@ impl Agent {
     }
 
     fn any_carrier(&mut self, has_view: bool) -> Option<NodeId> {
-        if has_view { any_neighbour(self) } else { self.rng.pick(self.carriers.as_ref()?.0.keys().copied()) }
+        if has_view {
+            any_neighbour(self)
+        } else {
+            self.rng.pick(self.carriers.as_ref()?.addresses.keys().copied())
+        }
     }
 }

@@ -135,7 +135,7 @@ impl Agent {
 
     pub fn address(&self, node: NodeId) -> Option<&str> {
         let listed = self.view().roster.get(node).map(|member| &member.profile.address);
-        listed.or_else(|| self.carriers.as_ref()?.0.get(&node)).map(String::as_str)
+        listed.or_else(|| self.carriers.as_ref()?.addresses.get(&node)).map(String::as_str)
     }
 
     pub fn advance(&mut self, now: Time) {

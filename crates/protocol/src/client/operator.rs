@@ -15,7 +15,7 @@ use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::view::RunId;
 use crate::settings::{FETCHES_IN_FLIGHT, TRANSFER_TIMEOUT, upload_time};
 use crate::wire::request::{Reply, Request, RequestError};
-use crate::{Incarnation, Link, Message, Time};
+use crate::{Carriers, Incarnation, Link, Message, Time};
 
 const CHUNKS_IN_FLIGHT: usize = 2 * FETCHES_IN_FLIGHT;
 const REFUSAL_TIMEOUT: Duration = ms(100);
@@ -88,6 +88,10 @@ impl Operator {
 
     pub fn reply(&mut self, id: u64) -> Option<Result<Reply, RequestError>> {
         self.agent.reply(id)
+    }
+
+    pub fn carriers(&self) -> Carriers {
+        self.agent.carriers()
     }
 
     /// For a table version that the controller has been told of. The other nodes fetch it from each other.
