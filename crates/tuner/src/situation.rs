@@ -21,7 +21,7 @@ pub struct Situation<'a> {
     pub delivered: u64,
     /// Whether consumers would take more output than they get.
     pub wanted: bool,
-    /// The tuner goes on measuring while it is paused, and decides nothing.
+    /// The tuner goes on measuring while it is paused, and only points out nodes that crawl.
     pub paused: bool,
 }
 
@@ -49,4 +49,6 @@ pub enum Action {
     /// These nodes hold the stream back by more than their death would. The plan does without them, and their work is
     /// to be taken from them at once.
     Abandon(Box<Proposal>, Vec<NodeId>),
+    /// The same of a paused plan, which is to treat these nodes as failed.
+    Bypass(Vec<NodeId>),
 }

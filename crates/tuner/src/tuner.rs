@@ -7,7 +7,7 @@ use retune_graph::Graph;
 
 use crate::flow::Flow;
 use crate::model::Model;
-use crate::switching::Switching;
+use crate::switching::{MIN_USUAL_LINK, Switching};
 use crate::{Decision, Estimate, Situation, Slowness, Usage};
 
 /// The time between decisions, and that after a sign of trouble.
@@ -17,6 +17,8 @@ const URGENT_INTERVAL: Duration = Duration::from_millis(150);
 const QUICK_NODES: f64 = 125.0;
 /// Output is far below its forecast if it slips and is under this part of what the plan should carry.
 const FAR_BELOW: f64 = 0.6;
+/// A paused plan may overload its links for good. To test those would only hold up input.
+const FAR_BELOW_IF_PAUSED: f64 = 0.25;
 
 /// One is made for each run. Give it every report, and call [`Tuner::decide`] when [`Tuner::is_due`], except
 /// while a switch is being prepared.
@@ -126,10 +128,12 @@ impl Tuner {
         self.revise_estimate(at);
         self.model.learn(at, self.switching.is_settled(at.now), self.flow.is_behind(self.model.transit()));
         let delivery = self.model.bytes(self.flow.recent_delivery());
-        self.is_far_below_forecast = !at.paused
+        let could_act = !at.paused || self.model.usual_link().is_some_and(|usual| usual >= MIN_USUAL_LINK);
+        let far_below = if at.paused { FAR_BELOW_IF_PAUSED } else { FAR_BELOW };
+        self.is_far_below_forecast = could_act
             && is_slipping
-            && self.estimate(at.epoch).is_some_and(|it| delivery < FAR_BELOW * it.present);
-        if interruption.is_some() || at.paused {
+            && self.estimate(at.epoch).is_some_and(|it| delivery < far_below * it.present);
+        if interruption.is_some() {
             return interruption;
         }
         self.switching.decide(at, &self.model, &self.flow)

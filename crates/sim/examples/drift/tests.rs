@@ -20,9 +20,14 @@ const SECONDS_TO_NOTICE: f64 = 2.0;
 
 /// Node 0 has a shard of every piece that has any. `rate` is a load that the other four can carry.
 fn a_slow_node_costs_no_more_than_a_dead_one(program: &str, layout: &str, rate: f64) {
+    [true, false].into_iter().for_each(|tuner| compare_slow_with_dead(program, layout, rate, tuner));
+}
+
+fn compare_slow_with_dead(program: &str, layout: &str, rate: f64, tuner: bool) {
     let harmed = |harm: &str| {
-        let cluster =
-            format!("cluster = {{ nodes = 5, core_share = 0.25, disk = '300MB', plan = '{layout}' }}");
+        let cluster = format!(
+            "cluster = {{ nodes = 5, core_share = 0.25, disk = '300MB', plan = '{layout}', tuner = {tuner} }}"
+        );
         let figures =
             run(&format!("{program}\n{cluster}\nload = {{ warm_up = 5, hold = 30 }}\n{harm}"), Some(rate));
         let worst = |times| figures.course.quantile(times, 1.0, |it| it.delay);
@@ -40,7 +45,7 @@ fn a_slow_node_costs_no_more_than_a_dead_one(program: &str, layout: &str, rate: 
     for harm in faults.chain([0.05, 0.2].map(slowdown)) {
         let (worst, last, why) = harmed(&harm);
         let story = format!(
-            "{harm}: {worst:.2} s, and at last {last:.2} s; a death costs {dead_worst:.2} and {dead_last:.2}"
+            "tuner = {tuner}, {harm}: {worst:.2} s, and at last {last:.2} s; a death costs {dead_worst:.2} and {dead_last:.2}"
         );
         println!("{story}");
         if worst > dead_worst + SECONDS_TO_NOTICE || last > dead_last + 0.25 {
@@ -78,6 +83,34 @@ fn a_slow_node_costs_no_more_than_a_dead_one_under_state_in_the_middle() {
 #[test]
 fn a_slow_node_costs_no_more_than_a_dead_one_under_heavy_state() {
     a_slow_node_costs_no_more_than_a_dead_one("program = 'programs/sonar.toml'", "dealt", 50.0);
+}
+
+#[test]
+fn a_paused_plan_outlasts_a_short_crawl_and_takes_back_a_node_after_a_long_one() {
+    let switches_beside = |harm: String| {
+        let cluster =
+            "cluster = { nodes = 5, core_share = 0.25, disk = '300MB', plan = 'dealt', tuner = false }";
+        let load = "load = { warm_up = 5, hold = 45 }";
+        let figures = run(&format!("program = 'programs/sonar.toml'\n{cluster}\n{load}\n{harm}"), Some(50.0));
+        let (why, last) = (&figures.decisions, figures.course.quantile(45.0..50.0, 1.0, |it| it.delay));
+        assert!(
+            why.contains("routed round") && why.contains("no longer") && last < 0.5,
+            "{harm}: {last} s\n{why}"
+        );
+        figures.switches.len()
+    };
+    for (seconds, switches) in [(3, 0), (15, 2)] {
+        let until = 6 + seconds;
+        let harms = [
+            format!(
+                "fault = [{{ kind = 'link', on = 'node0', at = 6, lasting = {seconds}, rate = '0.25MB/s' }}]"
+            ),
+            format!(
+                "slowdown = [{{ on = ['node0'], shape = 'constant', speed = 0.05, from = 6, until = {until} }}]"
+            ),
+        ];
+        assert_eq!(harms.map(switches_beside), [switches; 2], "for {seconds} s");
+    }
 }
 
 /// `rate` is 60% of what the program's first plan carries on sound nodes.

@@ -59,6 +59,11 @@ impl Workers {
         self.meters.clone()
     }
 
+    pub fn count_traffic(&mut self, sent_bytes: usize, received_bytes: usize) {
+        self.meters.sent_bytes += sent_bytes as u64;
+        self.meters.received_bytes += received_bytes as u64;
+    }
+
     pub fn add(&mut self, work: Assignment) {
         self.waiting.push((work, false));
     }

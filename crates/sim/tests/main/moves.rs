@@ -7,7 +7,7 @@ use retune_graph::Graph;
 use retune_protocol::Epoch;
 use retune_sim::scale::{Cluster, Overload, Setup};
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target, open_bug};
+use retune_sim::{Fault, Return, Scenario, Target};
 
 use crate::holds;
 use crate::switches::{slice_beside_a_slow_node, steady};
@@ -65,7 +65,7 @@ fn the_slices_of_a_slow_owner_are_shared_out_before_the_cut() {
 fn a_slow_node_that_rejoins_does_not_make_output_crawl() {
     let tally = holds(0..16, drained_when_slow);
     assert!(tally.mirrored_tasks > 100, "{tally:?}");
-    open_bug("C102", || assert!(tally.worst_delay < ms(2500), "output was {:?} late", tally.worst_delay));
+    assert!(tally.worst_delay < ms(2500), "output was {:?} late", tally.worst_delay);
 }
 
 #[test]

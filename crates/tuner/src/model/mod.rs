@@ -137,6 +137,11 @@ impl Model {
         self.for_planning(known, |level| Some(level.upcoming()?.max(level.present()?)))
     }
 
+    /// In bytes a second, once any link has been timed.
+    pub fn usual_link(&self) -> Option<f64> {
+        self.norms.rates.link
+    }
+
     /// A node that is named as slow is counted on for less than it shows. Its rates are the least certain, and if it
     /// cannot keep up with a shard it holds back all the others.
     fn for_planning(&self, known: &Machines, level: fn(&Level) -> Option<f64>) -> Machines {

@@ -14,6 +14,7 @@ use std::time::Duration;
 use retune_compiler::{Choices, Epoch, Machines, Proposal, predict};
 
 use self::lessons::{Lessons, structure};
+pub(crate) use self::rescue::MIN_USUAL_LINK;
 use self::search::{Candidate, MODEL_ERROR, change, search};
 use self::shortlist::Shortlist;
 use self::standing::Standing;
@@ -130,8 +131,17 @@ impl Switching {
             return None;
         }
         let standing = Standing::new(at, model, flow);
-        let decision =
-            |action, why| Decision { action, reason: format!("{}. {why}", standing.describe(at, model)) };
+        let decision = |action, why: String| Decision {
+            action,
+            reason: format!("{}. {why}", standing.describe(at, model)),
+        };
+        if at.paused {
+            let (_, slow) = standing.is_lagging.then(|| rescue::abandon(at, model, &standing))??;
+            return Some(decision(
+                Action::Bypass(slow),
+                "The slow nodes are routed round, as failed ones are".into(),
+            ));
+        }
         if (at.now >= self.held_until || standing.is_lagging)
             && let Some((proposal, slow)) = rescue::abandon(at, model, &standing)
         {

@@ -4,12 +4,13 @@
 //! snapshot without them.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use retune_compiler::{Choices, NodeId, Proposal};
 
 use super::standing::Standing;
 use crate::model::{LARGE_CHANGE, Model, NOISE};
-use crate::{Cause, Situation};
+use crate::{Cause, Situation, Slowness};
 
 /// Slow processors with state are given up if the others would carry so many times as much without them.
 const CRAWL: f64 = 2.0;
@@ -20,7 +21,9 @@ const ROUGHNESS: f64 = 3.0;
 const REPLAY_SECONDS: f64 = 2.0;
 /// If even the usual link seems to carry fewer bytes a second, it is the network's delays that are being timed. Those
 /// make one node after another look slow, and giving each up would only add replays.
-const MIN_USUAL_LINK: f64 = 1e6;
+pub(crate) const MIN_USUAL_LINK: f64 = 1e6;
+/// A paused plan rides out a processor that is slow for less than this. The test of a link takes about as long.
+const HICCUP: Duration = Duration::from_secs(1);
 
 /// Whether the stream would be rid of this cause without the node's shards.
 fn is_cured_by_leaving(cause: Cause) -> bool {
@@ -38,7 +41,9 @@ pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Opt
     }
     let teams = at.plan.plan.pieces.iter().flat_map(|piece| piece.crew.teams());
     let owners = BTreeSet::from_iter(teams.flat_map(|team| &team.shards).map(|shard| shard.nodes[0]));
-    let causes = owners.into_iter().filter_map(|node| Some((node, model.slowness(node)?.cause)));
+    let has_lasted = |it: &Slowness| !at.paused || !it.cause.is_processor() || at.now >= it.since + HICCUP;
+    let causes =
+        owners.into_iter().filter_map(|node| Some((node, model.slowness(node).filter(has_lasted)?.cause)));
     let (slow, causes): (Vec<_>, Vec<_>) = causes.filter(|&(_, cause)| is_cured_by_leaving(cause)).unzip();
     let mut rest = standing.machines.clone();
     rest.nodes.retain(|node| slow.binary_search(&node.id).is_err());
@@ -51,12 +56,13 @@ pub(super) fn abandon(at: &Situation, model: &Model, standing: &Standing) -> Opt
     let pieces = at.plan.plan.pieces.iter().enumerate().filter(|&(index, _)| at.plan.is_sequential(index));
     let mut with_state = pieces.flat_map(|(_, piece)| piece.crew.teams()).flat_map(|team| &team.shards);
     let has_state = with_state.any(|shard| slow.binary_search(&shard.nodes[0]).is_ok());
-    if has_state && replay > REPLAY_SECONDS * expected / standing.modelled {
+    // A paused tuner has no ordinary switch to fall back on.
+    if has_state && !at.paused && replay > REPLAY_SECONDS * expected / standing.modelled {
         return None;
     }
     // A full link would hold up the state that it must hand over, and delivers well below its rate.
     let is_worth_it = match causes.into_iter().all(Cause::is_processor) {
-        true => has_state && expected > CRAWL * standing.modelled,
+        true => (has_state || at.paused) && expected > CRAWL * standing.modelled,
         false if expected > LARGE_CHANGE * standing.modelled => true,
         false => {
             standing.is_lagging

@@ -189,6 +189,8 @@ impl Plant {
         self.longest_decision = self.longest_decision.max(start.elapsed());
         if let Some(Decision { action, reason }) = decision {
             match action {
+                // The plant has no stand-ins, and the plan stays.
+                Action::Bypass(_) => {}
                 Action::Stay => self.last_stay = reason,
                 Action::SwitchSeen => self.notes.push((self.now, reason)),
                 Action::Switch(proposal) | Action::Abandon(proposal, _) => {

@@ -7,7 +7,7 @@
 //! Nothing here is urgent: sources and consumers route round a silent node by themselves within a fraction
 //! of a second. Marking it down makes the others restore its copies, and gets it out of the plan.
 
-mod detector;
+pub mod detector;
 pub mod doubts;
 pub mod failed_disks;
 pub mod hosts;

@@ -207,6 +207,9 @@ impl Switcher {
 
     pub fn note_replan(&mut self, outcome: &Replan) {
         self.nothing_fits = matches!(outcome, Replan::NothingFits(_));
+        if matches!(outcome, Replan::Keep) {
+            self.crawlers.note_plan();
+        }
     }
 
     /// Succeeds once a switch can begin, and has no lost node to deal with first.

@@ -6,6 +6,7 @@
 //! `steps/amending.rs` write its decisions into the view.
 
 pub mod amending;
+mod crawlers;
 pub mod cut;
 mod gate;
 mod link_tests;
@@ -30,6 +31,7 @@ use std::sync::Arc;
 use retune_compiler::Plan;
 use retune_tuner::Tuner;
 
+use self::crawlers::Crawlers;
 use self::link_tests::LinkTests;
 use self::preparation::Unprepared;
 use self::retirement::Retirement;
@@ -61,6 +63,7 @@ pub struct Switcher {
     tuner: Option<Tuner>,
     deliberation: Option<Deliberation>,
     link_tests: LinkTests,
+    crawlers: Crawlers,
 }
 
 impl Switcher {
@@ -71,7 +74,7 @@ impl Switcher {
     /// Forgets what belongs to the run that has been stopped. A deliberation stays until its background job returns.
     pub fn end_run(&mut self) {
         (self.switching, self.order, self.unprepared) = Default::default();
-        (self.retirement, self.tuner) = Default::default();
+        (self.retirement, self.tuner, self.crawlers) = Default::default();
     }
 
     /// Whether a switch is under way that somebody has asked for.

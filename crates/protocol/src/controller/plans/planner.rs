@@ -36,7 +36,7 @@ pub(in crate::controller) struct Planner {
     pub traffic: Traffic,
     /// The nodes to plan for, in order.
     pub nodes: Vec<NodeId>,
-    /// Those nodes as measured, unless the tuner is paused: then no choice of plan depends on timing.
+    /// Those nodes as measured, unless the tuner is paused: then timing only leaves out those that crawl.
     pub machines: Machines,
     /// Unlike a choice of plan, a refusal goes by what has been measured even while the tuner is paused.
     pub measured: Machines,
@@ -379,7 +379,10 @@ impl Planner {
                     .iter()
                     .flat_map(|piece| piece.crew.teams())
                     .flat_map(|team| &team.shards);
-                match shards.flat_map(|shard| &shard.nodes).all(|node| nodes.contains(node)) {
+                match shards
+                    .flat_map(|shard| &shard.nodes)
+                    .all(|&node| machines.nodes.iter().any(|it| it.id == node))
+                {
                     true => Proposal::of(plan, machines),
                     false => Proposal::new(graph, &Choices::of(&plan), machines),
                 }

@@ -107,10 +107,12 @@ impl Switcher {
             is_oldest_plan_needed: self.is_oldest_plan_needed(seen),
         };
         self.last_planned.set(seen.now);
+        let sound = Vec::from_iter(nodes.iter().copied().filter(|&node| !self.crawlers.contains(node)));
+        let owners = if sound.is_empty() { &nodes } else { &sound };
         Planner {
             run: seen.running().clone(),
             traffic,
-            machines: if view.plans.tune { measured.clone() } else { known_machines(seen, &nodes) },
+            machines: if view.plans.tune { measured.clone() } else { known_machines(seen, owners) },
             measured,
             measured_basis: self.has_timings().then(|| self.measured_machines(seen, &view.plans.basis)),
             view,
@@ -155,10 +157,15 @@ impl Switcher {
             names.collect::<Vec<_>>().join(", ")
         };
         let (gone, come) = (names(basis, &nodes), names(&nodes, basis));
-        let shrunk = names(&Vec::from_iter(view.shrunk_nodes()), &[]);
+        let (mut crawling, shrunk): (Vec<_>, Vec<_>) =
+            view.shrunk_nodes().partition(|&node| self.crawlers.contains(node));
+        crawling.retain(|&node| view.plans.tune || !self.crawlers.is_recent(seen.now, node));
+        let (crawling, shrunk) = (names(&crawling, &[]), names(&shrunk, &[]));
         let reason = match (gone.is_empty(), come.is_empty()) {
             _ if nodes.is_empty() => return,
             (true, _) if !shrunk.is_empty() => format!("{shrunk} came back with less memory"),
+            (true, _) if !crawling.is_empty() => format!("{crawling} went on crawling"),
+            (true, true) if self.crawlers.is_return_due(view) => "a node no longer crawls".to_owned(),
             (true, true) => return,
             (true, false) if seen.now < self.switched + JOIN_TIMEOUT => return,
             (true, false) => format!("{come} became available"),
@@ -167,6 +174,7 @@ impl Switcher {
         let mut absent = basis.iter().filter(|node| nodes.binary_search(node).is_err());
         // Stand-ins do the work of a paused node, which costs less than one switch to drop it and one to take it back.
         let may_return = come.is_empty()
+            && !gone.is_empty()
             && shrunk.is_empty()
             && absent.all(|&node| seen.membership.detector().may_be_paused(seen.now, node));
         let (planner, overlap) = (self.planner(seen, nodes), needed_overlap(seen));

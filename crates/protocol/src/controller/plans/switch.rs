@@ -358,6 +358,7 @@ impl Switcher {
         plans.log.push(entry);
         plans.log.drain(..plans.log.len().saturating_sub(MAX_PLANS));
         self.switched = now;
+        self.crawlers.note_plan();
         Committed { epoch, nodes, reason }
     }
 }

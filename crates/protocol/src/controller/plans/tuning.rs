@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use retune_compiler::NodeId;
-use retune_tuner::{Action, Decision, Estimate, Situation, Slowness, Tuner, Usage};
+use retune_tuner::{Action, Cause, Decision, Estimate, Situation, Slowness, Tuner, Usage};
 
 use super::Switcher;
-use super::cut::has_lost_none;
 use super::planner::Approved;
 use super::planning::known_machines;
 use super::switch::Overlap;
@@ -34,6 +33,8 @@ pub enum Verdict {
     Switch(Approved),
     /// The plan does without these nodes, which are not to be waited for.
     Abandon(Approved, Vec<NodeId>),
+    /// The plan is paused, and is to route round these nodes.
+    Bypass(Vec<NodeId>, String),
 }
 
 impl Switcher {
@@ -57,6 +58,16 @@ impl Switcher {
 
     pub fn blame(&self, node: NodeId) -> Option<String> {
         Some(self.tuner.as_ref()?.slowness(node)?.cause.resource().into())
+    }
+
+    pub fn note_crawler(&mut self, now: Time, node: NodeId) {
+        self.crawlers.insert(now, node);
+    }
+
+    /// The nodes that a paused plan need no longer route round.
+    pub fn release_crawlers(&mut self, seen: Observed) -> Vec<NodeId> {
+        let cause = |node| Some(self.tuner.as_ref()?.slowness(node)?.cause);
+        self.crawlers.release(seen.view(), |node| !matches!(cause(node), None | Some(Cause::Disk { .. })))
     }
 
     /// A tuner for the run in the view, if there is one.
@@ -115,9 +126,10 @@ impl Switcher {
 
     /// What a decision would be about, if one can be carried out now. A node that has gone is dealt with first.
     fn premise(&self, seen: Observed) -> Option<(Epoch, Vec<NodeId>)> {
-        let plans = &seen.view().plans;
-        (has_lost_none(seen) && self.switching.is_none())
-            .then_some((plans.log.last()?.epoch, plans.basis.clone()))
+        let (view, plans) = (seen.view(), &seen.view().plans);
+        let has_lost_none = plans.basis.iter().all(|&node| view.roster.serves(node))
+            && view.shrunk_nodes().all(|node| !plans.tune && self.crawlers.contains(node));
+        (has_lost_none && self.switching.is_none()).then_some((plans.log.last()?.epoch, plans.basis.clone()))
     }
 
     /// Sends a copy of the tuner off to decide, when that is due.
@@ -161,6 +173,7 @@ impl Switcher {
                 Action::Switch(proposal) => planner
                     .approve(*proposal, Overlap::Required, reason.clone())
                     .map_or_else(|why| Verdict::Stay(format!("{reason}; but {why}")), Verdict::Switch),
+                Action::Bypass(slow) => Verdict::Bypass(slow, reason),
                 Action::Abandon(proposal, slow) => {
                     match planner.approve(*proposal, Overlap::IfItFits, reason.clone()) {
                         Ok(approved) => Verdict::Abandon(approved, slow),

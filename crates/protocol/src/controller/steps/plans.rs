@@ -262,10 +262,31 @@ impl Controller {
                 approved.nodes.retain(|node| !slow.contains(node));
                 self.heed_switch(approved);
             }
+            Some(Verdict::Bypass(slow, reason)) => self.bypass(slow, reason),
             Some(Verdict::Switch(approved)) => {
                 self.heed_switch(approved);
                 self.switcher.require_rehearsal(false);
             }
+        }
+    }
+
+    /// Spares these nodes the tasks of every plan so far, which stand-ins then do.
+    fn bypass(&mut self, mut slow: Vec<NodeId>, reason: String) {
+        let last = self.view().plans.log.last().expect("a plan is in force").since;
+        slow.retain(|&node| self.view().roster[node].shrunk < last);
+        for &node in &slow {
+            edit!(self, roster)[node].shrunk = last;
+            self.switcher.note_crawler(self.now, node);
+        }
+        if !slow.is_empty() {
+            self.decide(None, reason);
+        }
+    }
+
+    pub(in crate::controller) fn end_bypasses(&mut self) {
+        for node in self.switcher.release_crawlers(observed!(self)) {
+            self.note_fit(&[node]);
+            self.decide(None, format!("{} no longer counts as crawling", self.view().roster.name(node)));
         }
     }
 

@@ -25,7 +25,7 @@ const RECONNECT_TIMEOUT: Duration = ms(500);
 /// A new leader gives the nodes this long to notice that the old one is gone.
 const FIRST_HEARTBEAT_TIMEOUT: Duration = ms(5000);
 /// It outlasts two long pauses in a row, which a day of noise brings now and then.
-const MAX_PAUSE: Duration = ms(6500);
+pub const MAX_PAUSE: Duration = ms(6500);
 /// The detector doubts itself when a tenth of the live nodes are quiet, and at least this many.
 const MIN_QUIET_FOR_SELF_DOUBT: usize = 3;
 /// While it does, a node may be silent for this many timeouts.
