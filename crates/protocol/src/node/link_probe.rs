@@ -100,6 +100,10 @@ impl LinkProbe {
         let (peers, _) = echoing_peers(cx, 0);
         if let Some(rate) = self.result().or(peers.is_empty().then(ProbedRate::default)) {
             cx.agent.send(Link::Controller, Message::LinkProbed { epoch: self.epoch, rate });
+            // That may have been a hiccup, so a further request begins afresh.
+            if rate.is_full {
+                *self = LinkProbe { turn: self.turn, ..LinkProbe::new(self.epoch, self.wanted) };
+            }
         } else if self.is_idle() {
             let (sent, peer) = (*self.sent.insert(cx.agent.now), peers[self.turn % peers.len()]);
             let padding = Bytes::from(vec![0; self.padding_bytes]);

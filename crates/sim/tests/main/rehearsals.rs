@@ -6,7 +6,7 @@ use retune_compiler::Layout;
 use retune_graph::{Graph, Stage};
 use retune_sim::scale::{Cluster, Setup};
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target, open_bug};
+use retune_sim::{Fault, Return, Scenario, Target};
 
 use crate::holds;
 use crate::switches::steady;
@@ -72,11 +72,6 @@ fn no_program_stalls_or_is_refused_at_any_load() {
     assert_eq!((tally.switches, tally.called_off), (144, 0));
 }
 
-/// These links have no limit on their rate, so such a refusal is the open bug E22.
-fn blames_a_rate(refusal: &str) -> bool {
-    refusal.contains("% of the link of")
-}
-
 #[test]
 fn a_new_leader_withdraws_a_shadow_and_the_switch_is_begun_again() {
     let crash =
@@ -95,7 +90,7 @@ fn a_new_leader_withdraws_a_shadow_and_the_switch_is_begun_again() {
     assert!(mixed.promotions >= 6 && mixed.called_off == 0, "{mixed:?}");
     assert_eq!(with_programs(|index| 2 * index).called_off, 0);
     let refusals = with_programs(|index| 2 * index + 1).refusals;
-    assert!(refusals.iter().all(|it| blames_a_rate(it)), "{refusals:?}");
+    assert!(refusals.is_empty(), "{refusals:?}");
 }
 
 #[test]
@@ -114,7 +109,8 @@ fn a_hiccup_during_the_probes_has_no_sound_plan_withdrawn() {
         has_short_delays: true,
         ..in_a_row(1, 70, 1)
     });
-    open_bug("E22", || assert!(!tally.refusals.iter().any(|it| blames_a_rate(it)), "{:?}", tally.refusals));
+    // These links have no limit on their rate.
+    assert!(!tally.refusals.iter().any(|it| it.contains("% of the link of")), "{:?}", tally.refusals);
 }
 
 /// Asks 24 nodes with frames of 64 MiB to leave `dealt`. Returns whether they did, and the longest gap in the output.
