@@ -100,13 +100,18 @@ The link test still cannot tell delay from a full link, so the same could happen
 
 ## With the tuner paused, and slow reads
 
-2027-01-09, for [C80](bugs/C80-one-slow-link-with-the-tuner.md). The figures are worst delays in the drift model, with the tuner off. The paused tuner's part was undone, as that page says.
+2027-01-09, for [C80](bugs/C80-one-slow-link-with-the-tuner.md). The figures are worst delays in the drift model, with the tuner off. The first three rows are of an attempt that was undone.
 
 | option | result |
 |---|---|
 | Test links only once output lags by 0.8 s | 2.49 s under heavy state, where a death costs 0.34. So tests begin when output slips, as with the tuner on. |
 | Test links below 0.6 of the forecast, as with the tuner on | Under a plan that overloads its links, acknowledgements took over 2 s in the model of scale. With 0.1, 0.25 and 0.4 they did not, and we took the middle one. |
 | Give up slow processors only if they have state, as with the tuner on | 17.9 s and rising in a corner turn. |
+| Make a new plan at once, as with the tuner on | It cured every case, but a hiccup changed a paused plan for good. |
+| Mark the node down | Not built. Its blocks would all be copied, over the slow link too. |
+| Only ever let stand-ins do its tasks | Not built. One node would have two shards for good, and the slow one no task by which to show its recovery. |
+| **Stand-ins at once, and a plan without it after 6.5 s, as for a silent node** | At worst 1.83 s in 25 cases of slow links and processors, where a death costs 0.34. A crawl of 3 s makes no switch, and one of 15 s makes two. |
+| The same, with no second's wait for a slow processor | It cut in just before an operator's drain, and 94 tasks were mirrored in a test that demands over 100. |
 
 For a disk that reads slowly:
 

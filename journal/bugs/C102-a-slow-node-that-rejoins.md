@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. Every output was exact. It has been shown only in the simulator, and no fix was tried.
+Fixed. Every output was exact. It was shown only in the simulator.
 
 ## Who found it
 
@@ -16,7 +16,11 @@ That breaks P12, P128 and P170.
 ## Cause
 
 `replan` in `plans/planning.rs` takes in every node that "became available", and with the tuner off it plans as if all had their nominal speed. In seed 1 the plan without the node is committed at 7.8 s, and one with it at 11.3 s. Only a running tuner takes shards from a node that crawls, as in [C80](C80-one-slow-link-with-the-tuner.md).
-Why no rehearsal or gate stopped that plan was not traced.
+A plan for a node that joins is neither rehearsed nor judged by the gate.
+
+## Fix
+
+That of C80. The node is still given state, but is routed round as soon as it holds output back.
 
 ## Tests
 

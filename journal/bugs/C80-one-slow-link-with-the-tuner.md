@@ -2,7 +2,7 @@
 
 ## Status
 
-The disk is fixed. The link is open.
+Fixed.
 
 ## Who found it
 
@@ -16,16 +16,17 @@ An independent test of earlier leads, and one of storage, at d8f0b98b.
 
 ## Fix
 
-A paused tuner was made to give up a node that crawls. That cured the link's case, and was undone: it broke the promise that a paused plan stays (P36), and moved shards for a hiccup.
-Untried: treat a node whose link crawls as failed, which a paused plan may route round.
+A paused tuner was first made to give up a node that crawls, by a new plan. That cured the link's case, and was undone: it broke the promise that a paused plan stays (P36), and moved shards for a hiccup.
+Now a paused plan treats such a node as it does a silent one (`plans/crawlers.rs`). Stand-ins do its tasks, and the same structure is placed on the others only after 6.5 s, until it recovers.
 
 A node whose reads are slow fetches its input from the other holders. [Slow nodes](../slow-nodes.md#with-the-tuner-paused-and-slow-reads) has the options.
 
 ## Tests
 
-[test_slow_reads.py](../../tests/storage/test_slow_reads.py), and for the link [test_audit_slow_link.py](../../checks/finds/audit/test_audit_slow_link.py)
+[test_slow_reads.py](../../tests/storage/test_slow_reads.py), and for the link [test_slow_link_with_state.py](../../tests/switches/test_slow_link_with_state.py) and [the drift model](../../crates/sim/examples/drift/tests.rs)
 
 ## Cost
 
+A paused plan is no longer a frozen baseline beside a node that crawls. Its state is replayed when it is routed round, and again if it recovers within 6.5 s.
 Hedged reads take network bandwidth. Speed was not measured.
 Snapshots and spilled results are still read from the slow disk, with the timeouts that they had.

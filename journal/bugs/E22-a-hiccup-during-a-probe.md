@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. Every output was exact. It has been shown only in the simulator, and no fix was tried.
+Fixed. Every output was exact. It was shown only in the simulator.
 
 ## Who found it
 
@@ -17,6 +17,14 @@ By chance alone it is rare: 1,440 further switches did not show it. If messages 
 ## Cause
 
 `node/link_probe.rs` takes three late echoes for a full link, and derives its rate from their delay, even if they had the shortest padding. The gate never probes a full link again, although its verdict may come seconds later.
+
+## Fix
+
+Before the gate refuses a plan, each link that was found full is probed afresh, once.
+
+## Cost
+
+A refusal takes one more probe, which may run beside the shadow. A hiccup that covers both probes still has the plan refused.
 
 ## Tests
 
