@@ -1,4 +1,4 @@
-//! A case that stalled on hundreds of machines (F10), staged in the scale model.
+//! Cases that stalled on hundreds of machines (F10), staged in the scale model.
 
 use std::time::Duration;
 
@@ -37,4 +37,14 @@ fn state_moves_among_nodes_of_one_core_at_238_frames_a_second() {
     let mut cluster = start("programs/baseline.toml", 100, 238.0);
     cluster.move_state();
     assert_smooth(cluster.run(12 * SECOND));
+}
+
+/// The times are those of the run on 200 machines.
+#[test]
+fn a_switch_behind_two_minutes_of_backlog_does_not_stall() {
+    let mut cluster = start("../../programs/kestrel.toml", 24, 4.0);
+    cluster.run_unread(112 * SECOND);
+    assert!(cluster.run(4 * SECOND).last_delay > 30 * SECOND, "no backlog was left");
+    cluster.switch_to("fetched");
+    assert_smooth(cluster.run(15 * SECOND));
 }

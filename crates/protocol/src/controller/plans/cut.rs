@@ -29,11 +29,21 @@ pub fn usual_cut(seen: Observed) -> Position {
     // With no reader, state rests where it has got to. After an earlier cut, the next reader would wait for a replay.
     let at_rest =
         || has_lost_none(seen).then(|| seen.flow().state.position().min(seen.view().marks.ingested));
-    let reach = reach_of_state(seen).or_else(at_rest).unwrap_or_default();
+    let reach = reach_of_state(seen).or_else(at_rest).max(past_the_heirs(seen)).unwrap_or_default();
     Position(cut_past_the_work(seen).max(reach).0.next_multiple_of(cut_grid(seen)))
 }
 
-/// The same, but for what state may yet do with input that is still to come. A guest may start there.
+/// Just beyond the newest plan's cut, while that plan takes state over. Its heirs may have overtaken the old owners.
+/// An earlier cut would drop it, and those would have to redo all that the heirs have answered.
+fn past_the_heirs(seen: Observed) -> Option<Position> {
+    let plans = &seen.view().plans;
+    let [.., _, newest] = plans.log.as_slice() else { return None };
+    let stops_the_world = newest.held || plans.proposed.as_ref().is_some_and(|it| it.held);
+    (has_lost_none(seen) && !stops_the_world && seen.running().graph.is_sequential())
+        .then_some(Position(newest.cut.0 + 1))
+}
+
+/// As [`usual_cut`], but for what state may yet do with input that is still to come. A guest may start there.
 pub fn earliest_cut(seen: Observed) -> Position {
     let reach = reach_of_state(seen).unwrap_or_default().min(seen.view().marks.ingested);
     cut_past_the_work(seen).max(reach)
