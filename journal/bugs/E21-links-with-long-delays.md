@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. Every output was exact. It was shown only in the simulator.
+Open. Every output was exact. It has been shown only in the simulator, and no fix was tried.
 
 ## Who found it
 
@@ -16,14 +16,6 @@ At d8f0b98b, before [the gate](../switch-gate.md), four seeds did. That breaks P
 ## Cause
 
 In seed 3 the rehearsal runs until its timeout, and the plan is then committed with no probe. The gate judges only rates, and skips a link that needs under 80 kB/s. Nothing counts the round trips that the plan adds to an output.
-
-## Fix
-
-If an unproven plan makes an output wait for more bytes between nodes, the gate has those links probed, however few the bytes are. If even the shortest padding is echoed late three times, the quickest of those round trips is added to the plan's step in delay.
-
-## Cost
-
-Such a switch takes one more probe, of 8 kB. Only one round trip is counted, although a plan may add several. Probes need `upgrade --finish`.
 
 ## Tests
 

@@ -19,7 +19,7 @@ use crate::{Link, Message, Time};
 const PEERS: usize = 3;
 /// Each is sent what the link lately moved in this long. An echo is then late unless the link can carry several times that.
 const PADDING_TIME: Duration = ms(80);
-pub(crate) const MIN_PADDING_BYTES: usize = 8 << 10;
+pub(super) const MIN_PADDING_BYTES: usize = 8 << 10;
 const MAX_PADDING_BYTES: usize = 4 << 20;
 /// Nor is it more than one of so many parts of the smallest node's memory.
 const MEMORY_PARTS: u64 = 128;

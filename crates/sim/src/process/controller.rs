@@ -47,6 +47,7 @@ impl Shell for ControllerShell {
                         seed,
                         turn.now,
                     )
+                    .keeping_slow_nodes(turn.world.scenario.keeps_slow_nodes)
                     .with_identity(identity(turn.world, turn.pid), 1),
                 ));
             }

@@ -1,8 +1,8 @@
 //! Judges a proposed plan that no rehearsal has proven or found flawed, since it had no room or there was none.
 //!
 //! The cores are judged by the times that nodes measured for its tasks, or else by the cost model. The links are judged
-//! by its bytes and their rates. Each node that it gives more bytes probes its link for that. A link with few more bytes
-//! is probed only for its delay, once a verdict is wanted. No plan is refused for a link before a second probe of it.
+//! by its bytes and their rates. Each node that it gives more bytes probes its link for that.
+//! No plan is refused for a link before a second probe of it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +15,6 @@ use super::refusals::MIN_SHARE_OF_PRESENT;
 use super::rehearsal::{Flaw, SAME_LAG, stall};
 use crate::Time;
 use crate::machine::ms;
-use crate::node::MIN_PADDING_BYTES;
 use crate::wire::report::ProbedRate;
 
 /// A link is judged only if the plan gives it this many times its present bytes. There must be a way out of a full one.
@@ -49,8 +48,7 @@ struct LinkNeed {
     timed_rate: f64,
     asked_rate: f64,
     probed: Option<ProbedRate>,
-    /// Whether a verdict has waited for its delay, and whether one has had it probed again.
-    is_delay_wanted: bool,
+    /// Whether a verdict has had it probed again.
     was_doubted: bool,
 }
 
@@ -97,8 +95,8 @@ impl Gate {
             let is_due = link
                 .probed
                 .is_none_or(|it| !it.is_full && link.asked_rate.max(it.bytes_per_second as f64) < needed);
-            (is_due && (needed > LEAST_RATE || (link.is_delay_wanted && link.probed.is_none()))).then(|| {
-                link.asked_rate = LEAST_RATE.max(HEADROOM * needed);
+            (is_due && needed > LEAST_RATE).then(|| {
+                link.asked_rate = HEADROOM * needed;
                 (node, link.asked_rate as u64)
             })
         });
@@ -120,16 +118,12 @@ impl Gate {
             return Some(self.verdict(measured, nodes));
         }
         let is_flawed = self.verdict(measured, nodes).is_err();
-        let adds_trips = self.added_bytes > 0.0 && !measured.is_unread;
         let mut unprobed = None;
         for (&node, link) in self.links.iter_mut().filter(|(node, _)| nodes.contains(node)) {
             if is_flawed && link.full_rate().is_some() && !link.was_doubted {
                 (link.probed, link.was_doubted, self.awaited_since) = (None, true, None);
             }
-            if adds_trips && link.bytes.from_nodes > 0.0 && !link.is_delay_wanted {
-                (link.is_delay_wanted, self.next_ask) = (true, Some(now));
-            }
-            let is_wanted = link.is_delay_wanted || link.needed_rate(self.added_bytes, measured) > LEAST_RATE;
+            let is_wanted = link.needed_rate(self.added_bytes, measured) > LEAST_RATE;
             unprobed = unprobed.or((is_wanted && link.probed.is_none()).then_some(node));
         }
         let Some(node) = unprobed else { return Some(self.verdict(measured, nodes)) };
@@ -147,9 +141,7 @@ impl Gate {
         let loads = links().map(|(&node, link)| (node, link.load(measured)));
         let overload = loads.max_by(|a, b| a.1.total_cmp(&b.1)).filter(|&(_, load)| load > 1.0);
         let overload = overload.map(|(node, load)| Flaw::OverloadsLink(node, load));
-        let delayed = self.links.iter().filter(|(node, link)| nodes.contains(node) && link.is_delay_wanted);
-        let delay = delayed.filter_map(|(_, link)| link.long_round_trip()).max().unwrap_or_default();
-        let step = self.step(measured, slowest).saturating_add(delay);
+        let step = self.step(measured, slowest);
         overload.or_else(|| stall(measured, step)).map_or(Ok(()), Err)
     }
 
@@ -173,12 +165,6 @@ impl LinkNeed {
 
     fn full_rate(&self) -> Option<f64> {
         self.probed.filter(|it| it.is_full).map(|it| it.bytes_per_second as f64)
-    }
-
-    /// The quickest echo, if even those of the shortest padding were late.
-    fn long_round_trip(&self) -> Option<Duration> {
-        let rate = self.full_rate().filter(|&rate| rate < LEAST_RATE)?;
-        Duration::try_from_secs_f64(2.0 * MIN_PADDING_BYTES as f64 / rate).ok()
     }
 
     fn best_rate(&self) -> f64 {

@@ -64,6 +64,8 @@ pub struct Switcher {
     deliberation: Option<Deliberation>,
     link_tests: LinkTests,
     crawlers: Crawlers,
+    /// See [`Controller::keeping_slow_nodes`](super::Controller::keeping_slow_nodes).
+    keeps_slow_nodes: bool,
 }
 
 impl Switcher {

@@ -48,6 +48,10 @@ impl Switcher {
         self.deliberation = None;
     }
 
+    pub fn keep_slow_nodes(&mut self, keeps: bool) {
+        self.keeps_slow_nodes = keeps;
+    }
+
     pub(super) fn has_timings(&self) -> bool {
         self.tuner.as_ref().is_some_and(Tuner::has_timings)
     }
@@ -87,7 +91,11 @@ impl Switcher {
 
     /// The links to the nodes that are now to measure their own.
     pub fn links_to_test(&mut self, seen: Observed) -> Vec<Link> {
-        let nodes = self.tuner.iter().flat_map(|tuner| self.link_tests.due(seen, tuner));
+        let nodes = self
+            .tuner
+            .iter()
+            .filter(|_| !self.keeps_slow_nodes)
+            .flat_map(|tuner| self.link_tests.due(seen, tuner));
         nodes.filter_map(|node| seen.membership.detector().link(node)).collect()
     }
 
@@ -151,7 +159,7 @@ impl Switcher {
         let (ingested, delivered) = (view.marks.ingested.0, view.marks.live.0);
         let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0);
         let wanted = seen.consumers().any(|(consumer, _)| consumer.waiting.is_some());
-        let planner = self.planner(seen, nodes.clone());
+        let (planner, keeps_slow_nodes) = (self.planner(seen, nodes.clone()), self.keeps_slow_nodes);
         jobs.start(Purpose::Tuning, &seen.log.draft.view, move || {
             let name = &|node| names.get(&node).cloned().unwrap_or_default();
             let decision = tuner.decide(&Situation {
@@ -167,6 +175,8 @@ impl Switcher {
                 wanted,
                 paused,
             });
+            let decision =
+                decision.filter(|it| !(keeps_slow_nodes && matches!(it.action, Action::Bypass(_))));
             let verdict = decision.map(|Decision { action, reason }| match action {
                 Action::Stay => Verdict::Stay(reason),
                 Action::SwitchSeen => Verdict::SwitchSeen(reason),

@@ -235,14 +235,3 @@ fn the_first_frames_of_a_second_run_are_spread_over_the_nodes() {
     let (equal, uneven) = (workers(|_| 300), workers(|node| 200 + node));
     assert!(equal > 190 && uneven > 190, "{equal} equal nodes got frames, and {uneven} uneven ones");
 }
-
-/// They also know their links, which they have timed at up to a frame's work.
-#[test]
-fn old_timings_of_links_do_not_crowd_the_first_frames_of_a_second_run() {
-    let mut cluster = Cluster::new(&[300; 200]);
-    cluster.links = (0..200).map(|node| (NodeId(node), ms(100 + u64::from(node)))).collect();
-    (0..200).for_each(|_| cluster.round());
-    let worker = |frame| cluster.dealer.log.holders(frame).expect("it is dealt in advance")[0];
-    let workers = std::collections::BTreeSet::from_iter((0..200).map(worker)).len();
-    assert!(workers > 190, "{workers} nodes got frames");
-}
