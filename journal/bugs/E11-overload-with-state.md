@@ -134,7 +134,7 @@ Spills leave no line in a trace, but that node's core was never idle. The causes
 | 32, at 170 ms | 4.41 to 4.97 s | The new plan's first task may go first only once its node has heard that the reader has reached it. By way of a report, a commit and a beat, that takes 0.24 s. The task then takes 294 ms. |
 | 23, at 170 ms | 10.58 to 11.27 s | The same news takes 0.27 s. The output then needs three tasks of 70 ms in a row on one node, which get half of its core. The old plan is asked to help, and does the first again on that node. A snapshot begins in the last 0.1 s, and runs nothing there. |
 
-**Cures to try.** Neither was tried.
+**Cures to try.** The first was not tried. A rough form of the second [did not help](#a-second-switch-drops-an-heir-that-leads).
 
 - Let a reader mark the request that it is waiting for, and let the tasks that this needs inherit the mark, as they do `Urgency`. Marked tasks would go first in `awaited_by_the_foremost`, within the same half of a core.
   That needs no news from the controller, and covers what an output peeks back into, so it bears on all three. It changes the protocol, and a lying reader must gain no more by it than now.
@@ -170,17 +170,27 @@ That step now goes first. A third showed a unit of the chain between two short s
 
 ## A second switch drops an heir that leads
 
-`retune sim --seeds 41002597` stalls for 1.3 s, as one of about 7,000 fresh seeds did. It passed before [rehearsals](../rehearsal.md) and the changes made beside them. It was traced, and is not mended.
+`retune sim --seeds 41002597` stalls for 1.3 s, as one of about 7,000 fresh seeds did. It passed before [rehearsals](../rehearsal.md) and the changes made beside them. It was traced.
 
 Behind a backlog, plan 2 moves a chain, with its cut far ahead. Its heir overtakes the owner as a mirror, so the owner stops. Plan 3 is then committed at a slightly earlier cut,
 and `Switcher::commit` drops plan 2, which has no positions left. The heir's chain goes with it, and the old owner must redo 42 units before the reader gets another output.
 
-The cure to try is to put a cut beyond the last plan's while that plan's heirs may lead. More switches would then wait for a place in the view.
+A cut now lies beyond the last plan's, unless a node is lost or the world is stopped (`plans/cut.rs`). A plan that would have been dropped thus keeps its place in the view, so a further switch may wait.
+That cured the longest of [the fresh seeds' stalls](#in-fresh-seeds): 3 s in 207, 1 s in 78, and 0.8 s in the loop's 373. `a_second_switch_does_not_drop_a_plan_whose_heirs_lead` has those seeds. The loop's 203 still stalls for 655 ms.
+
+These are seeds 40 to 199 of readers that are apart, at 200 ms a frame, with no control. Each change was tried alone, under the timing of [further probes](E21-links-with-long-delays.md#what-was-tried-and-failed).
+
+| change | seeds that stall | longest | switches made | kept |
+|---|--:|--:|--:|---|
+| none | 10 | over 1 s | 750 | |
+| The cut lies beyond the last plan's | 9 | 653 ms | 755 | yes |
+| Tasks that end within a frame before the foremost reader go first too | 8 | over 1 s | 759 | no: it only moved the stalls |
+| Tasks within five frames of that reader go first, in place of two | 12 | over 1 s | 740 | no |
 
 ## Under the timing of link probes
 
 A draft of [the gate](../switch-gate.md) added a few messages to each switch. Three unmarked tests of `state.rs` then stalled in five seeds, for 518 to 690 ms, and under another draft one seed did for 956 ms.
-They are the tests of readers that are apart, and that of a fourth plan. So those pass by their timing. The stalls were not traced. Seed 41002597 no longer stalls, although its cause is not mended.
+They are the tests of readers that are apart, and that of a fourth plan. So those pass by their timing. The stalls were not traced. Seed 41002597 no longer stalls, even without its cure.
 
 ## In fresh seeds
 

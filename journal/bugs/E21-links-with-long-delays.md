@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. Every output was exact. It has been shown only in the simulator, and no fix was tried.
+Open. Every output was exact. It has been shown only in the simulator.
 
 ## Who found it
 
@@ -20,3 +20,11 @@ In seed 3 the rehearsal runs until its timeout, and the plan is then committed w
 ## Tests
 
 [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs)
+
+## What was tried and failed
+
+Once a verdict was wanted, the gate had every link with more bytes probed, however few. If the shortest padding was echoed late three times, the quickest round trip was added to the plan's step in delay.
+Seeds 3, 5, 22, 37, 43, 54 and 61 then passed, but 4, 36 and 39 still stalled. In seed 4 the rehearsal counted as proven while the probes were under way. They then found round trips of 0.4 to 0.5 s.
+The probes also shifted the timing of `a_reader_that_is_beyond_the_cut_…`, whose seed 34 stalled for 514 ms ([E11](E11-overload-with-state.md)). So it was undone.
+
+Untried: probe the delay while the nodes prepare, and let it overrule a rehearsal's proof too.
