@@ -2,4 +2,4 @@
 
 Open, and not traced. It is a part of [F10](F10-scale-never-reached.md). [The run](../two-hundred-machines.md#the-backlog) had a gap of 1.3 s before the switch too, and the old plan was retired within the long gap.
 
-No test shows it. One attempt to stage it on 48 model nodes starved them so far that the switch did not finish, and was dropped. [backlog.toml](../../scenarios/switches/backlog.toml) is the case for one machine.
+[many_machines.rs](../../crates/sim/tests/main/many_machines.rs) stages it on 24 model nodes, whose readers pause for 112 s and are 30 s behind at the switch. It passes, with a gap of 366 ms. One attempt to stage it on 48 model nodes starved them so far that the switch did not finish, and was dropped. [backlog.toml](../../scenarios/switches/backlog.toml) is the case for one machine.

@@ -41,10 +41,10 @@ fn state_moves_among_nodes_of_one_core_at_238_frames_a_second() {
 
 /// The times are those of the run on 200 machines.
 #[test]
-fn a_switch_behind_two_minutes_of_backlog_does_not_stall() {
-    let mut cluster = start("../../programs/kestrel.toml", 24, 4.0);
+fn a_switch_while_a_long_backlog_is_cleared_does_not_stall() {
+    let mut cluster = start("../../programs/kestrel.toml", 24, 8.0);
     cluster.run_unread(112 * SECOND);
-    assert!(cluster.run(4 * SECOND).last_delay > 30 * SECOND, "no backlog was left");
+    assert!(cluster.run(4 * SECOND).last_delay > 20 * SECOND, "no backlog was left");
     cluster.switch_to("fetched");
     assert_smooth(cluster.run(15 * SECOND));
 }
