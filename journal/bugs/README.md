@@ -20,7 +20,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
-| [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off stops a program with state |  | [test_audit_slow_link.py](../../checks/finds/audit/test_audit_slow_link.py) | One fix was undone |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
@@ -33,9 +32,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
-| [C102](C102-a-slow-node-that-rejoins.md) | With the tuner off, a slow node that joins is given state, and output crawls |  | [a_slow_node_that_rejoins_does_not_make_output_crawl](../../crates/sim/tests/main/moves.rs) | No fix was tried |
 | [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
-| [E22](E22-a-hiccup-during-a-probe.md) | A hiccup of the network during a probe has a sound plan withdrawn |  | [a_hiccup_during_the_probes_has_no_sound_plan_withdrawn](../../crates/sim/tests/main/rehearsals.rs) | No fix was tried |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
@@ -47,6 +44,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [C102](C102-a-slow-node-that-rejoins.md) | With the tuner off, a slow node that joins is given state, and output crawls | with its tests | [a_slow_node_that_rejoins_does_not_make_output_crawl](../../crates/sim/tests/main/moves.rs) | on its page |
+| [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stopped a program with state | with its tests | [test_slow_reads.py](../../tests/storage/test_slow_reads.py) | A paused plan is no longer a frozen baseline beside a node that crawls |
+| [E22](E22-a-hiccup-during-a-probe.md) | A hiccup of the network during a probe has a sound plan withdrawn | with its tests | [a_hiccup_during_the_probes_has_no_sound_plan_withdrawn](../../crates/sim/tests/main/rehearsals.rs) | A refusal takes one more probe, which may run beside the shadow |
 | [C57](C57-small-nodes-at-full-speed.md) | in plain use at full speed, a small node goes beyond its memory | with its tests | [test_small_nodes.py](../../tests/large/test_small_nodes.py) | Small nodes cache fewer blocks, and take more page faults when nearly full |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file | with its tests | [test_small_frames.py](../../tests/gateway/test_small_frames.py) | Batches of up to eight spectra with many channels always form beams by panels |
 | [D24](D24-memory-under-attack.md) | attacks still take a small node up to a fifth beyond its memory | with its tests | [test_attacks.py](../../tests/large/test_attacks.py) | As for C57 |
