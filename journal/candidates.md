@@ -63,6 +63,19 @@ A kill within those, or within the sweep, still lost the burst (B80). To hold mo
 So the trigger saves its open hits and excesses in a file before it confirms past what it needs. A checkpoint stands for all outputs before it, so one is written for each half of the room.
 The cluster would be the better place, since any machine could read it. That was not built: a subscription stores only a number, and the hits have no small bound.
 
+## Wide bursts
+
+The first fixes of A97 and B74 had been judged on too few wide bursts. Three builds read the same scores of 1,320 fresh injections (seeds 900 to 902), of widths 1 to 100: alone, in pairs, in most beams, across pulses and after dropouts. No constant was tuned on them.
+
+| build | missed | extra candidates |
+|---|--:|--:|
+| Before those fixes | 453 | 40 |
+| With them | 448 | 38 |
+| With leading edges and brief pulses left out of them | 436 | 4 |
+
+Most cases are hard on purpose. In pairs, five bursts count as found only in the second row. Each was matched by a narrow hit at the end of an output, on a wide burst's edge.
+After dropouts, three count as found only in the first, two of them with a far higher `snr` than they had.
+
 ## Tests that need long blocks
 
 Sixteen of the independent tests of d8f0b98b give no verdict, and cannot all pass unchanged.

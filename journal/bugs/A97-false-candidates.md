@@ -2,7 +2,7 @@
 
 ## Status
 
-Open for one or two beams, and for wide bursts in an excess, which can be misplaced.
+Open for one or two beams, and for wide bursts in an excess, which can be misplaced. A burst of 100 spectra can give two candidates, as 1 of 8 did.
 
 ## Who found it
 

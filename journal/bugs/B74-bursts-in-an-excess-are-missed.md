@@ -2,7 +2,7 @@
 
 ## Status
 
-Open for bursts in an excess, and for those of the widest boxcar beside a bright one.
+Open for bursts in an excess, and for those of the widest boxcar beside a bright one. A brief pulse is an excess too: it hid 5 of 8 wide bursts of `snr` 20 that all beams saw.
 
 ## Who found it
 

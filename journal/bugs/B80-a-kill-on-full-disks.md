@@ -2,7 +2,7 @@
 
 ## Status
 
-Open for a trigger that restarts where it cannot see the checkpoint, as on another machine with no shared folder.
+Open for a trigger that restarts where it cannot see the checkpoint, as on another machine with no shared folder, or if [no disk took it](C108-the-triggers-full-disk-stopped-the-stream.md).
 
 ## Who found it
 
@@ -14,7 +14,7 @@ On two disks of 64 MiB, a burst of `snr` 13 was lost if the trigger was killed 2
 
 ## Fix
 
-It confirms such scores only once [a checkpoint](../candidates.md#full-disks) covers them.
+It saves [a checkpoint](../candidates.md#full-disks) before it confirms such scores.
 
 ## Tests
 
@@ -22,4 +22,4 @@ It confirms such scores only once [a checkpoint](../candidates.md#full-disks) co
 
 ## Cost
 
-On full disks, one synced file for each half of the room. If no folder can be written, the stream waits. A trigger that does not reach the end leaves its file. Speed was not measured.
+On full disks, one synced file for each half of the room. A trigger that does not reach the end leaves its file. Speed was not measured.

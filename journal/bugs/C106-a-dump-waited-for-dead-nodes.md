@@ -10,7 +10,7 @@ It had not returned after 170 s, and said nothing. An open retriever waited out 
 
 ## Fix
 
-A retrieval fails, and names the nodes, once its sample has been [out of reach](../../docs/formats.md#dumps) for the client's patience. The trigger's dumps have no end to their patience.
+The command fails, and names the nodes, once its sample has been [out of reach](../../docs/formats.md#dumps) for the client's patience. All other readers of stored input wait.
 
 ## Tests
 

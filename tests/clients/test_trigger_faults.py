@@ -1,12 +1,13 @@
 """The trigger and `dump` on full disks, and without the controller or the nodes."""
 
+import json
 import subprocess
 import time
 
 import numpy as np
 import pytest
 from burst_kit import BLOCK, SIZES, Trigger, brief, burst, search
-from testbed import eventually, require
+from testbed import Call, eventually, require
 
 import retune
 
@@ -67,3 +68,62 @@ def test_a_dump_gives_up_and_leaves_no_file_if_all_nodes_are_dead(bed):
     dump = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert dump.returncode == 1 and "out of reach" in dump.stderr, dump.stderr
     assert not list(bed.folder.glob("some.npy*"))
+
+
+def test_a_kill_loses_no_burst_if_no_disk_takes_the_checkpoint(bed):
+    def trigger():
+        return Trigger(bed, before=["env", "-C", "/proc", "XDG_STATE_HOME=/dev/null"])
+
+    found = killed_on_full_disks(bed, 1500, trigger, trigger)
+    assert [(it["beam"], it["time"]) for it in found] == [(5, pytest.approx(1500, abs=16))]
+
+
+def on_small_disks(bed, ends):
+    search().save(file := bed.folder / "search.toml")
+    file.write_text(f"frame = 65536\n{file.read_text()}")
+    cluster = bed.start(2, disk="64MiB")
+    cluster.submit(retune.Program.load(file))
+    sky = retune.Sky(SIZES["antennas"], 1, [burst(end, 100, 1.8) for end in ends])
+    return cluster, sky.samples(32 * BLOCK)
+
+
+def test_the_stream_goes_on_if_the_trigger_can_write_no_file(bed):
+    cluster, samples = on_small_disks(bed, ends := [700, 7000])
+    unable = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
+    command = [*unable, *bed.command("trigger", "--dump", "dumps", "--checkpoints", "checkpoints")]
+    trigger = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, cwd=bed.folder)
+    bed.processes["trigger"] = trigger
+    assert Call(cluster.feed, "antennas", samples, close=True).ends_within(90), "the stream is stuck"
+    lines, warnings = trigger.communicate(timeout=90)
+    assert [json.loads(it)["time"] for it in lines.splitlines()] == pytest.approx(ends, abs=8)
+    assert trigger.returncode == 1 and b"no checkpoint can be saved" in warnings
+
+
+def test_a_dump_that_was_lost_before_a_kill_still_fails_the_trigger(bed):
+    cluster, samples = on_small_disks(bed, [700])
+    arguments = ["--dump", dumps := bed.folder / "dumps", "--checkpoints", "checkpoints"]
+    trigger = Trigger(bed, *arguments)
+    require(eventually(dumps.exists, 30), "the trigger to start")
+    time.sleep(2)
+    dumps.rmdir()
+    dumps.touch()
+    cluster.feed("antennas", samples)
+    require(eventually(lambda: "were released before" in trigger.warnings(), 60), "the dump to be lost")
+    time.sleep(2)
+    trigger.kill()
+    dumps.unlink()
+    trigger = Trigger(bed, *arguments)
+    cluster.source("antennas").close()
+    trigger.finish(status=None)
+    assert trigger.process.returncode == 1 and "1 of the dumps" in trigger.warnings()
+    assert "scores and samples are let go" in trigger.warnings()
+    assert not list(bed.folder.rglob("trigger-*"))
+
+
+def test_a_folder_for_checkpoints_that_cannot_be_written_is_refused_at_the_start(bed):
+    cluster = bed.start(2)
+    cluster.submit(search())
+    cluster.source("antennas").close()
+    trigger = Trigger(bed, "--checkpoints", "/dev/null/checkpoints")
+    trigger.finish(status=None)
+    assert trigger.process.returncode == 1 and "cannot write to" in trigger.warnings()

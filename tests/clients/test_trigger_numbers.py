@@ -176,8 +176,9 @@ def test_blocks_that_can_hide_a_burst_are_refused_unless_they_are_accepted(bed):
     assert [it["time"] for it in Trigger(bed, "--long-blocks").finish()] == [1400]
 
 
-def test_a_faint_burst_beside_a_bright_one_is_found(bed):
-    bursts = [(sweep(end=2000, dm=200, width=8), 300), (sweep(end=2060, dm=200, width=4), 16)]
+@pytest.mark.parametrize("snr", [300, 20])
+def test_a_faint_burst_beside_a_bright_one_is_found(bed, snr):
+    bursts = [(sweep(end=2000, dm=200, width=8), snr), (sweep(end=2060, dm=200, width=4), 16)]
     fed(bed, search(bed), sky(bursts))
     assert [it["time"] for it in Trigger(bed).finish()] == pytest.approx([2000, 2060], abs=4)
 
@@ -188,3 +189,31 @@ def test_top_channels_that_drop_out_give_no_candidate(bed):
         powers[start : start + length, :, :16] = 0
     fed(bed, search(bed), powers)
     assert brief(Trigger(bed).finish()) == []
+
+
+@pytest.mark.parametrize("width", [48, 64])
+def test_a_burst_wider_than_any_boxcar_gives_one_candidate_wherever_an_output_ends(bed, width):
+    ends = [1024 * n + 700 + n for n in range(32)]
+    fed(bed, search(bed), sky([(sweep(end, dm=100, width=width), 300) for end in ends], 33 * 1024))
+    assert [it["time"] for it in Trigger(bed).finish()] == pytest.approx(ends, abs=width)
+
+
+ENDS = [1024 * n + 700 + 4 * n for n in range(8)]
+
+
+def wide_bursts_in_all_beams(dm, snr, pulse):
+    """Each sweep crosses two spectra of interference, whose `snr` is `pulse`."""
+    powers = sky([], 9 * 1024)
+    for end in ENDS:
+        for (times, _, channels), snrs in [
+            (sweep(end, dm, width=32), [0.85 * snr, snr, 0.85 * snr]),
+            (sweep(end - 140, dm=0, width=2), [pulse] * BEAMS),
+        ]:
+            for beam, seen in enumerate(snrs):
+                powers[times, beam, channels] += seen / np.sqrt(64 * times.size)
+    return powers
+
+
+def test_a_wide_burst_in_most_beams_is_found_across_a_pulse_of_interference(bed):
+    fed(bed, search(bed), wide_bursts_in_all_beams(dm=245, snr=24, pulse=25))
+    assert [it["time"] for it in Trigger(bed).finish()] == pytest.approx(ENDS, abs=4)

@@ -1,18 +1,20 @@
 """The flags that a gateway makes up for its predecessor's samples say what arrived."""
 
+import signal
 import time
 
 import numpy as np
 from gateway_kit import (
     Array,
     Plain,
+    acknowledged,
     audit,
     await_flags,
     start,
     start_or_refusal,
     to,
 )
-from testbed import require
+from testbed import eventually, require
 
 
 def takeovers(bed, value):
@@ -58,3 +60,19 @@ def test_a_stretch_that_a_file_has_begun_is_not_flagged_as_real_with_zeros_in_it
 
 def test_control_a_gateway_follows_a_file_of_whole_stretches(bed):
     follow_a_file(bed, 1024)
+
+
+def test_a_gateway_outlives_a_pause_of_the_nodes_while_it_mends_flags(bed):
+    telescope, fed = Plain().submit(bed, 2), 2048 * 1000
+    np.save(file := bed.folder / "part.npy", telescope.sky(0, fed))
+    require(bed.run("feed", "antennas", "--from", file, seconds=120).returncode == 0, "samples with no flags")
+    gateway = start(bed, "gateway", telescope, "--origin", "0")
+    time.sleep(0.1)
+    bed.signal(bed.names, signal.SIGSTOP)
+    Array(bed, telescope, to(gateway), first=fed)
+    time.sleep(35)
+    bed.signal(bed.names, signal.SIGCONT)
+    assert eventually(
+        lambda: gateway.process.poll() is not None or acknowledged(bed, "arrived") * 64 > fed, 90
+    )
+    assert gateway.process.poll() is None, "the gateway has ended"

@@ -68,3 +68,16 @@ def test_dead_channels_do_not_lower_the_snr(bed, is_masked):
 def test_a_trigger_that_moves_to_another_machine_on_full_disks_loses_no_burst(bed, home):
     first, second = (_FAULTS["with_home"](bed, it) for it in ["home", home])
     assert _FAULTS["killed_on_full_disks"](bed, 1500, first, second), "the burst is lost"
+
+
+@pytest.mark.parametrize("pulse", cases(25, pytest.mark.open_bug("B74", shows="a burst is missed"), 0))
+def test_a_faint_wide_burst_in_most_beams_is_found_across_a_pulse(bed, pulse):
+    assert_found_at(bed, _KIT["wide_bursts_in_all_beams"](dm=200, snr=20, pulse=pulse), _KIT["ENDS"])
+
+
+@pytest.mark.parametrize("width", cases(100, pytest.mark.open_bug("A97", shows="false candidates"), 64))
+def test_a_burst_of_three_boxcars_gives_one_candidate(bed, width):
+    ends = _KIT["ENDS"]
+    found = candidates(bed, sky([(sweep(end, 158, width), 40) for end in ends], 9 * 1024))
+    assert len(found) >= len(ends)
+    assert len(found) == len(ends), "false candidates"

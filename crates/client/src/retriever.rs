@@ -22,11 +22,12 @@ const AHEAD_BYTES: usize = 64 << 20;
 const AHEAD_FRAMES: usize = 16;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Once open, it waits out any outage, but for one that puts stored input out of reach for the client's patience.
+/// Once open, it waits out any outage, unless it is made [`Retriever::impatient`].
 pub struct Retriever {
     client: Client,
     driver: Driver<StateMachine>,
     graph: Arc<Graph>,
+    is_impatient: bool,
 }
 
 /// A stretch of an input on its way, oldest first, since that is what the nodes will release first.
@@ -45,7 +46,7 @@ impl Client {
         let driver =
             Driver::start(&self.access, self.with_detours(StateMachine::new(run, build, rand::random())));
         driver.until_or_alone(self.patience, |machine| Ok(machine.is_ready()?.then_some(()))).await?;
-        Ok(Retriever { client: self.for_run(run), driver, graph })
+        Ok(Retriever { client: self.for_run(run), driver, graph, is_impatient: false })
     }
 
     /// How many tokens there are of a part of an input. That covers all that was acknowledged before
@@ -59,6 +60,11 @@ impl Client {
 }
 
 impl Retriever {
+    /// For a command that somebody waits for. It gives up on input that is out of reach for the client's patience.
+    pub fn impatient(self) -> Retriever {
+        Retriever { is_impatient: true, ..self }
+    }
+
     pub fn graph(&self) -> &Graph {
         &self.graph
     }
@@ -82,7 +88,7 @@ impl Retriever {
 impl Retrieval<'_> {
     /// The next tokens, a frame at most.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
-        let Retriever { client, driver, graph } = self.retriever;
+        let Retriever { client, driver, graph, is_impatient } = self.retriever;
         while !self.unasked.is_empty()
             && self.asked.len() < AHEAD_FRAMES
             && self.asked.iter().map(|&(_, bytes, _)| bytes).sum::<usize>() < AHEAD_BYTES
@@ -100,7 +106,7 @@ impl Retrieval<'_> {
             tokio::select! {
                 biased;
                 taken = driver.until(move |machine| Ok(machine.take(ticket)?)) => taken,
-                error = out_of_reach(client, last) => Err(error),
+                error = out_of_reach(client, last), if *is_impatient => Err(error),
             }
         };
         let mut taken = take().await;

@@ -16,6 +16,8 @@ const MIN_EXCESS: f64 = 4.0;
 const MIN_BEAMS: usize = 3;
 /// A beam that sees a brief pulse over so many times better than most has a burst, and the others its sidelobes.
 const MAX_CONTRAST: f64 = 3.0;
+/// A pulse as wide as the widest boxcar shows in the outputs of at most so many spectra.
+const LASTING: i64 = 3 * SLACK;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Excess {
@@ -83,18 +85,35 @@ impl Excesses {
 
     /// The part of its `snr` that no excess near its sweep can explain.
     pub fn net_snr(&self, hit: &Hit) -> f64 {
-        let (mut sum, mut greatest) = (0.0, 0.0f64);
-        for excess in &self.0 {
+        let (mut sum, mut greatest, mut lasting) = (0.0, 0.0f64, 0.0f64);
+        for (index, excess) in self.0.iter().enumerate() {
             let (snr, part) = (excess.snr_for(hit), excess.part_in(hit));
             if part > 0.0 {
                 (sum, greatest) = (sum + snr * part, greatest.max(snr));
+                if self.is_lasting(index) {
+                    lasting = lasting.max(snr);
+                }
             }
         }
         // A sweep takes all of an excess in a few channels, however briefly it crosses that. Other beams show how much.
         if self.0.front().is_some_and(|it| it.snrs.len() >= MIN_BEAMS) {
-            sum = f64::max(sum, hit.common_snr * hit.part_of_lasting_pulse());
+            sum = f64::max(sum, lasting.min(hit.common_snr * hit.part_of_lasting_pulse()));
         }
         hit.snr - greatest.min(sum)
+    }
+
+    /// Whether an excess is one of so many in a row that no pulse which fits a boxcar gives them.
+    fn is_lasting(&self, index: usize) -> bool {
+        let is_wide = |index: usize| self.0[index].length.is_none();
+        let joins = |later: &usize| {
+            (self.0[*later].spectra.start - self.0[index].spectra.start).abs() <= LASTING
+                && is_wide(later - 1)
+                && is_wide(*later)
+                && self.0[later - 1].spectra.end == self.0[*later].spectra.start
+        };
+        let first = (1..=index).rev().take_while(joins).last().map_or(index, |it| it - 1);
+        let last = (index + 1..self.0.len()).take_while(joins).last().unwrap_or(index);
+        is_wide(index) && self.0[last].spectra.end - self.0[first].spectra.start > LASTING
     }
 
     /// Whether its sweep is no longer than its pulse, and does no better than noise can over an excess at that time.

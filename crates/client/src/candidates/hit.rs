@@ -16,7 +16,7 @@ const SIDELOBE_RATIO: f64 = 2.0;
 pub(super) struct Hit {
     pub score: i32,
     pub snr: f64,
-    /// What most beams reach with the widest boxcar in the same trial and output. Only local maxima are given it.
+    /// What nearly all beams reach with the widest boxcar in the same trial and output. Only local maxima are given it.
     pub common_snr: f64,
     pub beam: usize,
     pub trial: usize,

@@ -196,9 +196,19 @@ impl Sifter {
     fn is_wrong_trial_apart_from(&self, cause: &Hit, hit: &Hit) -> bool {
         let to_explain = self.excesses.net_snr(cause) - self.threshold;
         let mut stronger = self.hits[cause.beam].iter().filter(|it| it.may_cause(cause, self.search.beams));
+        // A burst that fills the widest boxcar may be wider still.
+        let is_apart = |it: &Hit| !it.touches(hit) && (it.width() < SLACK || !self.may_be_leading_edge(hit));
         hit.width() < SLACK
-            && stronger
-                .any(|it| !it.touches(hit) && self.excesses.net_snr(it) * it.overlap(cause) >= to_explain)
+            && stronger.any(|it| self.excesses.net_snr(it) * it.overlap(cause) >= to_explain && is_apart(it))
+    }
+
+    /// Whether a hit may be narrow only because its output ended, and the next has more of the same pulse.
+    fn may_be_leading_edge(&self, hit: &Hit) -> bool {
+        let block = self.search.block as i64;
+        let left = (self.search.spectrum(self.next_output, 0) - 1 - hit.end).rem_euclid(block);
+        // A local maximum stands for the hits within half of the slack.
+        let goes_on = |it: &Hit| it.end > hit.end && it.beats(hit) && it.follows(hit, SLACK + SLACK / 2);
+        left <= hit.width() && self.hits[hit.beam].iter().any(goes_on)
     }
 
     /// The stronger hits that may have caused it, from its own beam on, where one is likeliest.
@@ -208,11 +218,11 @@ impl Sifter {
     }
 }
 
-/// The median of one trial's `snr` over the beams, in which a narrow boxcar counts as nothing.
+/// The lower quartile of one trial's `snr` over the beams, in which a narrow boxcar counts as nothing.
 fn common_snr(hits: impl Iterator<Item = Hit>) -> f64 {
     let mut snrs = Vec::from_iter(hits.map(|it| if it.width() == SLACK { it.snr } else { 0.0 }));
-    let middle = (snrs.len() - 1) / 2;
-    *snrs.select_nth_unstable_by(middle, f64::total_cmp).1
+    let quartile = (snrs.len() - 1) / 4;
+    *snrs.select_nth_unstable_by(quartile, f64::total_cmp).1
 }
 
 /// Drops each hit that has a stronger one on nearly its sweep, which bounds the work that interference can cause.

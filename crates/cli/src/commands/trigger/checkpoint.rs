@@ -13,10 +13,15 @@ use serde::{Deserialize, Serialize};
 use super::reporter::Backlog;
 use crate::log::note;
 
+/// The last resort, for when the trigger's own disk is full. It outlasts a process, but not its machine.
+const IN_MEMORY: &str = "/dev/shm";
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Checkpoint {
     pub finder: FinderState,
     pub backlog: Backlog,
+    #[serde(default)]
+    pub is_rationed: bool,
 }
 
 /// The latest checkpoint of one subscription.
@@ -25,25 +30,28 @@ pub(super) struct CheckpointFile {
     paths: Vec<PathBuf>,
     /// It stands for the outputs before this.
     end: u64,
-    is_failing: bool,
+    /// How many of them failed the last time.
+    failed: usize,
 }
 
 impl CheckpointFile {
     pub fn new(folder: Option<PathBuf>, run: RunId, output: &str, subscription: &str) -> CheckpointFile {
         let home = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
         let home = home.or_else(|| Some(env::home_dir()?.join(".local/state"))).map(|it| it.join("retune"));
-        let folders = folder.map_or_else(|| home.into_iter().chain([".".into()]).collect(), |it| vec![it]);
+        let mut folders =
+            folder.map_or_else(|| home.into_iter().chain([".".into()]).collect(), |it| vec![it]);
+        folders.push(IN_MEMORY.into());
         let escape = |name: &str| name.replace('%', "%25").replace('/', "%2F").replace('-', "%2D");
         let name = format!("trigger-{run}-{}-{}.json", escape(output), escape(subscription));
-        CheckpointFile { paths: folders.iter().map(|it| it.join(&name)).collect(), end: 0, is_failing: false }
+        CheckpointFile { paths: folders.iter().map(|it| it.join(&name)).collect(), end: 0, failed: 0 }
     }
 
     pub fn end(&self) -> u64 {
         self.end
     }
 
-    /// The newest one, unless the subscription has `confirmed` more than it stands for, and so had no need of it.
-    pub fn load(&mut self, confirmed: u64) -> Result<Option<Checkpoint>> {
+    /// The newest one.
+    pub fn load(&mut self) -> Result<Option<Checkpoint>> {
         let mut newest = None;
         for path in &self.paths {
             let read: Result<Checkpoint> = match fs::read(path) {
@@ -57,7 +65,7 @@ impl CheckpointFile {
                     path.display()
                 )
             })?;
-            if checkpoint.finder.next_output() >= confirmed.max(self.end) {
+            if checkpoint.finder.next_output() >= self.end {
                 self.end = checkpoint.finder.next_output();
                 newest = Some(checkpoint);
             }
@@ -65,19 +73,21 @@ impl CheckpointFile {
         Ok(newest)
     }
 
-    /// If it fails, [`Self::end`] stays where it is, so the scores stay unconfirmed.
+    /// If it fails, [`Self::end`] stays where it is, so it is tried again.
     pub fn save(&mut self, checkpoint: &Checkpoint) {
         let bytes = serde_json::to_vec(checkpoint).expect("plain data");
-        let failures =
-            self.paths.iter().map(|path| Some(format!("{}: {}", path.display(), write(path, &bytes).err()?)));
-        match failures.collect::<Option<Vec<_>>>() {
-            None => (self.end, self.is_failing) = (checkpoint.finder.next_output(), false),
-            Some(failures) if !std::mem::replace(&mut self.is_failing, true) => note!(
-                "warning: the stream waits, since no checkpoint can be saved ({}); name a folder with --checkpoints",
-                failures.join("; ")
-            ),
-            Some(_) => {}
+        let failure = |path: &PathBuf| Some(format!("{}: {}", path.display(), write(path, &bytes).err()?));
+        let failures = Vec::from_iter(self.paths.iter().map_while(failure));
+        if failures.len() < self.paths.len() {
+            self.end = checkpoint.finder.next_output();
         }
+        let is_worse = std::mem::replace(&mut self.failed, failures.len()) < failures.len();
+        let risk = match self.paths.len() - failures.len() {
+            0 if is_worse => "no checkpoint can be saved, so a restart",
+            1 if is_worse => "the checkpoint is only in memory, so a reboot",
+            _ => return,
+        };
+        note!("warning: {risk} can lose the bursts under way ({})", failures.join("; "));
     }
 
     /// For when all scores have been judged and confirmed.
@@ -89,11 +99,24 @@ impl CheckpointFile {
     }
 }
 
-fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let missing = path.ancestors().skip(1).take_while(|it| !it.as_os_str().is_empty() && !it.exists());
+/// Full disks are too late to learn that the folder will not do.
+pub(super) fn expect_writable(folder: &Path) -> Result<()> {
+    let probe = create(folder).and_then(|()| tempfile::tempfile_in(folder));
+    probe.map(drop).into_diagnostic().wrap_err_with(|| format!("cannot write to {}", folder.display()))
+}
+
+fn create(folder: &Path) -> io::Result<()> {
+    let missing = folder.ancestors().take_while(|it| !it.as_os_str().is_empty() && !it.exists());
     for folder in Vec::from_iter(missing) {
         fs::create_dir_all(folder)?;
         sync_folder(folder)?;
     }
-    replace_through(&path.with_extension("part"), path, |draft| fs::write(draft, bytes))
+    Ok(())
+}
+
+fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    path.parent().map_or(Ok(()), create)?;
+    let draft = path.with_extension("part");
+    replace_through(&draft, path, |draft| fs::write(draft, bytes))
+        .inspect_err(|_| drop(fs::remove_file(&draft)))
 }

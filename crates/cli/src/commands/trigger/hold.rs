@@ -21,6 +21,16 @@ impl Hold {
         Ok(Hold { client: client.clone(), graph: client.graph().await?, scores, is_rationed: false })
     }
 
+    pub fn is_rationed(&self) -> bool {
+        self.is_rationed
+    }
+
+    pub fn ration(&mut self) {
+        if !std::mem::replace(&mut self.is_rationed, true) {
+            note!("warning: the disks are full, so scores and samples are let go ahead of their candidates");
+        }
+    }
+
     pub fn oldest_stored(&self) -> Position {
         Position(self.client.view().marks.first_frame * self.graph.frame)
     }
@@ -29,11 +39,7 @@ impl Hold {
     pub fn first_affordable(&mut self, needed: Position, next: u64, is_stalled: bool) -> Position {
         let awaited = self.graph.position_of(self.scores, next);
         if is_stalled && needed < awaited && self.lacks_room_for(awaited) && self.holds_most(needed, next) {
-            if !std::mem::replace(&mut self.is_rationed, true) {
-                note!(
-                    "warning: the disks are full, so scores and samples are let go ahead of their candidates"
-                );
-            }
+            self.ration();
             return awaited.max(needed);
         }
         if !self.is_rationed {

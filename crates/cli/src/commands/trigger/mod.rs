@@ -59,6 +59,9 @@ pub struct Trigger {
 
 impl Trigger {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
+        if let Some(folder) = &self.checkpoints {
+            checkpoint::expect_writable(folder)?;
+        }
         cluster.with_run(async |client| {
             let Trigger { threshold, noise, long_blocks, .. } = self;
             let options = CandidateOptions { threshold, noise, long_blocks };
@@ -86,9 +89,16 @@ async fn search(
     mut hold: Hold,
     mut file: CheckpointFile,
 ) -> Result<()> {
-    if let Some(checkpoint) = file.load(consumer.position())? {
-        finder.restore(checkpoint.finder);
-        reporter.backlog = checkpoint.backlog;
+    if let Some(checkpoint) = file.load()? {
+        if checkpoint.is_rationed {
+            hold.ration();
+        }
+        reporter.backlog.lost_dumps = checkpoint.backlog.lost_dumps;
+        // A trigger that confirmed more than it stands for was done with the rest.
+        if file.end() >= consumer.position() {
+            finder.restore(checkpoint.finder);
+            reporter.backlog = checkpoint.backlog;
+        }
     }
     let end = loop {
         let (found, is_stalled) = match timeout(STALL, consumer.next()).await {
@@ -103,7 +113,7 @@ async fn search(
             Ok(Err(error)) => return Err(error).into_diagnostic(),
             Err(_) => (vec![], true),
         };
-        let has_found = !found.is_empty();
+        let (has_found, lost_before) = (!found.is_empty(), reporter.backlog.lost_dumps);
         for candidate in found {
             reporter.report(candidate).await?;
         }
@@ -116,10 +126,13 @@ async fn search(
             reporter.report_early(&finder, held).await?;
         }
         let [unneeded, unheld] = [needed, held].map(|it| hold.outputs_before(it, consumer.position()));
-        if unheld.min(finder.next_output()) > unneeded.max(file.end()) {
-            file.save(&Checkpoint { finder: finder.state(), backlog: reporter.backlog.clone() });
+        let has_lost = reporter.backlog.lost_dumps > lost_before;
+        if has_lost || unheld.min(finder.next_output()) > unneeded.max(file.end()) {
+            let (backlog, is_rationed) = (reporter.backlog.clone(), hold.is_rationed());
+            file.save(&Checkpoint { finder: finder.state(), backlog, is_rationed });
         }
-        consumer.confirm(unheld.min(unneeded.max(file.end())));
+        // Even if none could be saved: to stop the stream would lose all later bursts, and not just risk one.
+        consumer.confirm(unheld);
         // So that a restart repeats few of them. To wait for it would stop the search while no controller leads.
         if has_found {
             consumer.start_commit();
@@ -135,7 +148,7 @@ async fn search(
     }
     consumer.confirm(hold.outputs_before(reporter.first_needed(), consumer.position()));
     let committed = consumer.commit().await;
-    if committed.is_ok() && reporter.expect_all_saved().is_ok() {
+    if committed.is_ok() && !reporter.has_unsaved() {
         file.remove();
     }
     end.and(committed).into_diagnostic()?;

@@ -30,18 +30,20 @@ pub(super) struct Backlog {
     unsaved: Vec<Candidate>,
     /// Candidates that were printed while they were pending, and still are.
     early: Vec<Candidate>,
+    /// How many dumps were given up. The exit status has yet to tell of them.
+    #[serde(default)]
+    pub lost_dumps: usize,
 }
 
 pub(super) struct Reporter {
     dumper: Option<Dumper>,
     pub backlog: Backlog,
     retry_at: Instant,
-    lost_dumps: usize,
 }
 
 impl Reporter {
     pub fn new(dumper: Option<Dumper>) -> Reporter {
-        Reporter { dumper, backlog: Backlog::default(), retry_at: Instant::now(), lost_dumps: 0 }
+        Reporter { dumper, backlog: Backlog::default(), retry_at: Instant::now() }
     }
 
     /// Dumps a candidate and prints it. A dump that fails must not stop the search.
@@ -76,8 +78,12 @@ impl Reporter {
         Ok(())
     }
 
+    pub fn has_unsaved(&self) -> bool {
+        !self.backlog.unsaved.is_empty()
+    }
+
     pub fn is_retry_due(&self) -> bool {
-        !self.backlog.unsaved.is_empty() && Instant::now() >= self.retry_at
+        self.has_unsaved() && Instant::now() >= self.retry_at
     }
 
     /// Prints again each candidate whose dump is now whole. The nodes have released the input before `oldest`.
@@ -89,7 +95,7 @@ impl Reporter {
                 print(line).await?;
             } else if candidate.samples.start < oldest.0 {
                 note!("warning: samples {:?} were released before they could be dumped", candidate.samples);
-                self.lost_dumps += 1;
+                self.backlog.lost_dumps += 1;
             } else {
                 self.backlog.unsaved.push(candidate);
             }
@@ -104,7 +110,7 @@ impl Reporter {
     }
 
     pub fn expect_all_saved(&self) -> Result<()> {
-        let failed = self.lost_dumps + self.backlog.unsaved.len();
+        let failed = self.backlog.lost_dumps + self.backlog.unsaved.len();
         ensure!(
             self.backlog.unsaved.is_empty(),
             help = format!(
