@@ -44,6 +44,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A105](A105-a-wide-burst-gave-two-candidates.md) | The leading edge of a wide burst gave a second candidate | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A burst that lies on such an edge is taken for it |
+| [B83](B83-a-gateway-gave-up-on-paused-nodes.md) | A gateway exited if two nodes paused while it mended flags | with its tests | [test_mended_flags.py](../../tests/gateway/test_mended_flags.py) | None is known |
+| [B84](B84-a-pulse-hid-a-wide-burst.md) | A brief pulse hid a wide burst that most beams saw | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | None is known |
+| [C108](C108-the-triggers-full-disk-stopped-the-stream.md) | A full disk under the trigger stopped the stream | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | While no disk takes the checkpoint, a reboot can lose the bursts under way, which is B80 |
 | [C102](C102-a-slow-node-that-rejoins.md) | With the tuner off, a slow node that joins is given state, and output crawls | with its tests | [a_slow_node_that_rejoins_does_not_make_output_crawl](../../crates/sim/tests/main/moves.rs) | on its page |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stopped a program with state | with its tests | [test_slow_reads.py](../../tests/storage/test_slow_reads.py) | A paused plan is no longer a frozen baseline beside a node that crawls |
 | [E22](E22-a-hiccup-during-a-probe.md) | A hiccup of the network during a probe has a sound plan withdrawn | with its tests | [a_hiccup_during_the_probes_has_no_sound_plan_withdrawn](../../crates/sim/tests/main/rehearsals.rs) | A refusal takes one more probe, which may run beside the shadow |
