@@ -20,6 +20,8 @@ pub(crate) struct Stamp {
     pub is_last_of_heap: bool,
     /// Whether a set clock had passed it by more than the tolerance when it arrived.
     pub is_behind: bool,
+    /// Whether it has waited for the clock to reach it.
+    pub was_early: bool,
 }
 
 pub(crate) struct QueuedPacket {
@@ -65,6 +67,7 @@ impl EarlyQueue {
     pub fn push(&mut self, verdict: Verdict, stamp: Stamp, span: Span) {
         self.sample_bytes += span.bytes.len();
         self.next_serial += 1;
+        let stamp = Stamp { was_early: true, ..stamp };
         self.packets.insert((stamp.end, self.next_serial), QueuedPacket::new(verdict, stamp, span));
     }
 

@@ -13,6 +13,7 @@ use crate::ending::Ending;
 use crate::mark::Mark;
 use crate::origin::UnknownOrigin;
 use crate::piece::Span;
+use crate::probation::Probation;
 use crate::takeover::{Observation, Takeover};
 use crate::window::Window;
 use crate::wraps::{Anchor, Wraps};
@@ -63,6 +64,7 @@ pub struct Gateway {
     /// For each lane, the end of the heap of its last early packet, and that packet's stamp.
     last_early: Vec<Option<(u64, Stamp)>>,
     wraps: Wraps,
+    probation: Probation,
     unknown_origin: Option<UnknownOrigin>,
     /// The position that the array has passed. Holes become zeros when it is due.
     mark: Mark,
@@ -93,6 +95,7 @@ impl Gateway {
             clock: Clock::new(settings.clone(), first),
             last_early: vec![None; settings.lanes()],
             wraps: Wraps::new(settings.clone()),
+            probation: Probation::default(),
             unknown_origin: None,
             mark: Mark::new(settings.wait, first),
             stored: Mark::new(2 * settings.tolerance(), first),
@@ -144,8 +147,13 @@ impl Gateway {
         if !span.bytes.is_empty() {
             let is_last_of_heap = offset + piece.bytes.len() == piece.heap_bytes;
             let end = span.range().end / settings.cell_bytes();
-            let stamp =
-                Stamp { arrival, end, is_last_of_heap, is_behind: self.clock.is_behind(arrival, end) };
+            let is_behind = self.clock.is_behind(arrival, end);
+            let stamp = Stamp { arrival, end, is_last_of_heap, is_behind, was_early: false };
+            match piece.descriptors_due {
+                Some(_) if end <= self.window.first_open() => {}
+                Some(due) => self.probation.hold(span.lane, piece.sender, span.start / settings.cell_bytes(), due),
+                None => self.probation.pass(span.lane, piece.sender),
+            }
             // A sender that is this far behind belongs to another observation, and may not end ours.
             if self.window.placed().max(self.window.floor()).saturating_sub(end) <= settings.longest_gap {
                 self.ending.hear_samples(arrival, piece.sender);
@@ -232,6 +240,13 @@ impl Gateway {
     /// Takes back the pieces of a lane, as far as they have not been sent on.
     pub fn handle_misread(&mut self, lane: usize) {
         self.window.salvage_misread(lane);
+        self.probation.give_up(|it, _| it == lane);
+    }
+
+    /// Whether samples are held back for their sender's descriptors. If so, report any that are
+    /// [misread](Self::handle_misread) before time passes.
+    pub fn awaits_descriptors(&self) -> bool {
+        self.probation.first().is_some()
     }
 
     /// Notes that a sender has said that its stream stops.
@@ -254,6 +269,11 @@ impl Gateway {
     pub fn handle_time(&mut self, now: Duration) {
         self.now = self.now.max(now);
         self.expire_unplaced(self.now);
+        self.probation.expire(self.now);
+        // The rest of the buffer is for what arrives while the cluster catches up.
+        if !self.is_listening() || self.window.memory_bytes() > self.settings.buffer_bytes / 4 {
+            self.probation.give_up(|_, _| true);
+        }
         let needs_origin = self.needs_origin();
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
@@ -327,7 +347,8 @@ impl Gateway {
             > acknowledged
             || flagged < acknowledged
             || self.ending.would_close_stream(self.now);
-        let has_real_samples = self.window.has_real_samples(acknowledged);
+        // The active gateway is not to blame for what it holds back as we do.
+        let has_real_samples = self.window.has_real_samples(acknowledged) && !self.awaits_descriptors();
         let seen = Observation { progress, is_active_deaf, has_work, has_real_samples };
         !has_ended && self.takeover.should_take_over(now, seen)
     }
@@ -359,6 +380,9 @@ impl Gateway {
     /// `wanted` begins at the source's position. It ends where a predecessor's samples begin again, or at `u64::MAX`.
     pub fn poll_closed(&mut self, wanted: Range<u64>) -> Option<Closed> {
         let Role::Active { next } = &mut self.role else { return None };
+        if self.probation.first().is_some_and(|it| it < self.settings.frame_end(wanted.start).min(wanted.end)) {
+            return None;
+        }
         self.window.close(wanted, &self.mark).inspect(|closed| *next = closed.positions.end.max(*next))
     }
 
@@ -395,6 +419,9 @@ impl Gateway {
                 self.handle_origin_shown();
             }
             self.window.handle_summary(summary);
+            // The active gateway has already waited for the senders whose samples it stores.
+            let real_end = |lane: usize| summary.real.get(lane).and_then(|it| it.last()).map_or(0, |it| it.end);
+            self.probation.give_up(|lane, first| first < real_end(lane) / self.settings.cell_bytes());
         }
     }
 

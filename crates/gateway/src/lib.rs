@@ -35,6 +35,7 @@ mod long_heaps;
 mod mark;
 mod origin;
 mod piece;
+mod probation;
 mod ranges;
 mod salvage;
 mod settings;

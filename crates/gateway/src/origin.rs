@@ -49,9 +49,9 @@ impl UnknownOrigin {
             self.refused_at = Some(piece.arrival);
             return Err(Misfit::NoOrigin { timestamp: piece.timestamp.value });
         }
-        let Piece { sender, arrival, timestamp, corner, heap_bytes, offset, bytes } = piece;
+        let Piece { sender, arrival, timestamp, corner, heap_bytes, offset, descriptors_due, bytes } = piece;
         self.held.push((
-            Piece { sender, arrival, timestamp, corner, heap_bytes, offset, bytes: &[] },
+            Piece { sender, arrival, timestamp, corner, heap_bytes, offset, descriptors_due, bytes: &[] },
             bytes.into(),
         ));
         self.memory_bytes = memory_bytes;

@@ -276,12 +276,13 @@ impl Window {
         // Released bytes cannot be compared. A standby that is a little slow hears such packets all the time.
         // The active gateway expects them only where a standby's copy overtook its own. Any others may be new
         // samples from a clock that has gone back, and so may any that are behind the array clock.
-        let is_expected = self.sent.is_none() || self.supplied[span.lane].covers(span.range());
+        let was_overtaken = !stamp.was_early && self.supplied[span.lane].covers(span.range());
+        let is_expected = self.sent.is_none() || was_overtaken;
         is_expected && !stamp.is_behind && self.real[span.lane].covers(span.range())
     }
 
     /// The first position that still takes samples.
-    fn first_open(&self) -> u64 {
+    pub fn first_open(&self) -> u64 {
         self.sent.as_ref().and_then(|it| it.ranges().last()).map_or(0, |it| it.end).max(self.floor)
     }
 

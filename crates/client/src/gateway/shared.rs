@@ -123,14 +123,9 @@ impl Shared {
     /// are neither supplied nor stored.
     pub fn learn(&self, verdicts: &[Verdict]) {
         let (mut decoder, mut state, now) = (self.decoder(), self.lock(), self.now());
-        let (Some(decoder), State { lanes, machine, .. }) = (decoder.spead(), &mut *state) else { return };
+        let Some(decoder) = decoder.spead() else { return };
         decoder.handle_verdicts(now, verdicts);
-        for (index, lane) in lanes.iter_mut().enumerate() {
-            if lane.has_pieces && decoder.may_have_misread(lane.sender, lane.antenna as u64) {
-                lane.has_pieces = false;
-                machine.handle_misread(index);
-            }
-        }
+        state.take_back_misread(decoder);
         state.save_salvage(now);
     }
 
@@ -179,6 +174,16 @@ impl State {
         }
     }
 
+    /// Salvages the open samples of senders that have turned out to have another layout.
+    pub fn take_back_misread(&mut self, decoder: &spead::Decoder) {
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            if lane.has_pieces && decoder.may_have_misread(lane.sender, lane.antenna as u64) {
+                lane.has_pieces = false;
+                self.machine.handle_misread(index);
+            }
+        }
+    }
+
     /// Passes what the machine has salvaged on to the file.
     pub fn save_salvage(&mut self, time: Duration) {
         while let Some(salvaged) = self.machine.poll_salvage() {
@@ -209,7 +214,7 @@ impl Handler for State {
         let heap_bytes = piece.heap_bytes.unwrap_or_else(least_bytes);
         let spead::Number { value, bits, may_be_narrower } = timestamp;
         let timestamp = Timestamp { value, bits, may_be_narrower };
-        let piece = Piece { sender, arrival: time, timestamp, corner, heap_bytes, offset, bytes };
+        let piece = Piece { sender, arrival: time, timestamp, corner, heap_bytes, offset, bytes, descriptors_due: piece.descriptors_due };
         let is_within =
             |token: &Shape| token.axes.iter().zip(corner).all(|(axis, start)| start < axis.len as u64);
         match self.machine.handle_piece(piece) {

@@ -44,6 +44,8 @@ pub struct Piece<'a> {
     /// Where `bytes` begin among those.
     pub offset: usize,
     pub bytes: &'a [u8],
+    /// Until when its sender's first descriptors are waited for, unless they have come or that time has passed.
+    pub descriptors_due: Option<Duration>,
 }
 
 /// Takes what a [`Decoder`] finds.

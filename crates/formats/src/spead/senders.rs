@@ -13,6 +13,8 @@ use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal};
 const MAX_SENDERS: usize = 1 << 14;
 /// When the table is full, a sender that has been silent for this long is forgotten, unless it would then be misread.
 const MAX_IDLE: Duration = Duration::from_secs(1);
+/// How long a new sender's descriptors are waited for. It covers one that repeats them each second, if one is lost.
+const PROBATION: Duration = Duration::from_millis(2500);
 
 pub(super) struct Senders {
     options: DecoderOptions,
@@ -200,6 +202,7 @@ impl Senders {
             return Err(Refusal::TooManyRefusals);
         }
         sender.was_checked = is_described;
+        let descriptors_due = Some(sender.first_heard_at + PROBATION).filter(|it| !is_described && arrival.time < *it);
         let lacking = |item| match item {
             _ if packet.has(item) => Refusal::Unstamped,
             _ if !is_plain => Refusal::Unplaced(item),
@@ -227,6 +230,6 @@ impl Senders {
         let bytes =
             &packet.payload[within(start)..within(start.saturating_add(heap_bytes.unwrap_or(usize::MAX)))];
         let offset = packet.offset.saturating_sub(start).min(heap_bytes.unwrap_or(usize::MAX));
-        Ok(Some(Piece { arrival, timestamp, corner, heap_bytes, offset, bytes }))
+        Ok(Some(Piece { arrival, timestamp, corner, heap_bytes, offset, bytes, descriptors_due }))
     }
 }

@@ -167,6 +167,7 @@ impl Decoder {
             timestamp,
             corner,
             heap_bytes: Some(self.cells.len()),
+            descriptors_due: None,
             offset: 0,
             bytes: &self.cells,
         })

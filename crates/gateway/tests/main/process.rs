@@ -183,6 +183,7 @@ impl Process {
                         },
                         corner: layout.corner(samples.antenna),
                         heap_bytes: layout.heap() as usize * PACKET_BYTES,
+                        descriptors_due: None,
                         offset: offset as usize * PACKET_BYTES,
                         bytes: &samples.encode(),
                     };

@@ -67,6 +67,7 @@ impl Scene {
             timestamp: Timestamp { value: position(heap.start), bits: 48, may_be_narrower: false },
             corner: [0; 4],
             heap_bytes: position(heap.end - heap.start) as usize,
+            descriptors_due: None,
             offset: position(label - heap.start) as usize,
             bytes: &[byte; PACKET_SAMPLES as usize],
         };
