@@ -4,17 +4,17 @@ import numpy as np
 from gateway_kit import Array, Plain, audit, await_flags, start, to
 
 
-def restarts(bed, value):
+def restarts(bed, value, folders=("gateway",) * 6):
     """Antenna 1 sends only `value`. It sends between the others, so it has arrived wherever they all have."""
     telescope = Plain(rate=1_024_000, frame=4096, heap=4096).submit(bed)
     telescope.loop[:, 1] = value
     array = Array(bed, telescope, to(gateway := start(bed, "gateway", telescope)))
-    for _ in range(6):
+    for name in folders:
         await_flags(bed, telescope, array.sent + telescope.rate // 2)
         gateway.process.kill()
         gateway.process.wait()
         array.send_to()
-        array.send_to(gateway := start(bed, "gateway", telescope))
+        array.send_to(gateway := start(bed, name, telescope))
     await_flags(bed, telescope, array.sent)
     array.send_to()
     flags = audit(bed, telescope)[0]
@@ -24,3 +24,7 @@ def restarts(bed, value):
 
 def test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed(bed):
     restarts(bed, 0)
+
+
+def test_real_zeros_keep_their_flags_when_the_successor_has_another_folder(bed):
+    restarts(bed, 0, [f"gateway{number}" for number in range(6)])

@@ -16,11 +16,11 @@ def wrong_descriptors():
 
 
 @pytest.mark.open_bug("A95", shows="its samples are flagged as real")
-def test_samples_are_not_misread_before_their_first_descriptors(bed):
+def test_samples_are_not_misread_before_descriptors_that_are_late(bed):
     telescope = Plain().submit(bed)
     array = Array(bed, telescope, to(gateway := start(bed, "gateway", telescope)))
-    time.sleep(1)
+    time.sleep(4)
     array.sockets[0].sendto(wrong_descriptors(), gateway.address)
-    await_flags(bed, telescope, 3 * telescope.rate)
+    await_flags(bed, telescope, 6 * telescope.rate)
     require(stop(gateway)["misdescribed"], "the sender to be refused")
     assert not audit(bed, telescope)[0][:, 0].any(), "its samples are flagged as real"

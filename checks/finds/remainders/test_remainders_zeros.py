@@ -1,4 +1,4 @@
-"""Real samples that are all zeros, whose gateway is killed before it has sent their flags."""
+"""Real samples that are all zeros, whose gateway and leader are killed before their flags are sent."""
 
 import numpy as np
 import pytest
@@ -13,6 +13,10 @@ def restarts(bed, value):
     for number in range(1, 7):
         await_flags(bed, telescope, array.sent + telescope.rate // 2)
         gateway.process.kill()
+        controller = bed.processes["controller"]
+        controller.kill()
+        controller.wait()
+        bed.spawn("controller", controller.args)
         array.send_to()
         array.send_to(gateway := start(bed, f"gateway{number}", telescope))
     await_flags(bed, telescope, array.sent)
@@ -24,9 +28,9 @@ def restarts(bed, value):
 
 
 @pytest.mark.open_bug("A89", shows=r"\d+ stretches of antenna 1 arrived", timing=True)
-def test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed(bed):
+def test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed_with_the_leader(bed):
     restarts(bed, 0)
 
 
-def test_control_other_samples_keep_their_flags_when_a_lone_gateway_is_killed(bed):
+def test_control_other_samples_keep_their_flags_when_a_lone_gateway_is_killed_with_the_leader(bed):
     restarts(bed, 1)

@@ -256,7 +256,8 @@ mod tests {
             let mut backlog = Backlog::new(1);
             let mut hear = |milliseconds, start, is_behind| {
                 let arrival = Duration::from_millis(milliseconds);
-                let stamp = Stamp { arrival, end: start + 1, is_last_of_heap: true, is_behind, was_early: false };
+                let stamp =
+                    Stamp { arrival, end: start + 1, is_last_of_heap: true, is_behind, was_early: false };
                 let span = Span { lane: 0, start, bytes: &[u8::from(is_behind)] };
                 backlog.hear(stamp, span, || false);
                 if is_behind {

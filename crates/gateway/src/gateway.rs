@@ -151,7 +151,9 @@ impl Gateway {
             let stamp = Stamp { arrival, end, is_last_of_heap, is_behind, was_early: false };
             match piece.descriptors_due {
                 Some(_) if end <= self.window.first_open() => {}
-                Some(due) => self.probation.hold(span.lane, piece.sender, span.start / settings.cell_bytes(), due),
+                Some(due) => {
+                    self.probation.hold(span.lane, piece.sender, span.start / settings.cell_bytes(), due)
+                }
                 None => self.probation.pass(span.lane, piece.sender),
             }
             // A sender that is this far behind belongs to another observation, and may not end ours.
@@ -380,7 +382,8 @@ impl Gateway {
     /// `wanted` begins at the source's position. It ends where a predecessor's samples begin again, or at `u64::MAX`.
     pub fn poll_closed(&mut self, wanted: Range<u64>) -> Option<Closed> {
         let Role::Active { next } = &mut self.role else { return None };
-        if self.probation.first().is_some_and(|it| it < self.settings.frame_end(wanted.start).min(wanted.end)) {
+        if self.probation.first().is_some_and(|it| it < self.settings.frame_end(wanted.start).min(wanted.end))
+        {
             return None;
         }
         self.window.close(wanted, &self.mark).inspect(|closed| *next = closed.positions.end.max(*next))
@@ -420,7 +423,8 @@ impl Gateway {
             }
             self.window.handle_summary(summary);
             // The active gateway has already waited for the senders whose samples it stores.
-            let real_end = |lane: usize| summary.real.get(lane).and_then(|it| it.last()).map_or(0, |it| it.end);
+            let real_end =
+                |lane: usize| summary.real.get(lane).and_then(|it| it.last()).map_or(0, |it| it.end);
             self.probation.give_up(|lane, first| first < real_end(lane) / self.settings.cell_bytes());
         }
     }

@@ -2,8 +2,8 @@
 //!
 //! Blocks are sent many at a time, so it may have left gaps, and samples whose flags were still to come. Gaps in the
 //! samples get what the gateways heard there, or else zeros. The missing flags are then read off the samples: a
-//! stretch that is all zeros is missing, unless this gateway knows that zeros arrived there. It knows if it heard them, was told of
-//! them, or finds them in its predecessor's [`ZerosFile`].
+//! stretch that is all zeros is missing, unless this gateway knows that zeros arrived there. It knows if it heard them,
+//! was told of them, or finds them in its predecessor's [`ZerosList`].
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,34 +12,34 @@ use bytes::Bytes;
 use retune_gateway::REPORT_INTERVAL;
 use retune_graph::Rectangle;
 use retune_protocol::Source as StateMachine;
+use retune_protocol::gateway::RealZeros;
 use retune_protocol::view::{OPEN_END, SourceEntry};
 use tokio::time::sleep;
 
 use super::active::send_closed;
 use super::coverage::Coverage;
-use super::post::Inlet;
+use super::post::{Inlet, Post};
 use super::shared::Shared;
-use super::zeros_file::ZerosFile;
+use super::zeros::{ZerosList, recall, set_flags};
 use crate::feed::send_left_flags;
 use crate::record::{Record, SliceId};
 use crate::{Client, Failure, Result, Retriever, Source, SourceOptions, find_input};
 
-/// A gateway that may have heard the samples whose flags are lacking, and what its predecessor wrote down.
-type Witness<'a> = (&'a Shared, &'a ZerosFile);
-
 /// Brings both inputs up to position `end`.
 pub(super) async fn mend(
-    client: &Client,
+    post @ Post { client, coverage, .. }: &Post,
     samples: &mut Inlet,
     flags: &mut Inlet,
-    witness @ (shared, _): Witness<'_>,
-    coverage: &Coverage,
+    shared: &Shared,
+    loaded: &mut ZerosList,
     end: u64,
 ) -> Result<()> {
     send_left_flags(&mut flags.source, &samples.source, coverage.grid.stretch()).await?;
     let retriever = client.retriever().await?;
     let (receipts, strays) = (samples.source.receipts(), flags.source.stray_bytes());
-    let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays, witness: Some(witness) };
+    let zeros = recall(client, coverage, Some(loaded)).await?;
+    let mut reading =
+        FlagReader { retriever: &retriever, coverage, flags, strays, zeros, witness: Some(shared) };
     let padded = padded_stretches(samples, coverage.grid.stretch());
     if let Some(first) = padded.first().filter(|it| it.contains(&samples.source.position())) {
         // Once it is padded, nobody could tell it from a whole stretch. So this one flag goes first.
@@ -55,7 +55,7 @@ pub(super) async fn mend(
         }
         Ok(())
     };
-    tokio::try_join!(mend_samples(samples, shared, end), mend_flags).map(drop)
+    tokio::try_join!(mend_samples(post, samples, shared, loaded, end), mend_flags).map(drop)
 }
 
 /// The stretches of which another kind of source has fed only a part. The gateway completes them with zeros.
@@ -65,13 +65,23 @@ fn padded_stretches(Inlet { source, .. }: &Inlet, stretch: u64) -> Vec<Range<u64
     edges.map(|it| it - it % stretch..it.next_multiple_of(stretch)).filter(|it| !it.is_empty()).collect()
 }
 
-async fn mend_samples(samples: &mut Inlet, shared: &Shared, end: u64) -> Result<()> {
+async fn mend_samples(
+    post: &Post,
+    samples: &mut Inlet,
+    shared: &Shared,
+    zeros: &mut ZerosList,
+    end: u64,
+) -> Result<()> {
     let (strays, source) = (samples.source.stray_bytes(), &mut samples.source);
     for (gap_end, stray) in strays.into_iter().chain([(end, Bytes::new())]) {
         while let position = source.position()
             && position < gap_end
         {
-            send_closed(source, shared.until(|machine| machine.poll_closed(position..gap_end)).await).await?;
+            let closed = shared.until(|machine| machine.poll_closed(position..gap_end)).await;
+            if !closed.real_zeros().is_empty() {
+                zeros.add(post, std::slice::from_ref(&closed), 0).await;
+            }
+            send_closed(source, closed).await?;
         }
         source.send(stray).await?;
     }
@@ -104,7 +114,8 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
     let (retriever, receipts) = (client.retriever().await?, flags.source.receipts());
     let complete = async {
         let strays = flags.source.stray_bytes();
-        let mut reading = FlagReader { retriever: &retriever, coverage, flags, strays, witness: None };
+        let mut reading =
+            FlagReader { retriever: &retriever, coverage, flags, strays, zeros: Vec::new(), witness: None };
         loop {
             // The samples' source may not count as absent before the stream has gone on, which needs these flags.
             let status = client.status().await?.run;
@@ -114,6 +125,8 @@ pub(crate) async fn complete_flags(client: &Client, input: &str, part: &Rectangl
                 view.sources.get(id).filter(|_| view.run_id() == Some(run)).ok_or(Failure::Stopped)?;
             let last = open_fill(entry).map(|fill| fill.start).or(entry.end);
             let end = last.unwrap_or(acknowledged).min(view.input_end(samples));
+            // The gateway may still be sending samples, and lists their zeros first.
+            reading.zeros = recall(&client, coverage, None).await?;
             reading.reach(end, &entry.fills.ranges().collect::<Vec<_>>()).await?;
             if last.is_some() || end == view.input_end(samples) {
                 return reading.flags.source.flush().await;
@@ -139,8 +152,8 @@ pub(crate) async fn flag_stored_samples(
     let filled = Vec::from_iter(
         client.view().sources.iter().filter(|it| samples.is(it)).flat_map(|it| it.fills.ranges()),
     );
-    let mut flags = Inlet { source };
-    FlagReader { retriever: &retriever, coverage, flags: &mut flags, strays, witness: None }
+    let (mut flags, zeros) = (Inlet { source }, recall(client, coverage, None).await?);
+    FlagReader { retriever: &retriever, coverage, flags: &mut flags, strays, zeros, witness: None }
         .reach(end, &filled)
         .await?;
     Ok(flags.source)
@@ -152,7 +165,9 @@ struct FlagReader<'a> {
     coverage: &'a Coverage,
     flags: &'a mut Inlet,
     strays: VecDeque<(u64, Bytes)>,
-    witness: Option<Witness<'a>>,
+    zeros: Vec<RealZeros>,
+    /// A gateway that may have heard the samples.
+    witness: Option<&'a Shared>,
 }
 
 impl FlagReader<'_> {
@@ -178,8 +193,8 @@ impl FlagReader<'_> {
                 let mut stored = self.retriever.input(*samples, tokens, grid.token().region(slice));
                 while let Some(tokens) = stored.next().await? {
                     let mut flags = read_off(&tokens, self.coverage, width);
-                    if let Some((shared, zeros)) = self.witness {
-                        zeros.flag(source.position(), width, &mut flags);
+                    set_flags(&self.zeros, source.position(), width, &mut flags);
+                    if let Some(shared) = self.witness {
                         shared.lock().machine.flag_real_zeros(source.position() * stretch, &mut flags);
                     }
                     source.send(flags.into()).await?;

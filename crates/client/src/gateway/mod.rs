@@ -28,7 +28,7 @@ mod socket;
 mod subnet;
 mod unusable;
 mod verdict_file;
-mod zeros_file;
+mod zeros;
 
 use std::net::{IpAddr, UdpSocket};
 use std::sync::Arc;
@@ -55,7 +55,7 @@ use self::shared::Shared;
 pub use self::socket::bind;
 pub use self::subnet::Subnet;
 use self::verdict_file::VerdictFile;
-use self::zeros_file::ZerosFile;
+use self::zeros::ZerosList;
 use crate::record::{Senders, check_packing};
 use crate::{Client, Error, Result};
 
@@ -127,7 +127,7 @@ impl Gateway {
         let (verdict_file, verdicts) = VerdictFile::open(&path, &name, &layout.packets);
         // Any descriptors that are in the socket already are newer than these.
         decoder.spead().into_iter().for_each(|it| it.handle_verdicts(Duration::ZERO, &verdicts));
-        let zeros_file = ZerosFile::new(&path, &name, stream_tag(run.0, samples));
+        let zeros = ZerosList::new(&path, &name, stream_tag(run.0, samples));
         let salvager = Salvager::start(SalvageOptions {
             path,
             max_file_bytes: options.max_salvage_bytes,
@@ -147,7 +147,7 @@ impl Gateway {
             present,
             is_unused: false,
             is_origin_known: false,
-            zeros_file,
+            zeros,
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::Role;
 use super::coverage::Coverage;
 use super::placement::{Placement, binding};
-use super::zeros_file::ZerosFile;
+use super::zeros::ZerosList;
 use crate::record::{Record, Senders};
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
 
@@ -35,7 +35,7 @@ pub(super) struct Post {
     pub is_unused: bool,
     /// Whether its origin was stated, or is that of samples which the slice's gateways have stored.
     pub is_origin_known: bool,
-    pub zeros_file: ZerosFile,
+    pub zeros: ZerosList,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,

@@ -214,7 +214,16 @@ impl Handler for State {
         let heap_bytes = piece.heap_bytes.unwrap_or_else(least_bytes);
         let spead::Number { value, bits, may_be_narrower } = timestamp;
         let timestamp = Timestamp { value, bits, may_be_narrower };
-        let piece = Piece { sender, arrival: time, timestamp, corner, heap_bytes, offset, bytes, descriptors_due: piece.descriptors_due };
+        let piece = Piece {
+            sender,
+            arrival: time,
+            timestamp,
+            corner,
+            heap_bytes,
+            offset,
+            bytes,
+            descriptors_due: piece.descriptors_due,
+        };
         let is_within =
             |token: &Shape| token.axes.iter().zip(corner).all(|(axis, start)| start < axis.len as u64);
         match self.machine.handle_piece(piece) {

@@ -202,7 +202,8 @@ impl Senders {
             return Err(Refusal::TooManyRefusals);
         }
         sender.was_checked = is_described;
-        let descriptors_due = Some(sender.first_heard_at + PROBATION).filter(|it| !is_described && arrival.time < *it);
+        let descriptors_due =
+            Some(sender.first_heard_at + PROBATION).filter(|it| !is_described && arrival.time < *it);
         let lacking = |item| match item {
             _ if packet.has(item) => Refusal::Unstamped,
             _ if !is_plain => Refusal::Unplaced(item),

@@ -1,4 +1,4 @@
-//! Wrong clocks in cases that need exact arrivals: heaps that outlast the wait, and second contents beside a standby.
+//! Cases that need exact arrivals: heaps that outlast the wait, second contents beside a standby, and new senders.
 
 use std::ops::Range;
 
@@ -13,6 +13,7 @@ const LONG_HEAP: Tick = 64;
 struct Scene {
     gateway: Gateway,
     now: Tick,
+    descriptors_due: Option<Tick>,
 }
 
 impl Scene {
@@ -31,7 +32,7 @@ impl Scene {
             close: false,
             has_neighbours: true,
         };
-        Scene { gateway: Gateway::new(settings, 0), now: 0 }
+        Scene { gateway: Gateway::new(settings, 0), now: 0, descriptors_due: None }
     }
 
     fn active() -> Scene {
@@ -67,7 +68,7 @@ impl Scene {
             timestamp: Timestamp { value: position(heap.start), bits: 48, may_be_narrower: false },
             corner: [0; 4],
             heap_bytes: position(heap.end - heap.start) as usize,
-            descriptors_due: None,
+            descriptors_due: self.descriptors_due.map(time),
             offset: position(label - heap.start) as usize,
             bytes: &[byte; PACKET_SAMPLES as usize],
         };
@@ -142,4 +143,25 @@ fn a_standby_salvages_what_a_clock_stamps_again_after_it_has_slipped_by_less_tha
         standby.at(51).send(50..51, 50, 1).at(55).gateway.handle_summary(&active.gateway.summary().unwrap());
         assert_eq!(standby.send(50..51, 50, byte).salvage(), salvage);
     }
+}
+
+#[test]
+fn a_new_sender_is_held_back_until_its_descriptors_come_or_are_overdue() {
+    let held = || {
+        let mut scene = Scene { descriptors_due: Some(300), ..Scene::active() };
+        assert_eq!(scene.at(51).send(50..51, 50, 1).at(200).store(), []);
+        Scene { descriptors_due: None, ..scene }
+    };
+    assert_eq!(held().at(299).store(), []);
+    assert_eq!(held().at(300).store(), [50]);
+    assert_eq!(held().send(199..200, 199, 2).store(), [50]);
+
+    let mut stopped = held();
+    stopped.gateway.handle_signal(time(200));
+    assert_eq!(stopped.at(200 + 3 * WAIT).store(), [50]);
+
+    let mut misread = held();
+    misread.gateway.handle_misread(0);
+    assert_eq!((misread.store(), misread.salvage()), (vec![], vec![(Cause::Misread, 1)]));
+    assert!(misread.gateway.floor() > position(50));
 }

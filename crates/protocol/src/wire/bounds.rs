@@ -124,6 +124,9 @@ impl Request {
                 check_axes(range.ranges().count())
             }
             Submitting { .. } | FinishUpgrade { .. } => Ok(()),
+            RealZeros { zeros, .. } => {
+                at_most("the number of ranges of zeros", zeros.len(), super::gateway::RealZeros::MAX_COUNT)
+            }
             Gateway(report) => report.check_bounds(),
             Fill { gaps, .. } => {
                 at_most("the number of gaps to fill", gaps.len(), MAX_FILLS)?;

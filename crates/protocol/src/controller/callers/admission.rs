@@ -50,7 +50,13 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
         Submitting { .. } | Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => {
             Ok(())
         }
-        Status | LatestStatus | Why | Stored { .. } | Gateway(_) | FinishUpgrade { .. } => Ok(()),
+        Status
+        | LatestStatus
+        | Why
+        | Stored { .. }
+        | Gateway(_)
+        | RealZeros { .. }
+        | FinishUpgrade { .. } => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } => Ok(()),
     }
 }
