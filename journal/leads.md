@@ -29,7 +29,7 @@ Suspected faults that were tried, and why they are none.
 - **Heaps become zeros although a standby has them.** One cause was [B79](bugs/B79-zeros-before-the-standby-is-asked.md). A standby that is itself too slow still salvages them, since to wait for it would break P103.
 - **The salvage file is synced only when it is closed.** A packet now counts as salvaged once it is synced: [test_salvage_file.py](../tests/gateway/test_salvage_file.py).
 - **The simulation broke "nothing from the past" at seeds 13305, 13337 and 21614.** The gateway was wrong. A second content for a place passed for a copy if a standby had just supplied the same bytes, so it cast no doubt on its antenna's overdue packets. Supplied bytes no longer count: [scripted.rs](../crates/gateway/tests/main/scripted.rs).
-- **The simulation breaks "conserved" at seed 31030,** in 1 of 10,000 fresh runs. A wrongly stamped packet waited as early, while a standby supplied another content that was stored as real. It then passed for a copy of that. P100 allows this, since the place is real. The oracle excuses it only if the gateway had been supplied before the packet came, and has not been eased.
+- **The simulation broke "conserved" at seed 31030.** The gateway was wrong. A packet waited as early, while a standby supplied another content that was stored as real. It then passed for a copy that the supply had overtaken, though it had come first. Such a packet is now salvaged: [scripted.rs](../crates/gateway/tests/main/scripted.rs).
 - **A standby drops the packets of a clock that has slipped by less than `--wait`.** Not if it heard the first content, whose fingerprint it keeps: the same file has the test. If it missed that, the packet is exactly a reordered copy of what the stream has as real, which P100 lets it drop. To salvage those too was tried, and made a sound pair salvage under jitter.
 
 ## The control store

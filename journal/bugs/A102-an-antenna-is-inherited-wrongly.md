@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Open. No receiver can both end it and take a sender that names its antenna only once.
 
 ## Who found it
 
@@ -16,8 +16,24 @@ A sender that restarts on the same port with another antenna does the same, if i
 
 ## Fix
 
-The packets that arrive are byte for byte those of a sound sender of antenna 1, which the test's control sends. So the only fix is to inherit no antenna.
-That was not done: it would bring back the loss in [A32](A32-antenna-named-once.md), since spead2 by default names the antenna only in its first heap.
+Take two sockets, which both number heaps from 1. `x1` to `x4` are any samples.
+
+| heap number | timestamp | a sound sender of antenna 1 | a sender of two antennas, which counts for each |
+|---|---|---|---|
+| 1 | 0 | names antenna 1, with `x1` | names antenna 1, with `x1` |
+| 1 | 0 | | names antenna 0. **This heap is lost** |
+| 2 to 4 | 1,024 to 3,072 | no name, with `x2` to `x4` of antenna 1 | no name, with `x2` to `x4` of antenna 0 |
+
+The same bytes arrive from the same address at the same times, however long both go on. Samples are noise, and descriptors hold no values, so neither shows an antenna.
+Any receiver therefore does the same in both cases. If it stores heaps 2 to 4, it is wrong in the second. If not, it refuses the first. The test and its control are these two senders.
+
+| rule | outcome |
+|---|---|
+| Never inherit, or only with an option | Right, but spead2's default sender has only its first heap stored. The released manual allows that sender, and [A32](A32-antenna-named-once.md) demands that it keeps its samples |
+| Hold such a sender back for longer, as for [A95](A95-unheard-descriptors.md) | Nothing that arrives later differs |
+| Inherit only once every other antenna has been heard from another socket | One dead digitiser would have all the others refused |
+
+So the rule stays. A sender that names its antenna in every heap, as the manual's does, is never affected. Nor is a socket that counts all its heaps from 1 and does not restart, since a loss then leaves a gap.
 
 ## Tests
 

@@ -2,7 +2,8 @@
 
 ## Status
 
-It is fixed for a gateway that starts again with the same `--salvage` folder. It is open for a successor with another folder, for a fill, and after a power cut.
+It is fixed at cluster version 30 while the leader lives and answers, and for any gateway that starts again with the same `--salvage` folder.
+It is open if both are lost with the gateway, as in a power cut.
 
 ## Who found it
 
@@ -16,9 +17,11 @@ Flags follow their samples. A successor reads the missing ones off the stored sa
 
 ## Fix
 
-Before it sends samples, the gateway lists their real stretches of zeros in a file beside its salvage file. A successor reads that. It costs one unsynced write for each frame that has such a stretch. Speed was not measured.
+Before it sends samples, the gateway lists their real stretches of zeros. It tells the leader, which keeps the list in memory until the flags are stored, and it writes a file beside its salvage file.
+A successor reads both, and a fill or a close asks the leader. Frames that close while a list is on its way share the next one. Each list repeats all that is pending, so a new leader learns it too.
+The leader keeps the newest 4,096 ranges of a slice. One that does not answer within 0.3 s is not waited for, since input must go on without a controller.
 
-Three ways to keep the list in the cluster were considered, and not built:
+Three ways to keep the list on the cluster's disks were considered, and not built:
 
 - Send those flags first. After a kill, they would call samples real that were never stored.
 - Note the stretches with the controller first. One dead antenna would then cause a commit for every frame, and stop all input while there is no controller.
@@ -29,4 +32,8 @@ What is left to try is to carry the list in the samples' own blocks, which chang
 ## Tests
 
 - [test_real_zeros.py](../../tests/gateway/test_real_zeros.py), for what is fixed
-- [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py)
+- [test_remainders_zeros.py](../../checks/finds/remainders/test_remainders_zeros.py), for what is open
+
+## Cost
+
+Only frames with real zeros pay. They wait up to 20 ms and a round trip to the leader, or 0.3 s for one that is silent. Their gateway makes up to 50 requests and unsynced writes a second, and no commit. Speed was not measured.

@@ -2,7 +2,7 @@
 
 ## Status
 
-The forgotten refusals are fixed. Samples that come over 0.1 s before their sender's first descriptors are still misread.
+The forgotten refusals are fixed, and so are senders whose descriptors come within 2.5 s. It is open for later ones, and where a quarter of `--buffer` fills sooner.
 
 ## Who found it
 
@@ -20,15 +20,19 @@ It breaks P106, and takes senders with another layout than the input's. `--requi
 A gateway keeps 1,280 verdicts, and with a full table refuses every sender that it has no descriptors for. The full table is saved and passed on, so that needs no new form.
 Until cluster version 30, each message has 256 of them, from a random place.
 
-For the first case, the packets are exactly those of a sound sender that has no descriptors, which the manual allows. So only two rules would end it:
+For the first case, no frame is closed from a new sender's first sample on, until its descriptors come or 2.5 s have passed: [probation.rs](../../crates/gateway/src/probation.rs).
+If they contradict the input, its samples are taken out of the frames and salvaged. The packets are placed at once, since a longer hold in the decoder would also stop the gateway's time and its votes for the array clock.
+The wait ends early when the gateway stops, or when a quarter of the buffer is full, since an overflow would cost the other antennas their samples.
 
-- Hold new senders for longer. No wait is enough, since the manual's own sender repeats its descriptors only every 10,000 heaps, and all output waits for a held packet.
-- Make `--require-descriptors` the default. That refuses all firmware without descriptors, and spead2's default sender for good after any restart of its gateway. It was not done, since it refuses ordinary input.
+No wait is enough for all senders. Until its descriptors come, a sender's packets are exactly those of a sound one that has none, which the manual allows.
+Only `--require-descriptors` ends that. It is not the default, since it refuses all firmware without descriptors.
+A standby also supplies such samples at once to an active gateway that does not hear their sender, as P104 demands.
 
 ## Tests
 
-[test_beliefs.py](../../tests/gateway/test_beliefs.py). The open part has [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py).
+[test_beliefs.py](../../tests/gateway/test_beliefs.py), [test_new_senders.py](../../tests/gateway/test_new_senders.py) and [scripted.rs](../../crates/gateway/tests/main/scripted.rs). The open part has [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py).
 
 ## Cost
 
+Output pauses once, for up to 2.5 s, when a gateway first hears a sender that has not described its samples. A lone gateway that is killed meanwhile loses what it holds, which is flagged.
 After 1,280 refusals, senders without descriptors are salvaged until the file of refusals is deleted.

@@ -165,3 +165,20 @@ fn a_new_sender_is_held_back_until_its_descriptors_come_or_are_overdue() {
     assert_eq!((misread.store(), misread.salvage()), (vec![], vec![(Cause::Misread, 1)]));
     assert!(misread.gateway.floor() > position(50));
 }
+
+#[test]
+fn a_packet_that_waited_as_early_is_not_taken_for_a_copy_of_what_a_standby_supplied() {
+    let (mut active, mut standby) = (Scene::active(), Scene::standby());
+    standby.at(71).send(70..71, 70, 1);
+    active.at(69 - WAIT).send(70..71, 70, 2).at(80);
+    let supply = standby.gateway.poll_supply(&mut active.gateway.summary().unwrap()).unwrap();
+    active.gateway.handle_supply(&supply);
+    // No reply comes until the place is stored. The next has a clock that has moved ahead, and admits the packet.
+    let (now, front) = (time(150), position(160));
+    active.gateway.handle_time(now);
+    assert_eq!((active.store(), active.salvage()), (vec![70], vec![]));
+    let at = LeaderTime { epoch: time(0), time: now };
+    let reading = Reading { min_position: front, max_position: front, state: State::Set };
+    active.gateway.handle_reply(now, now, Reply { at, reading, front, is_active_deaf: false }, None);
+    assert_eq!(active.salvage(), [(Cause::Late, 2)]);
+}
