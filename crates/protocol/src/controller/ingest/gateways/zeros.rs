@@ -42,7 +42,7 @@ mod tests {
 
     #[test]
     fn lists_are_merged_without_covering_a_loss_and_kept_until_their_flags_are_stored() {
-        let (mut pending, source) = (PendingZeros::default(), SourceId(0));
+        let (mut pending, source) = (PendingZeros::default(), 0);
         let zeros = |flag, stretches| RealZeros { flag, stretches };
         pending.add(source, vec![zeros(0, 0..2), zeros(1, 2..6), zeros(1, 7..9)], 0);
         pending.add(source, vec![zeros(1, 1..4), zeros(2, 4..5)], 2);
