@@ -2,6 +2,7 @@
 
 import datetime
 
+import numpy as np
 import pytest
 from gateway_kit import Array, Plain, audit, await_flags, start, start_or_refusal, stop, to
 from testbed import eventually, require
@@ -79,3 +80,28 @@ def test_a_slice_that_states_another_origin_or_step_must_say_that_it_is_meant(be
     start(bed, "first", telescope, "--slice=antenna=0..2", "--origin=640", "--timestamp-step=1")
     assert "--own-senders" in start_or_refusal(bed, "second", telescope, "--slice=antenna=2..4", *options)[1]
     start(bed, "third", telescope, "--slice=antenna=2..4", *options, "--own-senders")
+
+
+def test_the_samples_of_a_feed_show_no_origin_to_a_killed_gateways_successor(bed):
+    telescope, fed = Plain(origin=5 * Plain.heap).submit(bed), 10 * Plain.frame
+    np.save(bed.folder / "part.npy", telescope.sky(0, fed))
+    require(bed.run("feed", "antennas", "--from", bed.folder / "part.npy").returncode == 0, "the feed")
+    array = Array(bed, telescope, to(), first=fed)
+    for name in ["first", "second"]:
+        array.send_to(gateway := start(bed, name, telescope))
+        assert eventually(lambda it=gateway: it.counts.get("misfit"), 30)
+        gateway.process.kill()
+        gateway.process.wait()
+    array.send_to(third := start(bed, "third", telescope, f"--origin={telescope.origin}"))
+    assert_in_place(bed, telescope, array, third)
+
+
+def test_a_slice_whose_only_digitiser_restarts_from_0_shows_no_origin(bed):
+    telescope = Plain(origin=5 * Plain.heap).submit(bed)
+    pair = [start(bed, it, telescope, f"--slice=antenna={it}") for it in ["0..1", "1..4"]]
+    array = Array(bed, telescope, lambda position, lane: [pair[lane > 0]])
+    assert eventually(lambda: all(it.counts.get("misfit") for it in pair), 30)
+    array.route = lambda position, lane: pair[1:] * (lane > 0)
+    restarted = Array(bed, Plain(), lambda position, lane: pair[:1] * (lane == 0))
+    require(eventually(lambda: restarted.sent > 2 * telescope.rate, 30), "more packets to be sent")
+    assert [stop(it)["real_samples"] for it in pair] == [0, 0]

@@ -151,9 +151,12 @@ impl Gateway {
             let stamp = Stamp { arrival, end, is_last_of_heap, is_behind, was_early: false };
             match piece.descriptors_due {
                 Some(_) if end <= self.window.first_open() => {}
-                Some(due) => {
-                    self.probation.hold(span.lane, piece.sender, span.start / settings.cell_bytes(), due)
-                }
+                Some(due) => self.probation.hold(
+                    span.lane,
+                    piece.sender,
+                    span.start / settings.cell_bytes(),
+                    arrival..due,
+                ),
                 None => self.probation.pass(span.lane, piece.sender),
             }
             // A sender that is this far behind belongs to another observation, and may not end ours.
@@ -163,19 +166,15 @@ impl Gateway {
             let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
             let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
             self.clock.vote(span.lane, stamp, heap_end);
-            let heap = (piece.heap_bytes as u64 / settings.cell_bytes()) as f64;
-            let is_long =
-                settings.sample_rate.is_some_and(|it| heap > it * settings.tolerance().as_secs_f64());
-            self.admit(heap_end, is_long, stamp, span);
+            self.admit(heap_end, stamp, span);
         }
         Ok(span.lane)
     }
 
-    /// A heap has one timestamp, so if one of its packets is early, so are those that come with it. That is applied
-    /// only if it `is_long`, since packets of a heap within the tolerance differ by no more than right clocks may.
-    fn admit(&mut self, heap_end: u64, is_long: bool, mut stamp: Stamp, span: Span) {
+    /// A heap has one timestamp, so if one of its packets is early, so are those that come with it.
+    fn admit(&mut self, heap_end: u64, mut stamp: Stamp, span: Span) {
         let is_early = |stamp| matches!(self.clock.judge(self.now, stamp), Verdict::Doubt | Verdict::Salvage);
-        if is_long && is_early(Stamp { end: heap_end, ..stamp }) {
+        if is_early(Stamp { end: heap_end, ..stamp }) {
             let last_early = &mut self.last_early[span.lane];
             if is_early(stamp) {
                 let shared = Stamp { is_last_of_heap: false, ..stamp };
@@ -271,7 +270,7 @@ impl Gateway {
     pub fn handle_time(&mut self, now: Duration) {
         self.now = self.now.max(now);
         self.expire_unplaced(self.now);
-        self.probation.expire(self.now);
+        self.probation.expire(self.now, 2 * self.settings.tolerance());
         // The rest of the buffer is for what arrives while the cluster catches up.
         if !self.is_listening() || self.window.memory_bytes() > self.settings.buffer_bytes / 4 {
             self.probation.give_up(|_, _| true);
@@ -405,6 +404,10 @@ impl Gateway {
     /// Notes that the caller has made the calls that were due on its links. While it `has_peers`, time in which it
     /// does not, as in a pause, does not count towards their wait.
     pub fn handle_links_served(&mut self, now: Duration, has_peers: bool) {
+        if has_peers && self.asked.is_none() {
+            // A new standby lacks what is held back, so a kill would lose that.
+            self.probation.give_up(|_, _| true);
+        }
         let new = || Asked::new(self.settings.wait, now, self.mark.position());
         self.asked = has_peers.then(|| self.asked.take().unwrap_or_else(new));
         self.asked.iter_mut().for_each(|it| it.note_turn(now, self.mark.position()));

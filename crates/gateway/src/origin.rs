@@ -14,13 +14,15 @@ pub(crate) struct UnknownOrigin {
     memory_bytes: usize,
     /// When the last piece that was refused arrived.
     refused_at: Option<Duration>,
+    /// Whether the last timestamp other than zero was so high that it may be about to wrap.
+    may_wrap: bool,
     /// Where other sources have left the stream.
     first: u64,
 }
 
 impl UnknownOrigin {
     pub fn new(first: u64) -> UnknownOrigin {
-        UnknownOrigin { held: Vec::new(), memory_bytes: 0, refused_at: None, first }
+        UnknownOrigin { held: Vec::new(), memory_bytes: 0, refused_at: None, may_wrap: false, first }
     }
 
     pub fn has_refused(&self) -> bool {
@@ -34,6 +36,10 @@ impl UnknownOrigin {
     /// Whether the senders begin with this piece, at zero or just where the stream stands. `timestamp` is unwrapped.
     pub fn is_shown_by(&self, settings: &Settings, piece: &Piece, timestamp: u64) -> bool {
         let (start, len) = (timestamp / settings.step, piece.heap_bytes as u64 / settings.cell_bytes());
+        // Even all of a slice's digitisers may be a few that restart among the array's.
+        if self.may_wrap || (self.has_refused() && settings.has_neighbours) {
+            return false;
+        }
         if self.refused_at.is_some_and(|it| piece.arrival <= it + Self::hold(settings)) {
             // A few digitisers that restart among others that go on show nothing.
             let corners = self.held.iter().map(|it| it.0.corner).chain([piece.corner]);
@@ -44,6 +50,10 @@ impl UnknownOrigin {
 
     pub fn hold_or_refuse(&mut self, settings: &Settings, piece: Piece) -> Result<(), Misfit> {
         let memory_bytes = self.memory_bytes + piece.bytes.len() + 2 * size_of::<Piece>();
+        if let value @ 1.. = piece.timestamp.value {
+            self.may_wrap =
+                value.leading_zeros() <= 32 && (value << value.leading_zeros()).leading_ones() >= 4;
+        }
         // The other half is for the frames that they will fill.
         if (self.has_refused() && piece.timestamp.value != 0) || memory_bytes > settings.buffer_bytes / 2 {
             self.refused_at = Some(piece.arrival);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Further senders are not waited for.
@@ -17,16 +18,22 @@ pub(crate) struct Probation {
 }
 
 struct Entry {
+    heard_at: Duration,
     due: Duration,
     /// The first position that is held back. It is `None` once the wait has been given up.
     first: Option<u64>,
 }
 
 impl Probation {
-    /// Holds back all from `position` on, until the time `due`.
-    pub fn hold(&mut self, lane: usize, sender: SocketAddr, position: u64, due: Duration) {
+    /// Holds back all from `position` on, for the `time` that begins with its arrival.
+    pub fn hold(&mut self, lane: usize, sender: SocketAddr, position: u64, time: Range<Duration>) {
         if self.entries.len() < MAX_ENTRIES {
-            let entry = self.entries.entry((lane, sender)).or_insert(Entry { due, first: Some(position) });
+            let entry = self.entries.entry((lane, sender)).or_insert(Entry {
+                heard_at: time.start,
+                due: time.end,
+                first: Some(position),
+            });
+            entry.heard_at = time.start;
             entry.first = entry.first.map(|it| it.min(position));
         }
     }
@@ -35,8 +42,9 @@ impl Probation {
         self.entries.remove(&(lane, sender));
     }
 
-    pub fn expire(&mut self, now: Duration) {
-        self.entries.retain(|_, it| now < it.due);
+    /// A sender that has kept `silence` may have finished, and is waited for only if it sends again.
+    pub fn expire(&mut self, now: Duration, silence: Duration) {
+        self.entries.retain(|_, it| now < it.due.min(it.heard_at + silence));
     }
 
     /// Waits no longer for the senders that are chosen by their lane and their first position.

@@ -145,8 +145,7 @@ impl Gateway {
             senders: Senders::default(),
             packing,
             present,
-            is_unused: false,
-            is_origin_known: false,
+            is_alone: false,
             zeros,
             coverage,
             settings,
@@ -166,7 +165,7 @@ impl Gateway {
         programs::tell_programs(&post, &shared);
         let anchor = anchor::anchor(&post, &stated, &options, first, unix_epoch);
         shared.change(|machine, _| machine.handle_anchor(anchor));
-        if !post.is_origin_known {
+        if post.senders.is_origin_guessed {
             shared.change(|machine, _| machine.handle_unknown_origin());
         }
         if let Some(inlets) = &inlets {
@@ -221,12 +220,10 @@ async fn choose_role(post: &mut Post, reporter: &Reporter) -> Result<(Role, Opti
         let (progress, is_alone) = reporter.probe().await?;
         // Before any source is opened, so that a mistake does not cost a running gateway its place.
         let view = post.client.view();
-        let is_empty = progress.is_none_or(|it| it.acknowledged <= post.placement.leading_fill(&view));
-        post.is_unused = is_alone && is_empty;
-        post.senders = post.placement.choose(&view, post.is_unused)?;
+        post.is_alone = is_alone;
+        post.senders = post.placement.choose(&view, is_alone)?;
         post.settings.origin = post.senders.origin;
         let has_predecessor = post.check_record()?;
-        post.is_origin_known = !post.senders.is_origin_guessed || (has_predecessor && !is_empty);
         // Any gateway that runs may hold samples of the gaps that the last one left, and those are before our time.
         if let Some(progress) = progress.filter(|it| has_predecessor && (it.is_live() || !is_alone)) {
             return Ok((Role::Standby { first: progress.acknowledged / stretch * stretch }, None));

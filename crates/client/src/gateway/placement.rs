@@ -53,7 +53,7 @@ impl Placement {
     }
 
     /// What a gateway that starts now is to record. It has been compared with all other slices, but not with its own.
-    pub fn choose(&self, view: &View, is_unused: bool) -> Result<Senders> {
+    pub fn choose(&self, view: &View, is_alone: bool) -> Result<Senders> {
         let ([slice, _], (layout, fitted)) = (self.coverage.slice_ids(), &self.layout);
         let noted = slice.record(view).gateway;
         let origin = self.origin.or(noted.map(|it| it.origin)).or(self.usual_origin).ok_or_else(|| {
@@ -73,17 +73,10 @@ impl Placement {
                 && layout.step.is_none()
                 && noted.is_none_or(|it| it.is_step_guessed),
         };
-        if binding(noted, origin, is_unused).is_none() {
+        if binding(noted, origin, is_alone).is_none() {
             self.check_beside(ours, view)?.iter().for_each(|doubt| tracing::warn!("{doubt}"));
         }
         Ok(ours)
-    }
-
-    /// How many of the slice's first positions are zeros that stand for an absent source.
-    pub fn leading_fill(&self, view: &View) -> u64 {
-        let [slice, _] = self.coverage.slice_ids();
-        let fills = slice.source(view).into_iter().flat_map(|it| view.sources[it].fills.ranges());
-        fills.fold(0, |end, fill| if fill.start <= end { fill.end.max(end) } else { end })
     }
 
     /// Whether the input's other gateways show that our senders count from sample zero. One of them must have been told
@@ -179,9 +172,9 @@ impl Placement {
     }
 }
 
-/// What an earlier gateway has `noted`, unless `origin` corrects the default origin of a slice that is unused.
-pub(super) fn binding(noted: Option<Senders>, origin: u64, is_unused: bool) -> Option<Senders> {
-    noted.filter(|it| !(is_unused && it.is_origin_guessed && it.origin != origin))
+/// What an earlier gateway has `noted`, unless `origin` corrects a default under which nothing was or will be placed.
+pub(super) fn binding(noted: Option<Senders>, origin: u64, is_alone: bool) -> Option<Senders> {
+    noted.filter(|it| !(is_alone && it.is_origin_guessed && it.origin != origin))
 }
 
 fn layout_code(layout: &Layout, fitted: &Fitted) -> u32 {

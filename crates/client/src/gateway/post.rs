@@ -31,10 +31,8 @@ pub(super) struct Post {
     pub packing: Option<Packed>,
     /// The token that the stream had reached when this gateway started.
     pub present: u64,
-    /// Whether the slice had no samples and no other gateway when this one started.
-    pub is_unused: bool,
-    /// Whether its origin was stated, or is that of samples which the slice's gateways have stored.
-    pub is_origin_known: bool,
+    /// Whether the slice had no other gateway when this one started.
+    pub is_alone: bool,
     pub zeros: ZerosList,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
@@ -57,7 +55,7 @@ impl Post {
         let (view, [samples, flags]) = (self.client.view(), self.coverage.slice_ids());
         let record = samples.record(&view);
         self.placement
-            .check_after(self.senders, binding(record.gateway, self.senders.origin, self.is_unused))?;
+            .check_after(self.senders, binding(record.gateway, self.senders.origin, self.is_alone))?;
         samples.check_flags(&flags, &view, &self.graph)?;
         self.entered_in(&record).note(*view.cluster_version)?;
         Ok(record.gateway.is_some())
@@ -66,16 +64,20 @@ impl Post {
     fn entered_in(&self, record: &Record) -> Record {
         let mut record = record.clone();
         record.packed.packets = self.packing;
-        Record { gateway: Some(self.senders), flags: Some(self.coverage.inputs[1]), ..record }
+        let is_origin_guessed =
+            self.senders.is_origin_guessed && record.gateway.is_none_or(|it| it.is_origin_guessed);
+        Record {
+            gateway: Some(Senders { is_origin_guessed, ..self.senders }),
+            flags: Some(self.coverage.inputs[1]),
+            ..record
+        }
     }
 
     /// Writes its part of the record. The other slices' records are read again after that, so of two gateways that
     /// start at once, one sees the other.
     async fn claim(&self, source: &mut Source) -> Result<()> {
         let (earlier, [samples, flags]) = (source.record().clone(), self.coverage.slice_ids());
-        let is_empty = source.position() <= self.placement.leading_fill(&source.view());
-        let is_unused = self.is_unused && is_empty && source.strays().is_empty();
-        let noted = binding(earlier.gateway, self.senders.origin, is_unused);
+        let noted = binding(earlier.gateway, self.senders.origin, self.is_alone);
         self.placement.check_after(self.senders, noted)?;
         let (record, version) = (self.entered_in(&earlier), *source.view().cluster_version);
         if record.note(version)? != earlier.note(version)? {

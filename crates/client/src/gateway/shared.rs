@@ -125,7 +125,7 @@ impl Shared {
         let (mut decoder, mut state, now) = (self.decoder(), self.lock(), self.now());
         let Some(decoder) = decoder.spead() else { return };
         decoder.handle_verdicts(now, verdicts);
-        state.take_back_misread(decoder);
+        state.take_back_misread(decoder, |_| false);
         state.save_salvage(now);
     }
 
@@ -175,9 +175,12 @@ impl State {
     }
 
     /// Salvages the open samples of senders that have turned out to have another layout.
-    pub fn take_back_misread(&mut self, decoder: &spead::Decoder) {
+    pub fn take_back_misread(&mut self, decoder: &spead::Decoder, is_spared: impl Fn(SocketAddr) -> bool) {
         for (index, lane) in self.lanes.iter_mut().enumerate() {
-            if lane.has_pieces && decoder.may_have_misread(lane.sender, lane.antenna as u64) {
+            if lane.has_pieces
+                && !is_spared(lane.sender)
+                && decoder.may_have_misread(lane.sender, lane.antenna as u64)
+            {
                 lane.has_pieces = false;
                 self.machine.handle_misread(index);
             }

@@ -48,7 +48,7 @@ pub(crate) struct Senders {
     /// Digests of the antennas' ids and of the layout. Cluster version 29 did not record the second.
     pub ids: u32,
     pub layout: Option<u32>,
-    /// Whether these are mere defaults, which no operator has stated.
+    /// Whether these are mere defaults, which no operator has stated. An origin that heaps have shown is no guess.
     pub is_origin_guessed: bool,
     pub is_step_guessed: bool,
 }

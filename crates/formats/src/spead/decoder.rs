@@ -182,6 +182,11 @@ impl Decoder {
         self.senders.may_have_misread(sender, antenna)
     }
 
+    /// Whether a sender is refused only for the descriptors of another socket, which may be a stray.
+    pub fn has_borrowed_fault(&self, sender: SocketAddr) -> bool {
+        self.senders.has_borrowed_fault(sender)
+    }
+
     /// Whether all the descriptors of the packet's heap have now been read. It is `None` if none are known of.
     fn read_descriptors(&mut self, arrival: Arrival, packet: &Packet, datagram: &[u8]) -> Option<bool> {
         let mut heap = *packet;

@@ -123,6 +123,10 @@ impl Senders {
         })
     }
 
+    pub fn has_borrowed_fault(&self, address: SocketAddr) -> bool {
+        self.table.get(&address).is_some_and(|it| it.has_borrowed_fault)
+    }
+
     pub fn repeats_pointers(&self, address: SocketAddr) -> bool {
         self.table.get(&address).is_some_and(|it| it.repeats_pointers)
     }

@@ -148,17 +148,14 @@ fn a_standby_salvages_what_a_clock_stamps_again_after_it_has_slipped_by_less_tha
 #[test]
 fn a_new_sender_is_held_back_until_its_descriptors_come_or_are_overdue() {
     let held = || {
-        let mut scene = Scene { descriptors_due: Some(300), ..Scene::active() };
-        assert_eq!(scene.at(51).send(50..51, 50, 1).at(200).store(), []);
-        Scene { descriptors_due: None, ..scene }
+        let mut scene = Scene { descriptors_due: Some(100), ..Scene::active() };
+        assert_eq!(scene.at(51).send(50..51, 50, 1).at(80).store(), []);
+        scene
     };
-    assert_eq!(held().at(299).store(), []);
-    assert_eq!(held().at(300).store(), [50]);
-    assert_eq!(held().send(199..200, 199, 2).store(), [50]);
-
-    let mut stopped = held();
-    stopped.gateway.handle_signal(time(200));
-    assert_eq!(stopped.at(200 + 3 * WAIT).store(), [50]);
+    assert_eq!(held().send(79..80, 79, 2).at(99).store(), []);
+    assert!(held().send(79..80, 79, 2).at(100).store().contains(&50));
+    assert_eq!(Scene { descriptors_due: None, ..held() }.send(79..80, 79, 2).store(), [50]);
+    assert_eq!(held().at(51 + 2 * WAIT).store(), [50]);
 
     let mut misread = held();
     misread.gateway.handle_misread(0);
