@@ -44,3 +44,5 @@ Suspected faults that were tried, and why they are none.
 - A gateway of VDIF that hears from no controller throughout a `replace` checks frames against the old program. That matters only if its senders also fail to change their mode.
 - Guests and joining nodes do not pass the gate of switches.
 - On crowded cores, `bench::switches` once had a sound plan called off for a lag of 653 ms.
+- While gateways without `--origin` refuse their heaps, a slice whose digitisers were dead and then start from 0 shows that origin to them all (A81). By reading.
+- On an overloaded machine, tests of long heaps from a clock that is ahead found wrong samples in 5 runs of 5, and none when three were run alone (A94). A sender that stalls within its burst would explain that, but it was not traced.

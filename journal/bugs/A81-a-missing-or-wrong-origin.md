@@ -23,6 +23,11 @@ A gateway without `--origin` places nothing until it knows that the count begins
 Heaps that may have overtaken heap 0 are held for twice `--wait`. After that they are salvaged, and `--origin` is named. A heap 0 among heaps that are being refused shows nothing, since one digitiser may have restarted.
 A gateway that has refused writes no zeros, and takes its origin out of the record when it stops, so that its successor may state any.
 
+An independent test broke that in two ways, which are mended:
+
+- A successor believed 0 if the slice held anything, even a feed's samples or zeros. Now a gateway records that its origin was shown before it stores a sample, and only that record counts. Until then, a successor that is alone may state any origin.
+- With a gateway for each antenna, one digitiser that restarted was its slice's majority. Now no heap shows the origin to a gateway that has refused heaps and has other slices beside it. Nor does a 0 that follows a timestamp just short of a wrap.
+
 A first fix believed heaps that lay a whole number of heaps from 0, and not far beyond a recent `start`. It misplaced every sample of senders whose origin was 5 heaps.
 To refuse every first gateway without `--origin` at its start would be simpler, but would also break the scripts that start their gateways first, which misplace nothing.
 
@@ -32,4 +37,4 @@ To refuse every first gateway without `--origin` at its start would be simpler, 
 
 ## Cost
 
-Slices with origins of their own need `--own-senders`. An input's first gateway needs `--origin 0` if it misses heap 0 of all its antennas. Speed was not measured.
+Slices with origins of their own need `--own-senders`. An input's first gateway needs `--origin 0` if it misses heap 0 of all its antennas. Without `--origin`, a slice's first samples wait for one commit, and so for a controller. Speed was not measured.

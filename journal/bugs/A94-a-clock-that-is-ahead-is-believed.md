@@ -17,9 +17,10 @@ It takes one wrong clock. One antenna of four was ahead by over three times `--w
 
 ## Fix
 
-A packet whose heap outlasts `--wait`, and ends over `--wait` ahead of a set clock is held for half of `--wait`, and zeros wait for it. If another packet of its heap is early within that time, before or after, both share that one's verdict.
+A packet whose heap ends over `--wait` ahead of a set clock is held for half of `--wait`, and zeros wait for it. If another packet of its heap is early within that time, before or after, both share that one's verdict.
 To judge by the heap's end would refuse senders that send each packet as soon as it is sampled. To take packets back would come too late in a slice of one antenna, whose frames leave as soon as they are whole.
-At first this held for heaps of any length. In 2 of 16,500 fresh runs of the simulation it then salvaged right packets, whose clock had stepped within their heap while the array clock lagged by nearly `--wait`. Long heaps still pay that price, since such packets are those of a wrong clock.
+For a while this held only for heaps that outlast `--wait`. An independent test then had a clock believed that was 1.5 waits ahead, at 94,203 positions, so it holds for all heaps again.
+In 2 of 16,500 fresh runs of the simulation that salvaged right packets, whose clock had stepped within their heap while the array clock lagged by nearly `--wait`. Such packets are exactly those of a wrong clock.
 The simulation's heaps are short, so only scripted cases test the hold.
 
 A gateway refuses a program with no `sample_rate`, unless it has `--trust-clocks` or one heap covers all antennas.

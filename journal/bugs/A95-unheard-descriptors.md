@@ -2,7 +2,7 @@
 
 ## Status
 
-The forgotten refusals are fixed, and so are senders whose descriptors come within 2.5 s. It is open for later ones, and where a quarter of `--buffer` fills sooner.
+The forgotten refusals are fixed, and so are steady senders whose own descriptors come within 2.5 s. It is open for later ones, and where the wait ends early.
 
 ## Who found it
 
@@ -23,6 +23,11 @@ Until cluster version 30, each message has 256 of them, from a random place.
 For the first case, no frame is closed from a new sender's first sample on, until its descriptors come or 2.5 s have passed: [probation.rs](../../crates/gateway/src/probation.rs).
 If they contradict the input, its samples are taken out of the frames and salvaged. The packets are placed at once, since a longer hold in the decoder would also stop the gateway's time and its votes for the array clock.
 The wait ends early when the gateway stops, or when a quarter of the buffer is full, since an overflow would cost the other antennas their samples.
+A first version broke three existing tests, so it also ends in two more cases, and spares a third:
+
+- The sender has been silent for twice `--wait`. A short burst could otherwise not be dumped a second later.
+- A first standby joins. It lacks what is held, and a kill lost that although there was a standby.
+- A lone gateway takes nothing back for descriptors from another socket, which may be a stray.
 
 No wait is enough for all senders. Until its descriptors come, a sender's packets are exactly those of a sound one that has none, which the manual allows.
 Only `--require-descriptors` ends that. It is not the default, since it refuses all firmware without descriptors.

@@ -120,7 +120,7 @@ impl Process {
         self.gateway.handle_opened(time(around.now), position(slice.reach()), position(slice.flagged));
     }
 
-    pub fn step(&mut self, slice: &mut Slice, around: &mut Surroundings) {
+    pub fn step(&mut self, slice: &mut Slice, has_peers: bool, around: &mut Surroundings) {
         let is_report_due = (around.now + self.id as Tick) % REPORT == 0;
         // A real gateway's threads wake in any order.
         let reads_first = around.dice.random_bool(0.8);
@@ -135,7 +135,7 @@ impl Process {
             self.read_socket(around);
         }
         self.follow_phase(slice, around);
-        self.gateway.handle_links_served(time(around.now), true);
+        self.gateway.handle_links_served(time(around.now), has_peers);
         if is_report_due || self.has_exited {
             self.outbox.extend(self.gateway.summary().map(LinkMessage::Summary));
         }

@@ -179,3 +179,11 @@ fn a_packet_that_waited_as_early_is_not_taken_for_a_copy_of_what_a_standby_suppl
     active.gateway.handle_reply(now, now, Reply { at, reading, front, is_active_deaf: false }, None);
     assert_eq!(active.salvage(), [(Cause::Late, 2)]);
 }
+
+#[test]
+fn no_packet_of_a_heap_within_the_wait_is_believed_if_another_of_its_burst_is_early() {
+    let (mut scene, heap) = (Scene::active(), 100..100 + WAIT - 1);
+    scene.at(heap.end - WAIT * 3 / 2);
+    heap.clone().for_each(|label| _ = scene.send(heap.clone(), label, 1));
+    assert_eq!(scene.at(300).store(), []);
+}

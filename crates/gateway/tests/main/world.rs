@@ -224,9 +224,11 @@ impl World {
             }
         }
         for index in 0..self.processes.len() {
+            let has_peers =
+                self.processes.iter().filter(|it| it.slice == self.processes[index].slice).count() > 1;
             let process = &mut self.processes[index];
             if now >= process.paused_until {
-                process.step(&mut self.slices[process.slice], &mut self.around);
+                process.step(&mut self.slices[process.slice], has_peers, &mut self.around);
             }
             let (id, slice) = (process.id, process.slice);
             for message in std::mem::take(&mut process.outbox) {
