@@ -13,15 +13,15 @@ use retune_protocol::view::{Head, Standing, View};
 use retune_protocol::{Link, Message, Net, Right, StateMachine, Time, ViewVersion};
 use retune_shell::Links;
 
-use crate::store::StoreError;
+use crate::store::{Doubt, StoreError};
 
-/// How long the other nodes are waited for, once half have confirmed the copy.
+/// How long further nodes are waited for, once enough have called. An old copy does not even list those that joined later.
 const GRACE: Duration = Duration::from_secs(5);
 const REMIND_EVERY: Duration = Duration::from_secs(30);
 
 /// Returns once the nodes have confirmed `view`, or fails if one remembers a later commit.
-pub async fn confirm(links: &mut Links, view: &View) -> Result<(), StoreError> {
-    let mut roll = RollCall::new(view.head(), expected_nodes(view));
+pub async fn confirm(links: &mut Links, view: &View, doubt: Doubt) -> Result<(), StoreError> {
+    let mut roll = RollCall::new(links.now(), view.head(), expected_nodes(view), doubt);
     while !roll.is_confirmed(links.now()) {
         let event = links.next(roll.next_tick()).await;
         links.deliver(event, &mut roll);
@@ -46,6 +46,7 @@ fn expected_nodes(view: &View) -> BTreeSet<String> {
 #[derive(Default)]
 struct RollCall {
     head: Head,
+    has_both_copies: bool,
     unheard: BTreeSet<String>,
     /// How many more must confirm the copy before the rest may stay away. A node with an empty disk confirms nothing.
     needed: usize,
@@ -57,22 +58,27 @@ struct RollCall {
 }
 
 impl RollCall {
-    fn new(head: Head, nodes: BTreeSet<String>) -> RollCall {
-        RollCall { head, needed: nodes.len().div_ceil(2), unheard: nodes, ..RollCall::default() }
+    fn new(now: Time, head: Head, nodes: BTreeSet<String>, doubt: Doubt) -> RollCall {
+        let has_both_copies = doubt == Doubt::CopiesDiffer;
+        let (needed, settles_at) = (nodes.len().div_ceil(2).max(1), has_both_copies.then(|| now + GRACE));
+        RollCall { head, has_both_copies, needed, settles_at, unheard: nodes, ..RollCall::default() }
     }
 
     fn hear(&mut self, now: Time, node: String, remembered: Head) {
         let remembers = remembered.version > ViewVersion(0) && remembered.cluster == self.head.cluster;
         if remembers && remembered.version > self.head.version {
             self.ahead = Some(node);
-        } else if self.unheard.remove(&node) && remembers && self.needed > 0 {
-            self.needed -= 1;
-            self.settles_at = (self.needed == 0).then(|| now + GRACE);
+        } else if self.unheard.remove(&node) && remembers {
+            self.needed = self.needed.saturating_sub(1);
+        }
+        if self.needed == 0 || self.unheard.is_empty() {
+            self.settles_at.get_or_insert(now + GRACE);
         }
     }
 
     fn is_confirmed(&self, now: Time) -> bool {
-        self.ahead.is_none() && (self.unheard.is_empty() || self.settles_at.is_some_and(|at| at <= now))
+        let is_beyond_doubt = self.has_both_copies && self.needed == 0 && self.unheard.is_empty();
+        self.ahead.is_none() && (is_beyond_doubt || self.settles_at.is_some_and(|at| at <= now))
     }
 }
 
@@ -95,7 +101,7 @@ impl StateMachine for RollCall {
     fn lost(&mut self, _: Time, _: Link) {}
 
     fn tick(&mut self, now: Time) {
-        if !self.is_confirmed(now) {
+        if self.settles_at.is_none() {
             tracing::warn!(
                 unheard = self.unheard.len(),
                 "only one copy of the control store is usable; waiting for the nodes to confirm that it is current"
@@ -121,10 +127,11 @@ impl StateMachine for RollCall {
 mod tests {
     use super::*;
 
-    /// Whether version 10 is confirmed at once, and after the grace, if the first of four nodes remember `versions`.
-    fn verdicts(versions: &[u64]) -> [bool; 2] {
+    /// Whether version 10 is confirmed at once, and after the grace, if the first of the nodes remember `versions`.
+    fn verdicts(doubt: Doubt, listed: usize, versions: &[u64]) -> [bool; 2] {
         let head = |version| Head { cluster: 1, term: 1, version: ViewVersion(version) };
-        let mut roll = RollCall::new(head(10), (0..4).map(|node| node.to_string()).collect());
+        let mut roll =
+            RollCall::new(Time::ZERO, head(10), (0..listed).map(|node| node.to_string()).collect(), doubt);
         for _ in 0..2 {
             for (node, &version) in versions.iter().enumerate() {
                 roll.hear(Time::ZERO, node.to_string(), head(version));
@@ -135,9 +142,25 @@ mod tests {
 
     #[test]
     fn it_takes_all_nodes_or_half_that_remember_and_none_that_is_ahead() {
-        assert_eq!(verdicts(&[10, 0, 9, 10]), [true, true]);
-        assert_eq!(verdicts(&[10, 9]), [false, true]);
-        assert_eq!(verdicts(&[10, 0, 0]), [false, false]);
-        assert_eq!(verdicts(&[10, 10, 10, 10, 11]), [false, false]);
+        assert_eq!(verdicts(Doubt::LoneCopy, 4, &[10, 0, 9, 10]), [false, true]);
+        assert_eq!(verdicts(Doubt::LoneCopy, 4, &[0; 4]), [false, true]);
+        assert_eq!(verdicts(Doubt::LoneCopy, 4, &[10, 9]), [false, true]);
+        assert_eq!(verdicts(Doubt::LoneCopy, 4, &[10, 0, 0]), [false, false]);
+        assert_eq!(verdicts(Doubt::LoneCopy, 4, &[10, 10, 10, 10, 11]), [false, false]);
+    }
+
+    #[test]
+    fn a_lone_copy_that_lists_no_node_waits_for_one() {
+        assert_eq!(verdicts(Doubt::LoneCopy, 0, &[]), [false, false]);
+        assert_eq!(verdicts(Doubt::LoneCopy, 0, &[0]), [false, true]);
+        assert_eq!(verdicts(Doubt::LoneCopy, 0, &[0, 11]), [false, false]);
+    }
+
+    #[test]
+    fn the_newer_of_two_copies_needs_no_node_but_any_may_object() {
+        assert_eq!(verdicts(Doubt::CopiesDiffer, 4, &[10, 0, 9, 10]), [true, true]);
+        assert_eq!(verdicts(Doubt::CopiesDiffer, 4, &[]), [false, true]);
+        assert_eq!(verdicts(Doubt::CopiesDiffer, 0, &[]), [false, true]);
+        assert_eq!(verdicts(Doubt::CopiesDiffer, 4, &[11]), [false, false]);
     }
 }

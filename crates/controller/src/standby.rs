@@ -28,9 +28,9 @@ pub async fn stand_by(
                     links.close_all();
                     return Ok(records);
                 }
-                StoreEvent::Unconfirmed(view, confirmation) => {
+                StoreEvent::Unconfirmed(view, doubt, confirmation) => {
                     links.close_all();
-                    roll_call::confirm(links, &view).await?;
+                    roll_call::confirm(links, &view, doubt).await?;
                     let _ = confirmation.send(());
                 }
                 StoreEvent::Preview(view) => checked_programs::prepare(*view),

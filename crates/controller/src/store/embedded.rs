@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::embedded_file::{RecordMap, StoreFile, is_out_of_reach};
 use super::embedded_replica::{PATIENCE, Replica, UnknownCommits};
-use super::{Backend, Ousted, Records, StoreError, StoreEvent};
+use super::{Backend, Doubt, Ousted, Records, StoreError, StoreEvent};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const SCRUB_EVERY: Duration = Duration::from_secs(10);
@@ -195,7 +195,8 @@ impl Backend for Embedded {
             view(newest).filter(|view| view.version().0 > 0 && copies.iter().any(|copy| copy != newest))
         {
             let (confirmation, confirmed) = oneshot::channel();
-            report(StoreEvent::Unconfirmed(Box::new(view), confirmation));
+            let doubt = if copies.iter().any(Vec::is_empty) { Doubt::LoneCopy } else { Doubt::CopiesDiffer };
+            report(StoreEvent::Unconfirmed(Box::new(view), doubt, confirmation));
             if confirmed.await.is_err() {
                 // The controller is about to end.
                 return std::future::pending().await;

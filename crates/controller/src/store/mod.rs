@@ -59,10 +59,19 @@ pub enum StoreError {
     Etcd(String),
 }
 
+/// Why the newest copy of an embedded store may be old.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Doubt {
+    /// The other is empty or cannot be read, and may have been the newer.
+    LoneCopy,
+    /// The other is sound but older. A crash within a commit leaves it so, but so does a disk that has gone back.
+    CopiesDiffer,
+}
+
 #[derive(Debug)]
 pub enum StoreEvent {
     /// Only one copy of an embedded store has this view, so it may be old. The store waits for the confirmation.
-    Unconfirmed(Box<View>, oneshot::Sender<()>),
+    Unconfirmed(Box<View>, Doubt, oneshot::Sender<()>),
     /// What another controller has committed lately. It is good only for preparing to lead.
     Preview(Box<View>),
     Elected(Records),
