@@ -1,7 +1,7 @@
 //! One copy of the embedded store: a redb file, locked while it is open.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::panic::catch_unwind;
@@ -14,6 +14,8 @@ use super::Records;
 pub const FILE_NAME: &str = "control.redb";
 const SET_ASIDE_NAME: &str = "control.redb.set-aside";
 const SUCCESSOR_NAME: &str = "control.redb.new";
+const BLANK_NAME: &str = "control.redb.blank";
+const LOCK_NAME: &str = "control.redb.lock";
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const CACHE_BYTES: usize = 8 << 20;
 
@@ -29,6 +31,9 @@ pub struct StoreFile {
 impl StoreFile {
     /// Opens or creates the file in `dir`, verifies its checksums, and reads it.
     pub fn open(dir: &Path) -> Result<(StoreFile, Records), redb::Error> {
+        if is_missing(dir) {
+            create_blank(dir)?;
+        }
         StoreFile::open_named(dir, FILE_NAME)
     }
 
@@ -110,6 +115,27 @@ impl StoreFile {
         });
         records.collect()
     }
+}
+
+fn is_missing(dir: &Path) -> bool {
+    fs::symlink_metadata(dir.join(FILE_NAME)).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+/// redb cannot open a file whose creation was cut short, so the file gets its name only once it is whole.
+fn create_blank(dir: &Path) -> Result<(), redb::Error> {
+    let (blank, lock) = (dir.join(BLANK_NAME), File::create(dir.join(LOCK_NAME))?);
+    if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
+        return Err(redb::Error::DatabaseAlreadyOpen);
+    }
+    // A rival may have had the lock before us.
+    if is_missing(dir) {
+        let _ = fs::remove_file(&blank);
+        drop(Database::create(&blank)?);
+        File::open(&blank)?.sync_all()?;
+        fs::rename(blank, dir.join(FILE_NAME))?;
+    }
+    let _ = fs::remove_file(dir.join(LOCK_NAME));
+    Ok(())
 }
 
 pub fn is_lack_of_room(error: &redb::Error) -> bool {
