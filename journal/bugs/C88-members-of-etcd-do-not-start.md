@@ -2,7 +2,7 @@
 
 ## Status
 
-Open only if the member whose etcd cannot start has an entry that both others lack. Nothing is lost.
+Open only if the member whose etcd cannot start has an entry that both others lack, or if it gave way while it was behind and the oldest cannot vote either. Nothing is lost.
 
 ## Who found it
 
@@ -34,6 +34,9 @@ A log that fails its checksum counts as a lost disk, unless etcd would take the 
 A member whose etcd has failed three times while the oldest waited for it gives up its vote, and later rejoins. It does so only if the third member runs, with a log at least as new as its own.
 No majority can then form without the third, so no commit is lost even if the oldest disk has gone back.
 
+At first it never took its vote back. An independent test at 9fe87465 took its port for 12 s while the oldest could not vote, and two sound members formed no majority.
+It now keeps starting etcd if no log is newer than its own, since any majority that includes it then has every commit.
+
 ## What is left, and what was tried
 
 An independent test at 4987c335 showed the same hang with a damaged database. [operations.md](../../docs/operations.md#members-of-etcd) has the way out.
@@ -42,6 +45,10 @@ In db74909f a guard told the others if its etcd had failed, and they started wit
 If the failed member's log is the newest, its last entry may be a commit whose other holder has gone back to an old disk. The logs look the same as after a write that the power cut short, so that case still takes a person's word.
 
 The marked test is the case `cut_within_a_write` of `test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database_of_the_third`.
+
+A member that gave way with a shorter log than the third's cannot just take its vote back: with the oldest, which may be running, it could outvote the third. It says so, and names the way out.
+This hang came with the fix, and takes a power cut and faults of two members. Not giving way with a shorter log would bring back a hang that takes only one. Having the oldest stop again first was not tried.
+The marked test is the second case of `test_a_member_that_gave_way_for_a_passing_cause_votes_if_the_oldest_cannot`.
 
 ## Tests
 

@@ -1,7 +1,9 @@
 """docs/operations.md, Members of etcd: adding and dropping one."""
 
+import json
 import os
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -168,6 +170,50 @@ def test_two_members_form_a_majority_after_a_power_cut_that_damaged_the_database
     cut_power_and_damage_the_first_database(members, cut)
     votes = eventually(lambda: members.supervise(0) or "votes again" in members.log(0), 60)
     assert votes, "etcd0 does not vote"
+    members.check_update()
+
+
+def cut_with_the_first_a_write_behind(members):
+    def second_leads():
+        line = ["etcdctl", "--endpoints", members.clients[0], "move-leader", members.number(1)]
+        subprocess.run(line, capture_output=True)
+        status = json.loads(members.ask("endpoint", "status", "-w", "json").stdout or "[]")
+        return any(it["Status"].get("leader") == it["Status"]["header"]["member_id"] for it in status)
+
+    require(eventually(second_leads, 60), "etcd1 to lead")
+    members.kill(0)
+    members.ask("put", "one", "has this")
+    members.kill(1)
+
+
+@pytest.mark.parametrize(
+    "cut",
+    [
+        cut_between_writes,
+        pytest.param(
+            cut_with_the_first_a_write_behind, marks=pytest.mark.open_bug("C88", shows="no majority", timing=True)
+        ),
+    ],
+)
+def test_a_member_that_gave_way_for_a_passing_cause_votes_if_the_oldest_cannot(members, cut):
+    def has_majority():
+        for index in range(3):
+            members.supervise(index)
+        return members.ask("--command-timeout=2s", "get", "anything").returncode == 0
+
+    members.kill_under_a_majority(2)
+    members.update()
+    cut(members)
+    with open(members.data / "etcd2/member/snap/db", "r+b") as database:
+        database.write(bytes(8192))
+    with socket.socket() as stranger:
+        stranger.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        stranger.bind(("127.0.0.1", int(members.clients[0].split(":")[1])))
+        stranger.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+        members.start(0, 1, 2)
+        gave_way = members.data / "etcd0/gave-way"
+        require(eventually(lambda: gave_way.exists() or members.supervise(0), 90), "etcd0 to give way")
+    assert eventually(has_majority, 60), "no majority"
     members.check_update()
 
 

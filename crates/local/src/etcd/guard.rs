@@ -42,6 +42,8 @@ const OTHER_TRUSTED: &str = "trust-the-other-voter";
 const UNREAD: &str = "member.unread";
 /// In the data folder, how many starts in a row have failed while another member waited for this one.
 const FAILED_STARTS: &str = "failed-starts";
+/// In the data folder, from when the others need no longer wait for this member until there is a majority.
+const GAVE_WAY: &str = "gave-way";
 /// Fewer failures may have a passing cause, such as a port that is still taken.
 const MAX_FAILED_STARTS: u32 = 3;
 /// How long another member's etcd must run before it is taken to have started.
@@ -135,11 +137,11 @@ impl Guard {
             "etcd keeps failing, so this member gives up its vote, and lets the others form a majority"
         );
         let _ = fs::remove_file(count);
-        self.mark_as_rejoining().map(drop)
+        self.mark(GAVE_WAY).map(drop)
     }
 
-    fn mark_as_rejoining(&self) -> Result<PathBuf> {
-        let marker = self.data_dir.join(REJOINING);
+    fn mark(&self, name: &str) -> Result<PathBuf> {
+        let marker = self.data_dir.join(name);
         File::create(&marker).and_then(|_| File::open(&self.data_dir)?.sync_all()).map_err(at(&marker))?;
         Ok(marker)
     }
@@ -174,6 +176,9 @@ impl Guard {
                 self.start_trusted(&mut members, peer_url, is_running).await?
             } else {
                 match self.reports().await {
+                    Ok(reports) if self.has_given_way() => {
+                        self.take_vote_back(&members, &reports, is_running).await?
+                    }
                     Ok(reports) => self.compare_logs(&members, &reports).await?,
                     Err(obstacle) => Err(obstacle),
                 }
@@ -200,6 +205,7 @@ impl Guard {
         if self.data_dir.join(REJOINING).exists() {
             self.learn(members, peer_url, is_running).await
         } else {
+            let _ = fs::remove_file(self.data_dir.join(GAVE_WAY));
             self.start("existing", &self.list()).map(Ok)
         }
     }
@@ -225,7 +231,8 @@ impl Guard {
         peer_url: &str,
         is_running: &AtomicBool,
     ) -> Result<Outcome> {
-        let marker = self.mark_as_rejoining()?;
+        let marker = self.mark(REJOINING)?;
+        let _ = fs::remove_file(self.data_dir.join(GAVE_WAY));
         is_running.store(true, Ordering::Relaxed);
         let mut etcd = None;
         let is_promoted = tokio::select! {
@@ -310,6 +317,37 @@ impl Guard {
         }
         let state = if reports.iter().any(|it| it.log.has_seen_a_leader()) { "existing" } else { "new" };
         self.start(state, &self.list()).map(Ok)
+    }
+
+    /// Tries etcd again after giving way, since the cause may have passed, and the oldest may be unable to vote.
+    ///
+    /// The oldest may be running by now. So this takes the newest log, or the two could outvote the one that has it.
+    async fn take_vote_back(
+        &self,
+        members: &EtcdMembers,
+        reports: &[Report],
+        is_running: &AtomicBool,
+    ) -> Result<Outcome> {
+        let own = reports.iter().find(|it| it.name == self.name).expect("it is one of the members");
+        if !own.log.has_seen_a_leader() || reports.iter().any(|it| it.log > own.log) {
+            return Ok(Err(format!(
+                "this member gave up its vote, and another's log is newer, so it waits for the others to form a \
+                 majority. If they cannot, stop the member with the oldest log, and create {}",
+                self.data_dir.join(TRUSTED).display()
+            )));
+        }
+        is_running.store(true, Ordering::Relaxed);
+        let mut etcd = self.start("existing", &self.list())?;
+        while etcd.try_wait().map_err(at(&self.data_dir))?.is_none() {
+            if members.has_majority().await {
+                let _ = fs::remove_file(self.data_dir.join(GAVE_WAY));
+                return Ok(Ok(etcd));
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        is_running.store(false, Ordering::Relaxed);
+        sleep(STEADY_AFTER).await;
+        Ok(Err("etcd still fails, and the others have no majority".into()))
     }
 
     /// Ends an [`Impasse`]. The learner may or may not have been added yet, and etcd exits unless it is given exactly
@@ -401,6 +439,11 @@ impl Guard {
             || set_aside_in(&self.data_dir).exists() && !self.data_dir.join("member").exists()
     }
 
+    /// The others count such a member as rejoining, but it still has its identity.
+    fn has_given_way(&self) -> bool {
+        self.data_dir.join(GAVE_WAY).exists() && !self.is_rejoining()
+    }
+
     /// Tells each caller of the member's log. It reads nothing from them.
     async fn answer<T>(&self, listener: TcpListener, is_running: &AtomicBool) -> T {
         let (mut text, mut fresh_until) = (String::new(), Instant::now());
@@ -410,7 +453,8 @@ impl Guard {
                 continue;
             };
             if Instant::now() >= fresh_until {
-                let (dir, is_rejoining) = (self.data_dir.clone(), self.is_rejoining());
+                let (dir, is_rejoining) =
+                    (self.data_dir.clone(), self.has_given_way() || self.is_rejoining());
                 let is_running = is_running.load(Ordering::Relaxed);
                 let log = spawn_blocking(move || LogEnd::read(&dir)).await.expect("reading a log panicked");
                 let report = Report { name: self.name.clone(), log, is_running, is_rejoining };
