@@ -13,6 +13,8 @@ Deleting the copy then lost acknowledged input. The fix of [F39](F39-up-on-a-cop
 
 `up` starts nothing if the address of any process that it would start is in use.
 
+An independent test at 9fe87465 ran `up` on a stopped folder and its copy together, and both found the addresses free. So while `up` runs, it holds an abstract socket that is named after the first controller's address.
+
 ## Tests
 
 [test_up_on_a_copy.py](../../tests/operating/test_up_on_a_copy.py)

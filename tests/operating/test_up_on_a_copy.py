@@ -2,8 +2,11 @@
 
 import json
 import shutil
+import socket
 import subprocess
 import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 from operating_kit import NEW
 from testbed import eventually, require
@@ -70,6 +73,30 @@ def test_up_on_a_copy_without_etcd_starts_no_node(tmp_path):
         refusal = retune("up --dir b --nodes 4").stderr
         nodes = json.loads(retune("-c a/cluster.toml status --json").stdout)["nodes"]
         assert len(nodes) == 2 and "does not run from this folder" in refusal
+    finally:
+        for name in "ab":
+            retune(f"down --dir {name}")
+
+
+def test_of_two_copies_that_are_brought_up_together_one_starts_nothing(tmp_path):
+    def retune(line):
+        return subprocess.run([NEW, *line.split()], cwd=tmp_path, capture_output=True, text=True, timeout=150)
+
+    try:
+        up = retune("up --dir a --nodes 2 --cores 1 --memory 128MiB --disk 32MiB")
+        require(up.returncode == 0 and retune("down --dir a").returncode == 0, "a stopped cluster")
+        for log in tmp_path.glob("a/logs/*"):
+            log.unlink()
+        subprocess.run(["cp", "-a", "--sparse=always", "a", "b"], cwd=tmp_path, check=True)
+        host, port = tomllib.loads((tmp_path / "a/cluster.toml").read_text())["controllers"][0].split(":")
+        with ThreadPoolExecutor(2) as pool:
+            # Both wait for this port, and so go on at the same moment.
+            with socket.create_server((host, int(port))):
+                ups = pool.map(retune, ["up --dir a", "up --dir b"])
+                time.sleep(1)
+            ups = sorted(ups, key=lambda it: it.returncode)
+        assert len({log.parent for log in tmp_path.glob("?/logs/*")}) == 1, "both have started processes"
+        assert ups[0].returncode == 0 and "does not run from this folder" in ups[1].stderr
     finally:
         for name in "ab":
             retune(f"down --dir {name}")

@@ -1,7 +1,10 @@
 //! Starts what is down and waits for it, or stops everything.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::net::TcpStream;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::panic::resume_unwind;
 use std::process::Child;
 use std::time::{Duration, Instant};
@@ -62,6 +65,7 @@ impl Lineup {
 
     async fn bring_up(&self) -> Result<usize> {
         let processes = self.processes();
+        let _claim = claim_addresses(&processes).await?;
         let mut found: HashMap<_, _> = running::find(&processes).into_iter().collect();
         for (index, process) in processes.iter().enumerate() {
             if !found.contains_key(&index) {
@@ -118,6 +122,23 @@ impl Lineup {
             }
             // The status of a large cluster is large, and the controller has its nodes to welcome.
             sleep(Duration::from_millis(20) + Duration::from_micros(200) * charges.len() as u32).await;
+        }
+    }
+}
+
+/// Keeps `up` on a copy of the folder from finding the addresses free too, before our processes listen on them.
+///
+/// The claim is a socket's abstract name, which has the same scope as a port, and ends with its holder.
+async fn claim_addresses(processes: &[Process]) -> Result<UnixDatagram> {
+    let first = processes.iter().find(|it| it.role == Role::Controller).expect("a lineup has a controller");
+    let (name, began) = (format!("retune-up-{}", first.address), Instant::now());
+    loop {
+        match SocketAddr::from_abstract_name(&name).and_then(|name| UnixDatagram::bind_addr(&name)) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => sleep(Duration::from_millis(50)).await,
+            claim => return claim.map_err(at(&first.dir)),
+        }
+        if began.elapsed() > EXIT_TIME {
+            return Err(Error::AddressInUse { name: first.name.clone(), address: first.address });
         }
     }
 }
