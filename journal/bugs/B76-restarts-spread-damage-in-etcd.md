@@ -14,6 +14,8 @@ With the bit in a record, no sound copy was left. With the bit in the head, that
 Before a member gives up its data, it reads the other voters' records. It repairs any that fail their checksum or have missed a commit, from one that is sound.
 If none is, it keeps its data. `retune etcd`, `retune rejoin` and `retune up` share this step.
 
+An independent test at 9fe87465 flipped a bit in the key of the checksum, which then read as absent. That now counts as damage if a member with the same head has one that fits.
+
 ## Tests
 
 [test_damaged_etcd.py](../../tests/control/test_damaged_etcd.py)

@@ -13,6 +13,7 @@ from etcd_kit import Members
 from testbed import eventually, require
 
 RECORD, HEAD = rb"/records/tab", rb" [0-9a-f]{16}(?= seals)"
+SEAL_KEY = rb"/records0seal"
 
 
 @pytest.fixture
@@ -98,6 +99,20 @@ def test_restarts_in_turn_do_not_spread_the_damage_of_one_member(members, damage
         assert members.says(index, "votes again")
     for index in range(3):
         assert records(members, index) == sound
+    restart_controller(members)
+    members.check_update()
+
+
+def test_a_seal_whose_key_is_damaged_is_restored_before_it_is_copied(members):
+    members.update()
+    members.bed.signal(["controller"], signal.SIGSTOP)
+    flip(members, 0, SEAL_KEY)
+    sound = records(members, 1)
+    for index in 1, 2:
+        restart_under_the_first(members, index)
+        assert members.says(index, "votes again")
+    for index in range(3):
+        assert sound.items() <= records(members, index).items()
     restart_controller(members)
     members.check_update()
 

@@ -38,11 +38,15 @@ pub async fn verify(
         let layout = Layout::of(&cluster);
         let parse = |found: &Found| layout.parse(found.clone());
         let [copies, later] = [&first, &second].map(|it| Vec::from_iter(it.values().map(parse)));
+        // A seal whose key is damaged reads as none, as if an earlier release had made the last commit.
+        let has_bad_seal = |copy: &MemberCopy| match copy.fits_seal {
+            Some(fits) => !fits,
+            None => copies.iter().any(|it| it.head.value == copy.head.value && it.fits_seal == Some(true)),
+        };
         let is_suspect = |(copy, later): (&MemberCopy, &MemberCopy)| {
             let is_comparable =
                 |other: &MemberCopy| [later, other].iter().any(|it| it.head.value == copy.head.value);
-            copy.fits_seal == Some(false)
-                || copies.iter().any(|it| it.checksum != copy.checksum && is_comparable(it))
+            has_bad_seal(copy) || copies.iter().any(|it| it.checksum != copy.checksum && is_comparable(it))
         };
         if copies.iter().zip(&later).any(is_suspect) {
             let Some(sound) = sound_copy(&copies) else {
@@ -57,9 +61,7 @@ pub async fn verify(
                     }
                 };
             };
-            for copy in
-                copies.iter().filter(|it| it.checksum != sound.checksum || it.fits_seal == Some(false))
-            {
+            for copy in copies.iter().filter(|it| it.checksum != sound.checksum || has_bad_seal(it)) {
                 repair(client, &layout, copy, sound).await?;
             }
             return Err(Status::aborted("the members hold different records"));
