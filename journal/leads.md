@@ -35,6 +35,7 @@ Suspected faults that were tried, and why they are none.
 ## The control store
 
 - **A guard takes etcd's exit status 2, as on SIGQUIT, for a lost log.** That rule went with the fix of [B73](bugs/B73-old-disk-beside-a-failed-start.md). All three members now return from that signal with the last update: [test_etcd_members.py](../tests/control/test_etcd_members.py).
+- **The roll call of a lone copy ignores the caller's right.** It need not look. It heeds only `Join`, which takes a member's right, and the switchboard closes a link without delivering any message that its right does not allow. That is by reading; the leading controller relies on the same check.
 
 ## Not yet followed
 

@@ -64,8 +64,12 @@ class Members:
             self.start(index)
 
     def signal(self, index, number):
+        guard = self.bed.processes[f"etcd{index}"]
         with contextlib.suppress(ProcessLookupError):
-            os.killpg(self.bed.processes[f"etcd{index}"].pid, number)
+            # Until `setsid` has run there is no such group, and the signal would reach nobody.
+            has_group = eventually(lambda: guard.poll() is not None or os.getpgid(guard.pid) == guard.pid, 60)
+            require(has_group, "the guard to have a process group")
+            os.killpg(guard.pid, number)
 
     def kill(self, *members):
         for index in members:
