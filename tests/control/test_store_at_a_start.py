@@ -33,15 +33,17 @@ class Mirrored(Plant):
 
 @pytest.mark.parametrize("listed", [0, 1])
 def test_nodes_that_an_old_copy_does_not_list_are_heard(tmp_path, listed):
-    data = tmp_path / "data"
+    data, late = tmp_path / "data", ["late0", "late1"]
     with Mirrored(tmp_path) as plant:
         plant.start(listed)
         plant.back_up_the_mirror()
-        plant.node("late")
+        for name in late:
+            plant.node(name)
         plant.await_up(*plant.options)
         plant.submit()
         plant.kill("controller")
-        plant.processes["late"].send_signal(signal.SIGSTOP)
+        for name in late:
+            plant.processes[name].send_signal(signal.SIGSTOP)
         (data / "backup").replace(data / "mirror/control.redb")
         (data / "first").rename(data / "away")
         (tmp_path / "controller.log").unlink()
@@ -52,7 +54,8 @@ def test_nodes_that_an_old_copy_does_not_list_are_heard(tmp_path, listed):
         plant.controller()
         require(eventually(lambda: "copy of the control store" in plant.log("controller"), 60), "a start")
         time.sleep(1)
-        plant.processes["late"].send_signal(signal.SIGCONT)
+        for name in late:
+            plant.processes[name].send_signal(signal.SIGCONT)
         assert plant.ends("controller", 30) == 1 and "remembers a commit" in plant.log("controller")
         shutil.rmtree(data / "first")
         (data / "away").rename(data / "first")

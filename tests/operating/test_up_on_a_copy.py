@@ -8,6 +8,7 @@ import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from operating_kit import NEW
 from testbed import eventually, require
 
@@ -78,7 +79,8 @@ def test_up_on_a_copy_without_etcd_starts_no_node(tmp_path):
             retune(f"down --dir {name}")
 
 
-def test_of_two_copies_that_are_brought_up_together_one_starts_nothing(tmp_path):
+@pytest.mark.parametrize("attempt", range(6))
+def test_of_two_copies_that_are_brought_up_together_one_starts_nothing(tmp_path, attempt):
     def retune(line):
         return subprocess.run([NEW, *line.split()], cwd=tmp_path, capture_output=True, text=True, timeout=150)
 

@@ -1,9 +1,6 @@
-"""A new node beside a running cluster of bccd3e95. test_stored_data.py has the same with a mock."""
+"""A new node beside a cluster of bccd3e95, which RETUNE_OLD names. tests/upgrades has this with a mock."""
 
-import pytest
 from operating_kit import COPY, NEW, OLD, Plant, noise
-
-pytestmark = pytest.mark.skipif(not OLD, reason="RETUNE_OLD must name a build of bccd3e95")
 
 
 def restart_one_node(folder, release):
