@@ -1,9 +1,15 @@
 """A new node beside a cluster of bccd3e95, which RETUNE_OLD names. tests/upgrades has this with a mock."""
 
-from operating_kit import COPY, NEW, OLD, Plant, noise
+import os
+
+from operating_kit import COPY, NEW, Plant, noise
+from testbed import require
+
+OLD = os.environ.get("RETUNE_OLD")
 
 
 def restart_one_node(folder, release):
+    require(OLD, "RETUNE_OLD to name a build of bccd3e95")
     with Plant(folder, OLD) as plant:
         plant.start(3)
         plant.write("copy.toml", COPY)
