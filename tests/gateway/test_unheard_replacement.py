@@ -6,6 +6,7 @@ import time
 import numpy as np
 import test_layout_edges as edges
 import test_layouts as layouts
+from edge_tools import mark
 from files_kit import Shell
 from testbed import Reader, eventually, require
 
@@ -32,3 +33,6 @@ def test_a_gateway_stops_where_its_samples_would_be_misread(bed):
     network.play()
     assert gateway.process.wait(30) == 1
     assert not eventually(lambda: real.tokens, 2)
+    assert eventually(
+        lambda: max(it["acknowledged"] for it in mark(bed, "sources")) == 20 * telescope.heap, 20
+    )

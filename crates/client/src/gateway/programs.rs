@@ -44,6 +44,7 @@ pub(super) async fn follow_programs(post: &Post, shared: &Shared) -> Result<Infa
 pub(super) struct PackingGuard {
     packing: Option<Packed>,
     first: u64,
+    stretch: u64,
     /// The revision of the program that is known to read all later samples rightly.
     sound_revision: Option<usize>,
 }
@@ -53,8 +54,21 @@ impl PackingGuard {
         PackingGuard {
             packing: post.packing.filter(|&it| it != Packed::AnyVdif),
             first: post.present,
+            stretch: post.settings.stretch,
             sound_revision: None,
         }
+    }
+
+    /// Where the next piece must end, so that the present program gets its last whole stretch.
+    pub fn end_of_piece(&mut self, source: &Source) -> u64 {
+        let (position, input) = (source.position(), source.slice().input);
+        _ = self.check(source, position..position);
+        let graph =
+            self.packing.filter(|_| self.sound_revision.is_none()).and_then(|_| source.latest_graph());
+        let Some((_, graph)) = graph else { return u64::MAX };
+        let starts =
+            graph.mains_from(input, Position(0)).into_iter().map(|it| graph.input_before(input, it.from));
+        starts.map(|it| it - it % self.stretch).find(|&it| it > position).unwrap_or(u64::MAX)
     }
 
     pub fn check(&mut self, source: &Source, tokens: Range<u64>) -> Result<()> {
