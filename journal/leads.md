@@ -39,6 +39,8 @@ Suspected faults that were tried, and why they are none.
 
 ## Not yet followed
 
+- `drain` does not wait for blocks that another node is reading again after damage (B66). It returned with up to 1,000 single copies, in 5 runs of 5, and nothing was lost.
+- By reading, the samples with which a gateway mends a predecessor's gaps are not checked against a new `unpack`.
 - A `--mirror` whose syncs take 1.5 to 2.9 s slows every commit, and `status` does not name it. One switch took 29 s. To leave it behind sooner would leave commits on one disk.
 - Eight nodes on one full file system no longer stop for a late source (C77), but its output crawls: about 400 frames in 45 s, in 3 runs of 3. The cause is not traced.
 - After the folders of two running nodes are deleted at once, both stay stale although all their blocks were copied, and plain `forget` is refused. By reading, doubts of two hosts that are down never end by repair, even if those nodes still run and can be read.

@@ -1,5 +1,9 @@
 # C93: A small node of a second host that joins stops the stream
 
+## Status
+
+Open for a node that may hold blocks. If a small node of a lost host returns alone, the stream stops: [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py).
+
 ## Who found it
 
 An independent test of the fix of [B45](B45-the-rule-of-two-hosts-is.md), which caused it. d8f0b98b goes on, with input on one host.

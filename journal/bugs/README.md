@@ -29,6 +29,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_a_small_file_system_keeps_room_for_snapshots_from_other_files](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [a_source_that_lags_finds_room_on_four_small_nodes_that_are_left_of_twelve](../../crates/sim/tests/main/room.rs) | A larger reserve has mended most of it. The largest would hold sources back in large clusters |
+| [C93](C93-a-small-second-host-joins.md) | A small node of a lost host that returns alone stops the stream |  | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | New nodes are kept out of service. One with blocks is not |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
@@ -56,7 +57,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file | with its tests | [test_small_frames.py](../../tests/gateway/test_small_frames.py) | Batches of up to eight spectra with many channels always form beams by panels |
 | [D24](D24-memory-under-attack.md) | attacks still take a small node up to a fifth beyond its memory | with its tests | [test_attacks.py](../../tests/large/test_attacks.py) | As for C57 |
 | [B82](B82-a-rewritten-block-counts-as-repaired.md) | A block that was written again after a failed read counted as repaired | with its tests | [repair.rs](../../crates/protocol/src/node/storage/repair.rs) | None |
-| [C93](C93-a-small-second-host-joins.md) | A small node of a second host that joins stops the stream | with its tests | [test_hosts.py](../../tests/storage/test_hosts.py) | A node that is marked down while it waits for room comes back as plainly drained, and needs `drain --undo` or a restart |
 | [C98](C98-last-acknowledgements-of-a-dead-source.md) | The last input of a dead source has no output until its slice is opened again | with its tests | [test_dead_source.py](../../tests/ingest/test_dead_source.py) | One question and one answer for each node in each round, for as long as an open slice has no source |
 | [B81](B81-salvage-goes-to-a-replaced-file.md) | Salvage went to a file that had been replaced | with its tests | [test_salvage_file.py](../../tests/gateway/test_salvage_file.py) | Three more calls of `stat` for each batch |
 | [A104](A104-two-antennas-got-unequal-gains.md) | With two working antennas, a third one's noise set their gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | None is known |

@@ -207,10 +207,12 @@ fn a_whole_machine_is_drained_behind_a_backlog_even_through_a_change_of_leader()
         let stateless =
             |seed: u64| Scenario { trusts_sources: seed < 2, ..script(2 * seed, (9, 3), &faults) };
         assert_eq!(holds(0..4, stateless).drains, 12);
-        for seed in [1, 3, 5, 7] {
+        let drained = [1, 3, 5, 7].map(|seed| {
             let Tally { drains, refusals, .. } = holds(seed..seed + 1, |seed| script(seed, (9, 3), &faults));
             let would_stall = matches!(&refusals[..], [why] if why.contains("would stall until the state"));
             assert!(drains == 3 || would_stall, "seed {seed} drained {drains} nodes: {refusals:?}");
-        }
+            drains
+        });
+        assert!(drained.contains(&3), "every drain was refused");
     }
 }

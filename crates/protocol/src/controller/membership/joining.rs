@@ -83,7 +83,8 @@ pub fn judge_join(
 
 /// The nodes that [await room](Member::awaits_room), once they would no longer stop the run by serving together.
 pub fn nodes_with_room(seen: Observed) -> Vec<NodeId> {
-    let waiting = seen.view().roster.iter().filter(|(_, member)| member.awaits_room());
+    let waiting =
+        seen.view().roster.iter().filter(|&(node, member)| member.awaits_room() && !seen.is_quiet(node));
     let nodes = Vec::from_iter(waiting.clone().map(|(node, _)| node));
     if nodes.is_empty() || would_stop_the_run(seen, waiting.map(|(_, member)| &member.profile)) {
         Vec::new()
