@@ -2,7 +2,7 @@
 
 ## Status
 
-Open in part. It is mended where a node can hold all the input that the program needs at once, and is rarer on smaller nodes. Nothing acknowledged is lost, and no output is wrong. The stream goes on once nodes are added.
+Open. Nothing acknowledged is lost, and no output is wrong. The stream goes on once nodes are added.
 
 ## How it showed
 
@@ -17,12 +17,11 @@ Those are acknowledged, and have no third copy, so none may be freed.
 
 ## Tests
 
-In the simulator's `room`, `blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags` has lost its mark.
-`a_source_that_lags_finds_room_on_four_small_nodes_that_are_left_of_twelve` is marked.
+In the simulator's `room`, `blocks_that_come_before_lost_nodes_are_marked_down_leave_room_for_a_source_that_lags` is marked.
 
 ## What was tried
 
-Input that the floor does not need yet now leaves more room for the frames that it does need, and that are not acknowledged. The table counts the seeds that stalled.
+Input that the floor does not need yet was made to leave more room for the frames that it does need, and that are not acknowledged. The table counts the seeds that stalled.
 The first column is the case above, under four timings. The second has ten programs on twelve nodes, of which only as many are left as can carry each.
 
 | a later block leaves room for | two nodes left, of 64 | two to five left, of 80 |
@@ -32,9 +31,6 @@ The first column is the case above, under four timings. The second has ten progr
 | all of those frames | 0 | 0 |
 | all if the node can hold all that is needed at once, and else the rest of its own | 0 | 2 |
 
-The last was chosen. The third would hold every source within a few frames of a silent one wherever a node's disk is smaller than those frames, as in a large cluster, and a gateway cannot wait. That is by argument, and was not measured.
+The last was built, and undone. It left so much of the disks unused that three tests of full disks failed, in both of two runs, and one of them is about repair.
+The third would hold every source within a few frames of a silent one wherever a node's disk is smaller than those frames, as in a large cluster, and a gateway cannot wait. That is by argument, and was not measured.
 A node does not watch all others, so it cannot go by the nodes that are heard.
-
-## Cost
-
-While one source lags, the others stop sooner on nearly full disks, by up to the input that is needed at once.

@@ -16,7 +16,6 @@
 //!   more than two copies. `excess_replicas` frees those, though only of blocks that two of their candidates have.
 //! - Input that is kept only for dumps is in none of these sums. The controller frees it while all nodes but one are full.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use retune_graph::Position;
@@ -58,8 +57,6 @@ pub(super) struct DiskReserve {
     /// What near input leaves free.
     spare_bytes: u64,
     near_frames: u64,
-    /// Whether all of the near input fits on this node, so that it could be one of only two that are left.
-    holds_all_near: bool,
     /// That with room for the front, and this node's share of each frame before it.
     front_bytes: u64,
     share_bytes: f64,
@@ -81,21 +78,13 @@ impl DiskReserve {
             largest_block: needs.largest_block,
             spare_bytes,
             near_frames,
-            holds_all_near: needs.positions_in(disk_bytes as f64) >= near_frames.saturating_mul(graph.frame),
             front_bytes: spare_bytes.saturating_add(needs.frame_bytes),
             share_bytes: share / near_frames as f64,
         }
     }
 
-    /// Whether to take a block. `is_home` says whether this node is the home of one.
-    pub fn admits(
-        &self,
-        view: &View,
-        run: &ResolvedRun,
-        block_index: &BlockIndex,
-        label: Label,
-        is_home: impl Fn(Key) -> bool,
-    ) -> bool {
+    /// Whether to take a block.
+    pub fn admits(&self, view: &View, run: &ResolvedRun, block_index: &BlockIndex, label: Label) -> bool {
         let (Key::Input { frame, source }, Some(total)) = (label.key, block_index.bytes_with(label)) else {
             return true;
         };
@@ -115,7 +104,6 @@ impl DiskReserve {
         let (free, is_near) = (free + replaced, frame < near_end);
         free >= self.spare_bytes
             && (is_near || free >= self.disk_bytes / FAR_INPUT_DIVISOR)
-            && (is_near || self.can_complete(front..near_end, block_index, is_home, free - self.spare_bytes))
             && self.leaves_room_for(front..frame, view.marks.first_frame, block_index, free)
     }
 
@@ -148,37 +136,6 @@ impl DiskReserve {
     fn free_bytes(&self, block_index: &BlockIndex, total: u64) -> Option<u64> {
         let snapshots: u64 = block_index.sizes_under(SNAPSHOTS).map(|(_, bytes)| bytes).sum();
         self.disk_bytes.checked_sub(total.saturating_add(self.snapshot_bytes.saturating_sub(snapshots)))
-    }
-
-    /// Whether `room` holds the rest of those `frames` that this node has a part of, unless only as a home.
-    ///
-    /// Its share goes by the nodes in service, and is too small while lost ones have yet to be marked down. But a source
-    /// that lags will send each frame where the others have sent it. A node that could be one of the last two counts on
-    /// getting every frame. On a smaller disk that would keep any source from getting ahead of another.
-    fn can_complete(
-        &self,
-        frames: Range<u64>,
-        block_index: &BlockIndex,
-        is_home: impl Fn(Key) -> bool,
-        room: u64,
-    ) -> bool {
-        let frame_bytes = self.front_bytes - self.spare_bytes;
-        if room >= frames.end.saturating_sub(frames.start).saturating_mul(frame_bytes) {
-            return true;
-        }
-        if self.holds_all_near {
-            return false;
-        }
-        let writing = block_index.writing().map(|it| (it.label.key, self.footprint.on_disk(it.label.len)));
-        let mut parts = BTreeMap::<u64, (u64, bool)>::new();
-        for (key, bytes) in block_index.sizes_under(keys(frames.clone())).chain(writing) {
-            let Key::Input { frame, .. } = key else { continue };
-            let (held, is_chosen) = parts.entry(frame).or_default();
-            *held += bytes;
-            *is_chosen = *is_chosen || !is_home(key);
-        }
-        let begun = parts.range(frames).filter(|(_, (_, is_chosen))| *is_chosen);
-        room >= begun.map(|(_, (held, _))| frame_bytes.saturating_sub(*held)).sum()
     }
 
     /// Whether each of these frames will have room when it is the front. What is held up to it counts towards that.
@@ -253,7 +210,6 @@ mod tests {
                 self.resolved.run.as_ref().unwrap(),
                 &self.block_index,
                 label,
-                |_| false,
             )
         }
 

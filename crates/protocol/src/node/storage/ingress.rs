@@ -121,8 +121,7 @@ impl Storage {
         {
             return Err(Refusal::NotNow);
         }
-        let is_home = |key| cx.agent.resolved.home_of(key) == cx.agent.me;
-        if !self.disk_reserve.admits(cx.agent.view(), run, &self.block_index, label, is_home) {
+        if !self.disk_reserve.admits(cx.agent.view(), run, &self.block_index, label) {
             return Err(Refusal::NoRoom);
         }
         // Until we know what a new incarnation found, we cannot tell how much of an older block it must repeat.
