@@ -138,3 +138,20 @@ Every delivered output was exact, and no trial at a fixed rate refused input. Th
 The new commit took 106 to 110 s with its check, and all 2,502 outputs of each run were exact. The cores waited for the host for 17, 2 and 7 core-seconds.
 **This gives no ratio.** We stopped each run after 160 s, which was too soon for the baseline, so it left no report and its outputs were not checked.
 It has no `flat-out`, and [has never sustained a rate under drift](baseline.md). Give it a lower rate or a longer limit next time.
+
+## What the fixes since d8f0b98b cost
+
+Release builds of d8f0b98b and 52d6ae9e ran in turn, three times each with new seeds, on 32 cores of an EPYC that ran nothing else. Every output was exact.
+The ranges overlap in every row, so these runs show no cost. They are too few to rule out one of a tenth.
+
+```
+retune bench scenarios/main-sky.toml --undisturbed --rate flat-out --warm-up 4 --hold 12
+retune bench scenarios/main-sky.toml --rate 800MB/s --warm-up 4 --hold 25
+```
+
+| case | figure | d8f0b98b | 52d6ae9e |
+|---|---|---|---|
+| flat out | MB/s | 1,510, 1,342, 1,270 | 1,208, 1,622, 1,415 |
+| | core-seconds a GB | 7.69, 7.55, 8.13 | 7.41, 7.27, 8.06 |
+| drift | p99 delay, s | 0.90, 1.02, 0.90 | 0.92, 0.98, 1.18 |
+| | core-seconds a GB | 7.12, 7.48, 7.43 | 7.02, 7.35, 7.64 |

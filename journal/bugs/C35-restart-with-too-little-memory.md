@@ -2,7 +2,11 @@
 
 ## Status
 
-Fixed. At first, if *every* node of the plan came back with too little, they ran it all the same and went beyond `--memory` for good.
+Open in part. An independent test at 681fc6dd restarted four nodes with too little memory, and then added a large one. Output still waited, in 3 runs of 3, until all had more.
+In 4 of 7 such runs, nodes of 64 MiB also peaked at up to 166 MiB. The wait came with the change below, which is kept because it was worse to exceed `--memory` for good.
+`test_a_large_node_takes_over_after_all_have_restarted_with_too_little_memory` is marked.
+
+At first, if *every* node of the plan came back with too little, they ran it all the same and went beyond `--memory` for good.
 From cluster version 30 each of them checks the plan itself, and lets its tasks wait if it does not fit. A smaller plan then takes over without waiting for the old one to finish.
 If none fits, output waits and `why` names the memory that is needed. The two tests `test_if_all_nodes_restart_...` in `tests/memory/test_small_node.py` show both.
 

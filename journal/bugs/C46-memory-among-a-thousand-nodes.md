@@ -8,6 +8,8 @@ Open. No process ran out of memory, and every output was exact.
 
 On [1,000 real machines](../thousand-machines.md), nodes of 1 GB took at most 206 MB when calm, and 813 MB through a partition. Small ones were not tried there.
 
+With 100 nodes, the build before the fix of C57 stays within its memory too, so a pass at that size shows nothing.
+
 ## How it showed
 
 Found by the runs of 1,000 nodes that were made for [E13](E13-switches-on-a-thousand-nodes.md) and [G1](G1-overload-of-a-thousand-nodes.md). Who made them is not recorded.

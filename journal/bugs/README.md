@@ -30,6 +30,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a lost host that returns alone stops the stream |  | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | New nodes are kept out of service. One with blocks is not |
+| [C35](C35-restart-with-too-little-memory.md) | After all nodes restart with too little memory, a large one does not take over |  | [test_small_node.py](../../tests/memory/test_small_node.py) | Nothing |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
@@ -310,7 +311,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C31](C31-tiny-values.md) | Tasks with tiny values took a node beyond its memory | 278a3631 | [test_tasks_with_values_of_four_bytes_keep_a_node_within_its_memory](../../tests/memory/test_tiny_values.py) | Fewer tiny tasks are admitted ahead; not timed |
 | [C32](C32-small-disks-and-slow-nodes.md) | On small disks, output waited for slow nodes although the quick ones could carry the load | 9a7e21fe | [small_disks_do_not_make_output_wait_for_slow_nodes](../../crates/sim/tests/main/dealing.rs) | Such frames cross the network once more |
 | [C33](C33-switch-retried-without-end.md) | A switch that needed a node which never prepared was retried without end | 822a5d2f, 18e125f8 | [a_switch_that_needs_nodes_which_never_prepare_is_refused_in_the_end](../../crates/sim/tests/main/slow_plans.rs) | A request is refused if a node takes over a minute to prepare |
-| [C35](C35-restart-with-too-little-memory.md) | A node that restarts with too little memory, before it is missed, goes beyond it | ce071257 | [test_a_node_that_restarts_with_too_little_memory_stays_within_it](../../tests/memory/test_small_node.py) | Such a node gets no tasks until the plan is checked; protocol and format |
 | [C36](C36-crawl-on-the-smallest-disks.md) | On the smallest disks that are accepted, input crawled | d21299d1 | [input_does_not_crawl_on_the_smallest_disks](../../crates/sim/tests/main/room.rs) | That of C37 |
 | [C37](C37-restarts-on-the-smallest-disks.md) | On the smallest disks, a source that restarts could stop input for good | d21299d1, 1aebc40e | [the_smallest_disks_still_do_when_sources_restart](../../crates/sim/tests/main/room.rs) | The least disk is up to two frames larger; protocol |
 | [C38](C38-one-slow-link-to-many-nodes.md) | A reader behind one slow link with a long queue got only a part of what it could carry | 654e2a0f, e9ac94eb, [granted answers](../granted-answers.md) | [a_reader_keeps_up_although_the_tasks_of_a_slow_node_are_taken_over](../../crates/sim/tests/main/slow_links.rs) | A round trip for an answer that may be a second copy; protocol |

@@ -121,3 +121,16 @@ def test_if_all_nodes_restart_with_memory_only_for_another_plan_that_one_takes_o
     source.send(np.ones((4 * 8192, 256, 2), np.int8))
     assert eventually(lambda: reader.tokens == 7, 60), bed.cluster.why()
     assert max(peak_of(bed, name) for name in bed.names) <= 150, "a node went beyond its memory"
+
+
+@pytest.mark.open_bug("C35", shows="stuck at", timing=True)
+def test_a_large_node_takes_over_after_all_have_restarted_with_too_little_memory(bed):
+    source, reader = run_on_large_nodes(bed, 4)
+    restart_all_with(bed, "64MiB")
+    require(eventually(lambda: any("would need" in it["reason"] for it in bed.cluster.why()), 60), "no plan to fit")
+    Call(source.send, np.ones((4 * 8192, 256, 2), np.int8))
+    time.sleep(8)
+    options = ["--name", "large", "--host", "large", "--cores", "1", "--memory", "1GiB", "--disk", "1GiB"]
+    bed.spawn("large", bed.command("node", "--dir", bed.folder / "large", *options))
+    require(eventually(lambda: "large" in bed.nodes_that_are("up"), 30), "the large node to join")
+    assert eventually(lambda: reader.tokens == 7, 30), f"stuck at {reader.tokens}"
