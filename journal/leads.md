@@ -39,6 +39,7 @@ Suspected faults that were tried, and why they are none.
 
 ## Not yet followed
 
+- `test_privileged_a_drain_returns_on_a_starved_core` failed in 1 run of 6. The gate called the drain off, since the new plan seemed to need 1,596% of a sound link. Its probe probably cannot tell a starved core from a full link.
 - `drain` does not wait for blocks that another node is reading again after damage (B66). It returned with up to 1,000 single copies, in 5 runs of 5, and nothing was lost.
 - By reading, the samples with which a gateway mends a predecessor's gaps are not checked against a new `unpack`.
 - A `--mirror` whose syncs take 1.5 to 2.9 s slows every commit, and `status` does not name it. One switch took 29 s. To leave it behind sooner would leave commits on one disk.
