@@ -17,7 +17,8 @@ def restarts(bed, value, folders=("gateway",) * 6):
         array.send_to(gateway := start(bed, name, telescope))
     await_flags(bed, telescope, array.sent)
     array.send_to()
-    flags = audit(bed, telescope)[0]
+    flags, is_wrong = audit(bed, telescope)
+    assert not is_wrong.any()
     unflagged = np.flatnonzero(flags[:, [0, 2, 3]].all(axis=1) & (flags[:, 1] == 0))
     assert not len(unflagged), f"{len(unflagged)} stretches of antenna 1 arrived, but are flagged as missing"
 
