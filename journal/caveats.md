@@ -10,7 +10,10 @@
 | K28 | A61 |
 | K42, K101, K102 | F10, G1 |
 | K51, K121 | A95 |
+| K52 | A106 |
 | K54 | B45 |
+| K59 | F50 |
+| K60 | C110 |
 | K63 | F41 |
 | K65, K87 | C80, F34 |
 | K66, K96 | E19, E22, F43 |
@@ -21,6 +24,7 @@
 | K80 to K82 | B61, A71, A72 |
 | K83, K84, K86 | C26, C54, C66 |
 | K88, K109 | C74, C75 |
+| K103 | F51 |
 | K104, K105 | C46, C57 |
 | K110 | F46 |
 | K112 to K114 | D23, D24, D26 |
@@ -35,9 +39,5 @@ None of these has been staged since d8f0b98b, so each still counts as a breach.
 
 | caveat | what it admits |
 |---|---|
-| K52 | A clock's tolerance is 0.1 s, even with a shorter `--wait`. |
-| K59 | Large outputs are computed again for a reader that was away, which delays the others. |
-| K60 | A standby gateway waits for an election if the leader was on the machine that died. |
 | K62 | An heir overtakes a slow owner only if both plans fuse the state alike. |
 | K99 | The tuner can blame sound links. |
-| K103 | [One slow source](slow-source.md) costs a third of the throughput for a time. |

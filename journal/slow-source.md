@@ -28,7 +28,7 @@ It then got up to half of the frames, which took the link and the processor from
 
 ## What is left
 
-- While the others are still running ahead, throughput is over a third lower than later, although the home gets no frames. We did not trace that.
+- While the others are still running ahead, throughput is over a third lower than later, although the home gets no frames. We did not trace that. [F51](bugs/F51-one-slow-source-costs-throughput.md) shows a like loss on real processes.
 - None of this has run on real machines. The model's costs are guesses.
 
 ## What we did not build

@@ -18,6 +18,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
+| [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
@@ -32,12 +33,16 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C93](C93-a-small-second-host-joins.md) | A small node of a lost host that returns alone stops the stream |  | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | New nodes are kept out of service. One with blocks is not |
 | [C35](C35-restart-with-too-little-memory.md) | After all nodes restart with too little memory, a large one does not take over |  | [test_small_node.py](../../tests/memory/test_small_node.py) | Nothing |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
+| [C109](C109-a-trigger-that-dumps-waits-for.md) | With `--dump`, the trigger prints no candidates while no controller leads |  | [test_trigger_without_leader.py](../../tests/clients/test_trigger_without_leader.py) | No fix was tried |
+| [C110](C110-a-standby-waits-for-the-election.md) | A standby waits for the election if the leader dies with the active gateway |  | [test_takeover_with_the_leader.py](../../tests/large/test_takeover_with_the_leader.py) | No fix was tried |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
+| [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
+| [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
