@@ -167,7 +167,14 @@ def _source_voltages(matrix: Array, integrate: int | None, most_noise: float, re
     # The source's part of the power cannot pass 1, so a bright source is compared with the rest, the noise.
     source = eigenvalue * np.abs(vector) ** 2
     strength = np.sqrt(source / (1 - source).clip(min=_LEAST_NOISE))
-    works = _is_strong(strength * _is_detected(coherence, vector, float(eigenvalue), integrate, most_noise))
+    noise = integrate**-0.5 if integrate else _unexplained(coherence, vector, float(eigenvalue), most_noise)
+    shared = coherence @ vector - coherence.diagonal() * vector
+    # Without `integrate`, more noise than that of so few spectra is probably a second source.
+    spectra = integrate or max(_FEWEST_SPECTRA, max(noise, _TOLERANCE) ** -2)
+    sees = _is_detected(vector, shared, noise)
+    if np.count_nonzero(vector) >= _MANY_ANTENNAS:
+        sees &= ~_is_blind(vector, shared, spectra)
+    works = _is_strong(strength * sees)
     if refuse_doubt and (works != _is_strong(strength)).any():
         raise ValueError("so few antennas cannot tell noise from a faint source; give `integrate`")
     voltages = np.where(works, vector * np.sqrt(eigenvalue), 0)
@@ -204,20 +211,30 @@ def _is_strong(strength: Array) -> Array:
     return np.asarray(strength >= _WEAKEST * np.median(strength[strength > 0]))
 
 
-def _is_detected(
-    coherence: Array, vector: Array, eigenvalue: float, integrate: int | None, most_noise: float
-) -> Array:
-    """Which antennas have more in common with the source than noise alone would give them."""
+def _unexplained(coherence: Array, vector: Array, eigenvalue: float, most_noise: float) -> float:
+    """The noise of a coherence, from what one source does not explain."""
     antennas = int(np.count_nonzero(vector))
-    if integrate is None:
-        residual = coherence - eigenvalue * np.outer(vector, vector.conj())
-        freedom = max(1, antennas * (antennas - 3) + 1)
-        noise = float(np.linalg.norm(residual)) / freedom**0.5
-        if antennas < _MANY_ANTENNAS:
-            noise = min(_widened(noise, freedom), most_noise)
-    else:
-        noise = integrate**-0.5
-    shared = coherence @ vector - coherence.diagonal() * vector
+    residual = coherence - eigenvalue * np.outer(vector, vector.conj())
+    freedom = max(1, antennas * (antennas - 3) + 1)
+    noise = float(np.linalg.norm(residual) / freedom**0.5)
+    return min(_widened(noise, freedom), most_noise) if antennas < _MANY_ANTENNAS else noise
+
+
+def _is_detected(vector: Array, shared: Array, noise: float) -> Array:
+    """Which antennas have more in common with the others than they would if there were no source."""
     # The eigenvalues of noise reach 2 * sqrt(antennas) times its rms, by Wigner's semicircle law.
-    has_source = np.vdot(vector, shared).real > (2 * np.sqrt(antennas) + _LEAST_SNR) * noise
+    has_source = np.vdot(vector, shared).real > (2 * np.sqrt(np.count_nonzero(vector)) + _LEAST_SNR) * noise
     return np.asarray(has_source & (np.abs(shared) > _LEAST_SNR * noise))
+
+
+def _is_blind(vector: Array, shared: Array, spectra: float) -> Array:
+    """Which antennas are no more like the beam of the others than their own noise would be by chance.
+
+    None counts as blind if the source is so faint that sound antennas would too.
+    """
+    own = (vector.conj() * shared).real
+    beam_power = 1 - np.abs(vector) ** 2 + own.sum() - 2 * own
+    likeness = (np.abs(shared) ** 2 / beam_power.clip(min=_LEAST_NOISE)).clip(max=1 - _LEAST_NOISE)
+    snr = np.sqrt(spectra * likeness / (1 - likeness))
+    sees = snr > _LEAST_SNR
+    return np.asarray(~sees & (sees.any() and np.median(snr[sees]) > 2 * _LEAST_SNR))

@@ -133,6 +133,20 @@ def test_a_channel_or_most_antennas_with_only_noise_get_no_gain(integrate):
     np.testing.assert_allclose(np.abs(gains.T), 2 * seen[..., 0], rtol=0.2)
 
 
+@pytest.mark.parametrize("integrate", [None, 4096])
+@pytest.mark.parametrize(("antennas", "sound", "star"), [(128, 44, 2), (256, 100, 0.5), (64, 20, 5)])
+def test_a_blind_majority_of_a_large_array_gets_no_gain(antennas, sound, star, integrate):
+    rng = np.random.default_rng(7)
+    sees = np.arange(antennas) < sound
+    voltages = 8 * (star * noise(rng, 4096, 1) * sees + noise(rng, 4096, antennas))
+    sums = (voltages.T @ voltages.conj())[np.tril_indices(antennas)]
+
+    gains = retune.solve_gains(pairs(sums[None], np.int64), integrate=integrate)
+
+    assert not gains[~sees].any()
+    np.testing.assert_allclose(np.abs(gains[sees]), 1, atol=0.15)
+
+
 def visibilities_of_two_sources(antennas, first, second, spectra=2048):
     """256 channels. The sources' amplitudes are in units of each antenna's noise."""
     rng = np.random.default_rng(0)
