@@ -8,20 +8,27 @@ use retune_protocol::view::RunId;
 use super::{Observer, Promise};
 use crate::process::Pid;
 
-/// The first answer to each request that must not act twice, by its sender and number.
 #[derive(Default)]
-pub struct Answers(BTreeMap<(Pid, u64), Option<String>>);
+pub struct Answers {
+    /// The first answer to each request that must not act twice, by its author and number.
+    first: BTreeMap<(Pid, u64), Option<String>>,
+    /// The process of each client.
+    authors: BTreeMap<u64, Pid>,
+}
 
 impl Observer {
-    pub fn requested(&mut self, sender: Pid, id: u64, request: &Request) {
+    /// Returns the request's author, which is not `sender` if that is a node which carries a client's link.
+    pub fn requested(&mut self, sender: Pid, client: u64, id: u64, request: &Request) -> Pid {
+        let author = *self.answers.authors.entry(client).or_insert(sender);
         if !request.is_idempotent() {
-            self.answers.0.entry((sender, id)).or_default();
+            self.answers.first.entry((author, id)).or_default();
         }
+        author
     }
 
     /// A request that acted twice has two answers: another epoch or incarnation, or success after a refusal.
     pub fn answered(&mut self, sender: Pid, id: u64, reply: &Result<Reply, RequestError>) {
-        let Some(first) = self.answers.0.get_mut(&(sender, id)) else { return };
+        let Some(first) = self.answers.first.get_mut(&(sender, id)) else { return };
         let answer = reply.as_ref().map_or("a refusal".into(), |reply| format!("{reply:?}"));
         let first = first.get_or_insert_with(|| answer.clone());
         if *first != answer {

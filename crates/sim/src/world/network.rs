@@ -61,6 +61,8 @@ pub struct Network {
     pub barred_detours: Vec<(Side, Time)>,
     /// Connection n has the ends 2n, which dialled, and 2n + 1.
     ends: Vec<End>,
+    /// Whose requests each end has sent.
+    authors: BTreeMap<usize, Pid>,
     stalled: BTreeSet<usize>,
     /// When the queue that nodes share towards each client will be empty.
     busy_until: BTreeMap<Host, Time>,
@@ -210,15 +212,16 @@ impl World {
 
     /// Shows the observer each request and each reply, even one that will be lost.
     fn watch_request(&mut self, pid: Pid, link: Link, message: &Message) {
+        let end = self.processes[pid].links.get(&link).copied();
         match message {
-            Message::Request { id, request, .. } => self.observer.requested(pid, *id, request),
+            Message::Request { id, origin, request } => {
+                let author = self.observer.requested(pid, origin.client, *id, request);
+                self.network.authors.extend(end.map(|end| (end, author)));
+            }
             // A store that was rolled back has forgotten its answers.
             Message::Reply { id, reply } if self.mischief.rolled_back.is_none() => {
-                let sender =
-                    match self.processes[pid].links.get(&link).map(|end| self.network.ends[end ^ 1].host) {
-                        Some(Host::Client(sender)) => Some(sender),
-                        _ => replayed_sender(link),
-                    };
+                let author = end.and_then(|end| self.network.authors.get(&(end ^ 1)).copied());
+                let sender = author.or(replayed_sender(link));
                 sender.into_iter().for_each(|sender| self.observer.answered(sender, *id, reply));
             }
             _ => {}
