@@ -44,7 +44,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
-| [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times |
+| [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times, and on slower cores the switch is called off |
 | [G13](G13-switches-on-starved-cores.md) | On cores that other work starves, switches had gaps of 0.6 s |  | [test_switches_do_not_stall_on_starved_cores](../../tests/large/test_starved_cores.py) | No fix was tried |
 
 ## Fixed
@@ -59,6 +59,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C108](C108-the-triggers-full-disk-stopped-the-stream.md) | A full disk under the trigger stopped the stream | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | While no disk takes the checkpoint, a reboot can lose the bursts under way, which is B80 |
 | [C102](C102-a-slow-node-that-rejoins.md) | With the tuner off, a slow node that joins is given state, and output crawls | with its tests | [a_slow_node_that_rejoins_does_not_make_output_crawl](../../crates/sim/tests/main/moves.rs) | on its page |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stopped a program with state | with its tests | [test_slow_reads.py](../../tests/storage/test_slow_reads.py) | A paused plan is no longer a frozen baseline beside a node that crawls |
+| [E23](E23-probes-held-up-a-frame.md) | The probes of a slow link held up a frame | with its tests | [test_slow_links.py](../../tests/switches/test_slow_links.py) | On slow links a switch is answered up to 8 s later |
 | [E22](E22-a-hiccup-during-a-probe.md) | A hiccup of the network during a probe has a sound plan withdrawn | with its tests | [a_hiccup_during_the_probes_has_no_sound_plan_withdrawn](../../crates/sim/tests/main/rehearsals.rs) | A refusal takes one more probe, which may run beside the shadow |
 | [C57](C57-small-nodes-at-full-speed.md) | in plain use at full speed, a small node goes beyond its memory | with its tests | [test_small_nodes.py](../../tests/large/test_small_nodes.py) | Small nodes cache fewer blocks, and take more page faults when nearly full |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file | with its tests | [test_small_frames.py](../../tests/gateway/test_small_frames.py) | Batches of up to eight spectra with many channels always form beams by panels |

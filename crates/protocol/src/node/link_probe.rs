@@ -18,6 +18,9 @@ const ECHO_TIMEOUT: Duration = ms(800);
 /// Padding holds up other messages, so it grows only until its echo is just late, and by no more than this factor.
 const LONGEST_TRIP: Duration = ms(220);
 const MAX_GROWTH: f64 = 4.0;
+/// A frame is held up by all the padding that shares the link with it. So after a late echo the next padding waits for
+/// as long as a frame takes to arrive, but no longer than this.
+const MAX_SPACING: Duration = ms(1000);
 /// The rate that is wanted must be seen with as many bytes as it moves in this long.
 const MIN_BURST: Duration = ms(50);
 /// The link is full once so many echoes were late. Each is from the next neighbour, so a slow one cannot cause that.
@@ -37,6 +40,8 @@ pub(super) struct LinkProbe {
     padding_bytes: usize,
     /// When the padding was sent whose echo is awaited.
     sent: Option<Time>,
+    /// No padding is sent before this. The controller's next request then resumes the probe.
+    next_send: Time,
     /// Which of the neighbours is asked.
     turn: usize,
     late_echoes: usize,
@@ -65,8 +70,18 @@ impl LinkProbe {
         let now = cx.agent.now;
         if let Some(sent) = self.sent.take_if(|sent| echo == Some(*sent) || now >= *sent + ECHO_TIMEOUT) {
             self.record(now - sent, echoing_peers(cx, 0).1);
+            self.next_send = sent + self.spacing(cx.frame_bytes(), cx.load.link().rate());
             self.proceed(cx);
         }
+    }
+
+    /// The least time from the last padding to the next. `input_rate` is that at which frames have crossed the link.
+    fn spacing(&self, frame_bytes: usize, input_rate: Option<f64>) -> Duration {
+        if self.late_echoes == 0 {
+            return Duration::ZERO;
+        }
+        let rate = input_rate.unwrap_or(0.0).max(self.best as f64);
+        Duration::from_secs_f64((frame_bytes as f64 / rate).min(MAX_SPACING.as_secs_f64()))
     }
 
     fn record(&mut self, round_trip: Duration, most_bytes: usize) {
@@ -102,9 +117,10 @@ impl LinkProbe {
             cx.agent.send(Link::Controller, Message::LinkProbed { epoch: self.epoch, rate });
             // That may have been a hiccup, so a further request begins afresh.
             if rate.is_full {
-                *self = LinkProbe { turn: self.turn, ..LinkProbe::new(self.epoch, self.wanted) };
+                let LinkProbe { turn, next_send, .. } = *self;
+                *self = LinkProbe { turn, next_send, ..LinkProbe::new(self.epoch, self.wanted) };
             }
-        } else if self.is_idle() {
+        } else if self.is_idle() && cx.agent.now >= self.next_send {
             let (sent, peer) = (*self.sent.insert(cx.agent.now), peers[self.turn % peers.len()]);
             let padding = Bytes::from(vec![0; self.padding_bytes]);
             cx.agent.send_with(Link::Node(peer), Message::Echo { sent }, padding);
@@ -138,6 +154,17 @@ mod tests {
                 "{rate} {longest:?}"
             );
         }
+    }
+
+    #[test]
+    fn late_echoes_are_spaced_by_the_time_that_a_frame_takes_to_arrive() {
+        let mut probe = LinkProbe { padding_bytes: 50_000, ..LinkProbe::new(Epoch(2), u64::MAX) };
+        probe.record(ms(100), 125_000);
+        assert_eq!(probe.spacing(500_000, None), Duration::ZERO);
+        probe.padding_bytes = 125_000;
+        probe.record(ms(250), 125_000);
+        assert_eq!([500_000, 5_000_000].map(|bytes| probe.spacing(bytes, None)), [ms(500), MAX_SPACING]);
+        assert_eq!(probe.spacing(500_000, Some(4e6)), ms(125));
     }
 
     #[test]

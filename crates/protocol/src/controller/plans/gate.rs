@@ -25,7 +25,7 @@ const HEADROOM: f64 = 2.0;
 const LEAST_RATE: f64 = 80e3;
 const ASK_INTERVAL: Duration = ms(400);
 /// A verdict waits no longer than this for a probe.
-const PROBE_TIMEOUT: Duration = ms(6000);
+const PROBE_TIMEOUT: Duration = ms(10_000);
 
 #[derive(Debug, Default)]
 pub(in crate::controller) struct Gate {
