@@ -2,7 +2,7 @@
 
 ## Status
 
-Open only until its test has been seen to pass often enough. The cause of the stall is mended. The memory was never overstepped again, so no cause of that was found.
+Open until its test has been seen to pass often enough, which it does not [on slower cores](#on-slower-cores). The cause of the stall is mended. The memory was never overstepped again, so no cause of that was found.
 
 ## How it showed
 
@@ -38,6 +38,20 @@ The test now gives the witness the longest gap of each switch that stalled, with
 After the tests were regrouped, its scenario named a program that was not there, and the mark hid that. The mark now excuses only lateness. With the path mended, it has passed once.
 The 17 tests in `test_loop_memory.py`, `test_long_memory_programs.py` and `test_named_memory.py` passed once with the fix.
 `a_reserve_grows_without_taking_the_idle_pages_and_stops_at_the_limit` (`crates/buffer/src/pool.rs`) tests new code, so it was not run without the fix.
+
+## On slower cores
+
+At 69461e10, on a busy machine, a task of `dealt` took 0.51 to 0.71 s, and not 0.3. Five of six switches to `unfused` were then called off, in three runs.
+The busiest node needed 0.70 to 1.02 s for each frame of that plan, and frames come 0.67 s apart. So it could not have kept up, which `--force` would excuse. What `--force` does not excuse is a likely stall:
+
+| reason | switches | by |
+|---|--:|---|
+| a frame takes 360 ms longer, where 350 are allowed | 1 | the nodes' times |
+| a frame takes 371 to 440 ms longer | 3 | the cost model, since most nodes had yet to time all their tasks. Those timed so far gave 183 to 277 ms |
+| only one frame in 1,023 ms | 1 | the nodes' times |
+
+These are [the stated rules](../../docs/plans.md#rehearsals), so nothing was changed. It is not known whether those switches would have stalled for over 500 ms.
+The test's mark also excuses a switch to `unfused` that is called off as too slow. It excuses no other refusal, and none of `dealt`.
 
 ## Cost
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 from itertools import pairwise
@@ -13,6 +14,8 @@ from bench_report import SWITCH_STALL_PROMISE, failures, judged_report
 from witness import assert_in_time
 
 SWITCH_STALL_SECONDS = 0.5
+# The first and the third switch are to `unfused`.
+UNFUSED_IS_SLOW = "switch [13]: the switch was called off, because the new plan (took|could make only|fell) "
 
 
 def events(record, kind):
@@ -31,7 +34,7 @@ def longest_gap(trial, start, end):
 
 
 @pytest.mark.timed
-@pytest.mark.open_bug("G8", shows="a switch stalled", timing=True)
+@pytest.mark.open_bug("G8", shows="a switch stalled|`unfused` was too slow", timing=True)
 def test_forced_switches_of_kurtosis_do_not_stall(tmp_path):
     scenario = Path(__file__).with_name("kurtosis.toml")
     options = ["--seed", "1", "--json", "--records", tmp_path / "records", "--scratch", tmp_path]
@@ -40,7 +43,11 @@ def test_forced_switches_of_kurtosis_do_not_stall(tmp_path):
     withdrawn = ["requested switches not completed", "requests that failed"]
     report = judged_report(bench, but_for=[SWITCH_STALL_PROMISE, *withdrawn])
     failed = failures(report)
-    assert_in_time(set(failed) <= {SWITCH_STALL_PROMISE}, f"{failed}\n{bench.stderr}")
+    refusals = events(tmp_path / "records/trial0/conductor.jsonl", "request_failed")
+    refusals = [f"{it['what']}: {it['why']}" for _, it in refusals]
+    if all(name in failed and failed[name]["measured"] == len(refusals) for name in withdrawn):
+        assert_in_time(not all(re.match(UNFUSED_IS_SLOW, it) for it in refusals), f"`unfused` was too slow: {refusals}")
+    assert_in_time(set(failed) <= {SWITCH_STALL_PROMISE}, f"{failed}\n{refusals}\n{bench.stderr}")
 
     stalled = [it["judged"] for it in report["switches"] if it["stall"] > SWITCH_STALL_SECONDS]
     gaps = [longest_gap(tmp_path / "records/trial0", **judged) for judged in stalled]
