@@ -2,7 +2,7 @@
 
 ## Status
 
-Open for a program whose cost the compiler cannot know, such as one with a `while` loop. Fixed for others.
+Open for a program whose cost the compiler cannot know, such as one with a `while` loop, and wherever the cost model underestimates it.
 
 ## Who found it
 
@@ -19,9 +19,12 @@ The cost model now judges that step too, in `plans/replacing.rs`. The replacemen
 
 With a loop of unknown length the model is wrong, and the stall was 1.07 s. That needs a frame of the new program to be timed before the commit, which was not tried: its stages do not exist before its start.
 
+The model can be as wrong about a `for` loop. At 69461e10, on six cores of a busy machine, 8,200 rounds took a core 1 s. The replacement still got the plan with whole frames, and stalled for 1.01 to 1.06 s in three runs of three.
+Frames of 0.8 and 0.6 s stalled for 0.86 and 0.60 s. The same commit had passed the test in a run of the whole suite. Why the two differ was not traced, and no fix was tried. Slower cores would explain it, since nothing has timed the new stage.
+
 ## Tests
 
-[test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py)
+[test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py). Both kinds of loop have a marked test.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
-| [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed where the compiler knows the cost |
+| [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed only where the cost model is about right |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |

@@ -30,6 +30,7 @@ def replace(bed, seconds, stage):
     return not call.refused
 
 
+@pytest.mark.open_bug("E20", shows=r"stall [01]\.\d+ s; made", timing=True)
 def test_a_replacement_with_slow_frames_does_not_stall(bed):
     replace(bed, 1.0, "grind")
 
