@@ -58,6 +58,10 @@ pub enum Error {
         "another file was interrupted at sample {at}, and zeros follow it, so it is not known where this one begins"
     )]
     UnknownStart { at: u64 },
+    #[error(
+        "an interrupted source left a gap at samples {gap:?}, and other bytes beyond it, where this file would lie"
+    )]
+    OtherBytesBeyondGap { gap: std::ops::Range<u64> },
     /// `at` is negative if they come before the stream's first sample.
     #[error(
         "earlier files of this observation put these at sample {at} of the stream, but they would be appended at {end}"

@@ -25,6 +25,8 @@ const INSIDE_SAMPLE_HELP: &str =
     "name the file before them too, and give --at with the sample where that one begins";
 const UNKNOWN_START_HELP: &str =
     "repeat the feed that was interrupted first, or give --at with the sample where this file begins";
+const BEYOND_GAP_HELP: &str =
+    "nothing was added; first repeat the feed that was interrupted, or feed a .npy file as long as the gap";
 const LATER_SCAN_HELP: &str =
     "a run has one clock, so give this scan a run of its own, or add --relabel to keep the program's times";
 const RELEASED_HELP: &str =
@@ -263,6 +265,7 @@ fn with_help<T>(outcome: retune_client::Result<T>) -> Result<T> {
         Error::PartlyFed { .. } => PARTLY_FED_HELP.into(),
         Error::BeginsInsideSample => INSIDE_SAMPLE_HELP.into(),
         Error::UnknownStart { .. } => UNKNOWN_START_HELP.into(),
+        Error::OtherBytesBeyondGap { .. } => BEYOND_GAP_HELP.into(),
         Error::Failed(Failure::Released { .. }) => RELEASED_HELP.into(),
         Error::OutOfPlace { at, end } => out_of_place_help(at, end),
         Error::OtherStart { at, .. } | Error::OtherScan { at, .. } => other_time_help(at),

@@ -37,7 +37,7 @@ pub use self::flags::Flags;
 use self::flags::{FlagFeed, end_fill};
 pub(crate) use self::left_flags::{complete_feeds_flags, send_left_flags};
 use self::placement::{Holdings, Placement, Placer};
-use self::survey::{Survey, check_overlap};
+use self::survey::{Survey, check_overlap, check_strays};
 use crate::record::{Record, check_packing};
 use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions};
 
@@ -154,6 +154,7 @@ impl Feed {
         let held = Holdings::of(&source);
         let (extent, sent_before) = (held.extent, held.end_of_samples());
         let placement = place(placer, held).await.1?;
+        check_strays(&source, &samples, &placement.tokens).await?;
         source.seek(placement.first_to_send)?;
         source.skip_released_before(placement.recorded_end);
         let mut record = Record { log: placement.log.clone(), ..source.record().clone() };

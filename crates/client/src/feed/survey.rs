@@ -1,12 +1,16 @@
 //! What a slice holds, as far as that can be learnt without opening it, which would end its source or its fill.
 
-use retune_graph::{Graph, Rectangle};
+use std::ops::Range;
+use std::sync::Arc;
+
+use retune_graph::{Graph, Rectangle, overlap};
 use retune_protocol::frames::frame_tokens;
 use retune_protocol::view::{OPEN_END, View};
+use tokio::task::spawn_blocking;
 
 use super::placement::{Holdings, Neighbour, Placement};
 use crate::record::SliceId;
-use crate::{Client, Failure, Result, Samples, Source};
+use crate::{Client, Error, Failure, Result, Samples, Source};
 
 pub(super) struct Survey {
     /// Its extent may be too low, unless it `is_exact`.
@@ -75,6 +79,22 @@ pub(super) async fn check_overlap(
             return Err(Failure::Different { first, end }.into());
         }
         first = end;
+    }
+    Ok(())
+}
+
+/// Refuses a file that contradicts what an interrupted source has left beyond a gap. The source would notice only after
+/// it had filled the gap. A repeat of the feed would then go on beyond those strays, and take them for its own samples.
+pub(super) async fn check_strays(source: &Source, samples: &Arc<Samples>, tokens: &Range<u64>) -> Result<()> {
+    let Some(first_stray) = source.strays().first().filter(|_| samples.is_file()) else { return Ok(()) };
+    for (first, theirs) in source.stray_bytes() {
+        let stray = first..first + (theirs.len() / samples.token_bytes()) as u64;
+        let Some(both) = overlap(&stray, tokens) else { continue };
+        let (samples, ours) = (samples.clone(), both.start - tokens.start..both.end - tokens.start);
+        let ours = spawn_blocking(move || samples.read(ours)).await.expect("reading panicked")?;
+        if !theirs.starts_with(&ours) {
+            return Err(Error::OtherBytesBeyondGap { gap: source.extent()..first_stray.start });
+        }
     }
     Ok(())
 }
