@@ -237,7 +237,14 @@ mod tests {
             let mut judge = |milliseconds, is_behind, has_passed| {
                 let arrival = Duration::from_millis(milliseconds);
                 backlog.judge(
-                    Stamp { arrival, end: 1, is_last_of_heap: true, is_behind, was_early: false },
+                    Stamp {
+                        arrival,
+                        end: 1,
+                        heap_end: 1,
+                        is_last_of_heap: true,
+                        is_behind,
+                        was_early: false,
+                    },
                     0,
                     has_passed,
                     false,
@@ -256,8 +263,14 @@ mod tests {
             let mut backlog = Backlog::new(1);
             let mut hear = |milliseconds, start, is_behind| {
                 let arrival = Duration::from_millis(milliseconds);
-                let stamp =
-                    Stamp { arrival, end: start + 1, is_last_of_heap: true, is_behind, was_early: false };
+                let stamp = Stamp {
+                    arrival,
+                    end: start + 1,
+                    heap_end: start + 1,
+                    is_last_of_heap: true,
+                    is_behind,
+                    was_early: false,
+                };
                 let span = Span { lane: 0, start, bytes: &[u8::from(is_behind)] };
                 backlog.hear(stamp, span, || false);
                 if is_behind {

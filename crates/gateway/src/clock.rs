@@ -26,6 +26,13 @@ pub(crate) enum Verdict {
     Salvage,
 }
 
+impl Verdict {
+    /// Whether the packet is ahead of a set clock.
+    pub fn is_early(self) -> bool {
+        matches!(self, Verdict::Doubt | Verdict::Salvage)
+    }
+}
+
 pub(crate) struct Clock {
     settings: Settings,
     /// The last packet of each lane.
@@ -99,12 +106,13 @@ impl Clock {
         Bearings { stream: front.max(placed), clock: self.is_set().then_some(expected), expected }
     }
 
-    /// `heap_end` is the position at which the packet's heap ends.
-    pub fn vote(&mut self, lane: usize, stamp: Stamp, heap_end: u64) {
+    pub fn vote(&mut self, lane: usize, stamp: Stamp) {
         // Packets that have just been overtaken must not set the clock back, or right ones would then look early.
         let has_overtaken =
             |it: Stamp| it.end > stamp.end && stamp.arrival < it.arrival + self.settings.tolerance();
-        if !self.votes[lane].is_some_and(|it| has_overtaken(it) && (stamp.is_behind || it.end <= heap_end)) {
+        if !self.votes[lane]
+            .is_some_and(|it| has_overtaken(it) && (stamp.is_behind || it.end <= stamp.heap_end))
+        {
             self.votes[lane] = Some(stamp);
         }
         self.first_heard_at.get_or_insert(stamp.arrival);

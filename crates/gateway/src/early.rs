@@ -17,6 +17,8 @@ pub(crate) struct Stamp {
     pub arrival: Duration,
     /// The position at which its samples end.
     pub end: u64,
+    /// The position at which its heap ends.
+    pub heap_end: u64,
     pub is_last_of_heap: bool,
     /// Whether a set clock had passed it by more than the tolerance when it arrived.
     pub is_behind: bool,
@@ -72,13 +74,28 @@ impl EarlyQueue {
     }
 
     /// Judges the packets again, the nearest first, until `judge` returns `None`. Returns the keys of those that are
-    /// to leave the queue.
-    pub fn review(&mut self, judge: impl Fn(Stamp) -> Option<Verdict>) -> Vec<(u64, u64)> {
-        let judged = self.packets.iter_mut().map_while(|(key, packet)| {
+    /// to leave the queue. The packets of a heap that came within `burst` of an early one share its verdict.
+    pub fn review(&mut self, burst: Duration, judge: impl Fn(Stamp) -> Option<Verdict>) -> Vec<(u64, u64)> {
+        let judged = self.packets.values_mut().map_while(|packet| {
             packet.verdict = judge(packet.stamp)?;
-            Some(matches!(packet.verdict, Verdict::Place | Verdict::Salvage).then_some(*key))
+            Some(packet.stamp.heap_end)
         });
-        judged.flatten().collect()
+        let Some(last) = judged.max().map(|heap_end| (heap_end, u64::MAX)) else { return Vec::new() };
+        // For each lane and heap, the nearest packet so far that is still early.
+        let mut early: BTreeMap<(usize, u64), (Duration, Verdict)> = BTreeMap::new();
+        let mut leaving = Vec::new();
+        for (&key, packet) in self.packets.range_mut(..=last).rev() {
+            let (heap, arrival) = ((packet.lane, packet.stamp.heap_end), packet.stamp.arrival);
+            if packet.verdict.is_early() {
+                early.insert(heap, (arrival, packet.verdict));
+            } else if let Some(&(_, verdict)) = early.get(&heap).filter(|it| it.0.abs_diff(arrival) <= burst)
+            {
+                packet.verdict = verdict;
+            }
+            leaving.extend(matches!(packet.verdict, Verdict::Place | Verdict::Salvage).then_some(key));
+        }
+        leaving.reverse();
+        leaving
     }
 
     pub fn remove(&mut self, key: (u64, u64)) -> Option<QueuedPacket> {

@@ -61,8 +61,8 @@ pub struct Gateway {
     settings: Settings,
     window: Window,
     clock: Clock,
-    /// For each lane, the end of the heap of its last early packet, and that packet's stamp.
-    last_early: Vec<Option<(u64, Stamp)>>,
+    /// For each lane, the stamp of its last early packet.
+    last_early: Vec<Option<Stamp>>,
     wraps: Wraps,
     probation: Probation,
     unknown_origin: Option<UnknownOrigin>,
@@ -148,7 +148,9 @@ impl Gateway {
             let is_last_of_heap = offset + piece.bytes.len() == piece.heap_bytes;
             let end = span.range().end / settings.cell_bytes();
             let is_behind = self.clock.is_behind(arrival, end);
-            let stamp = Stamp { arrival, end, is_last_of_heap, is_behind, was_early: false };
+            let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
+            let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
+            let stamp = Stamp { arrival, end, heap_end, is_last_of_heap, is_behind, was_early: false };
             match piece.descriptors_due {
                 Some(_) if end <= self.window.first_open() => {}
                 Some(due) => self.probation.hold(
@@ -163,29 +165,29 @@ impl Gateway {
             if self.window.placed().max(self.window.floor()).saturating_sub(end) <= settings.longest_gap {
                 self.ending.hear_samples(arrival, piece.sender);
             }
-            let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
-            let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
-            self.clock.vote(span.lane, stamp, heap_end);
-            self.admit(heap_end, stamp, span);
+            self.clock.vote(span.lane, stamp);
+            self.admit(stamp, span);
         }
         Ok(span.lane)
     }
 
     /// A heap has one timestamp, so if one of its packets is early, so are those that come with it.
-    fn admit(&mut self, heap_end: u64, mut stamp: Stamp, span: Span) {
-        let is_early = |stamp| matches!(self.clock.judge(self.now, stamp), Verdict::Doubt | Verdict::Salvage);
-        if is_early(Stamp { end: heap_end, ..stamp }) {
+    fn admit(&mut self, mut stamp: Stamp, span: Span) {
+        let is_early = |stamp| self.clock.judge(self.now, stamp).is_early();
+        if is_early(Stamp { end: stamp.heap_end, ..stamp }) {
             let last_early = &mut self.last_early[span.lane];
             if is_early(stamp) {
                 let shared = Stamp { is_last_of_heap: false, ..stamp };
-                *last_early = Some((heap_end, shared));
-                self.window.doubt_heap(span.lane, heap_end, shared);
-            } else if let Some((_, early)) = last_early.filter(|&(end, it)| {
-                end == heap_end && stamp.arrival <= it.arrival + self.settings.wait / 2 && is_early(it)
+                *last_early = Some(shared);
+                self.window.doubt_heap(span.lane, shared);
+            } else if let Some(early) = last_early.filter(|&it| {
+                it.heap_end == stamp.heap_end
+                    && stamp.arrival <= it.arrival + self.settings.wait / 2
+                    && is_early(it)
             }) {
                 stamp = early;
             } else {
-                return self.window.admit_later(heap_end, stamp, span);
+                return self.window.admit_later(stamp, span);
             }
         }
         self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
@@ -287,7 +289,10 @@ impl Gateway {
         if !self.ending.is_listening() {
             return;
         }
-        window.review_early(|stamp| Some(clock.judge(now, stamp)).filter(|it| *it == Verdict::Place));
+        // The verdicts of a set clock change only with a reply.
+        if !clock.is_set() {
+            window.review_early(|stamp| Some(clock.judge(now, stamp)).filter(|it| *it == Verdict::Place));
+        }
         let (front, learned_at) = clock.front(now).unwrap_or((window.placed(), now));
         // Zeros would bind the slice to an origin that is not known.
         if !needs_origin {

@@ -10,8 +10,8 @@ use crate::early::{EarlyQueue, QueuedPacket, Stamp};
 use crate::piece::Span;
 
 pub(crate) struct LongHeaps {
-    /// For each lane, in the order of arrival, and with the position at which its heap ends.
-    waiting: Vec<VecDeque<(u64, QueuedPacket)>>,
+    /// For each lane, in the order of arrival.
+    waiting: Vec<VecDeque<QueuedPacket>>,
     /// How many of them begin at each byte of their lanes.
     starts: BTreeMap<u64, usize>,
     sample_bytes: usize,
@@ -36,25 +36,26 @@ impl LongHeaps {
         self.memory_bytes
     }
 
-    pub fn push(&mut self, heap_end: u64, stamp: Stamp, span: Span) {
+    pub fn push(&mut self, stamp: Stamp, span: Span) {
         self.sample_bytes += span.bytes.len();
         self.memory_bytes += EarlyQueue::cost(span);
         *self.starts.entry(span.start).or_default() += 1;
-        self.waiting[span.lane].push_back((heap_end, QueuedPacket::new(Verdict::Place, stamp, span)));
+        self.waiting[span.lane].push_back(QueuedPacket::new(Verdict::Place, stamp, span));
     }
 
     /// Removes the packets of a lane's heaps that are chosen by their ends.
     pub fn remove_heaps(&mut self, lane: usize, is_chosen: impl Fn(u64) -> bool) -> Vec<QueuedPacket> {
         let removed;
-        (removed, self.waiting[lane]) = self.waiting[lane].drain(..).partition(|it| is_chosen(it.0));
-        self.forget(removed.into_iter().map(|it| it.1).collect())
+        (removed, self.waiting[lane]) =
+            self.waiting[lane].drain(..).partition(|it| is_chosen(it.stamp.heap_end));
+        self.forget(removed.into())
     }
 
     /// Removes each lane's oldest packets, as long as they are ready.
     pub fn remove_ready(&mut self, is_ready: impl Fn(&QueuedPacket) -> bool) -> Vec<QueuedPacket> {
         let mut removed = Vec::new();
         for lane in self.waiting.iter_mut().take_while(|_| self.memory_bytes > 0) {
-            removed.extend(std::iter::from_fn(|| Some(lane.pop_front_if(|it| is_ready(&it.1))?.1)));
+            removed.extend(std::iter::from_fn(|| lane.pop_front_if(|it| is_ready(it))));
         }
         self.forget(removed)
     }

@@ -154,7 +154,7 @@ impl Window {
     }
 
     /// Holds back a packet that is not early, but whose heap ends ahead of the clock.
-    pub fn admit_later(&mut self, heap_end: u64, stamp: Stamp, span: Span) {
+    pub fn admit_later(&mut self, stamp: Stamp, span: Span) {
         let first_open_frame = self.first_open().div_ceil(self.settings.frame);
         while !self.has_room(EarlyQueue::cost(span)) {
             if !self.evict(Cause::Overflowed, first_open_frame) {
@@ -165,12 +165,12 @@ impl Window {
         if !stamp.is_behind && !self.leaps(span, self.placed) {
             self.heard_front.raise(stamp.arrival, stamp.end);
         }
-        self.long_heaps.push(heap_end, stamp, span);
+        self.long_heaps.push(stamp, span);
     }
 
     /// Lets the packets that are held back of a heap share the fate of an early one, which has this stamp.
-    pub fn doubt_heap(&mut self, lane: usize, heap_end: u64, stamp: Stamp) {
-        for packet in self.long_heaps.remove_heaps(lane, |end| end == heap_end) {
+    pub fn doubt_heap(&mut self, lane: usize, stamp: Stamp) {
+        for packet in self.long_heaps.remove_heaps(lane, |end| end == stamp.heap_end) {
             self.admit(Verdict::Doubt, stamp, packet.span());
         }
     }
@@ -185,7 +185,7 @@ impl Window {
 
     /// Judges the early packets again, the nearest first, until `judge` returns `None`.
     pub fn review_early(&mut self, judge: impl Fn(Stamp) -> Option<Verdict>) {
-        for key in self.early.review(judge) {
+        for key in self.early.review(self.settings.wait / 2, judge) {
             // It may have given way to an earlier packet's frame.
             if let Some(packet) = self.early.remove(key) {
                 self.admit(packet.verdict, packet.stamp, packet.span());

@@ -9,11 +9,13 @@ use crate::digitiser::{PACKET_SAMPLES, REPORT, Tick, WAIT, address, position, ti
 
 const LONG_HEAP: Tick = 64;
 
-/// A gateway of two antennas, whose array clock is set and right.
+/// A gateway of two antennas, whose array clock is set.
 struct Scene {
     gateway: Gateway,
     now: Tick,
     descriptors_due: Option<Tick>,
+    /// How far late packets have set the array clock back.
+    clock_lag: Tick,
 }
 
 impl Scene {
@@ -32,7 +34,7 @@ impl Scene {
             close: false,
             has_neighbours: true,
         };
-        Scene { gateway: Gateway::new(settings, 0), now: 0, descriptors_due: None }
+        Scene { gateway: Gateway::new(settings, 0), now: 0, descriptors_due: None, clock_lag: 0 }
     }
 
     fn active() -> Scene {
@@ -44,7 +46,7 @@ impl Scene {
     fn at(&mut self, end: Tick) -> &mut Scene {
         while self.now < end {
             self.now += 1;
-            let (now, front) = (time(self.now), position(self.now));
+            let (now, front) = (time(self.now), position(self.now.saturating_sub(self.clock_lag)));
             if self.now % REPORT == 0 {
                 let at = LeaderTime { epoch: time(0), time: now };
                 let reading = Reading { min_position: front, max_position: front, state: State::Set };
@@ -102,6 +104,18 @@ fn no_packet_of_a_long_heap_is_believed_if_another_of_its_burst_is_early() {
         }
         assert_eq!(scene.at(300).store(), []);
         assert_eq!(scene.salvage(), [(Cause::Early, 1); LONG_HEAP as usize]);
+    }
+}
+
+#[test]
+fn a_doubted_heap_is_believed_whole_or_not_at_all_when_the_clock_catches_up() {
+    for (error, clock_lag) in [(LONG_HEAP, 2), (LONG_HEAP, 2 * WAIT), (0, 2 * WAIT)] {
+        let (mut scene, heap) = (Scene { clock_lag, ..Scene::active() }, LONG_HEAP..2 * LONG_HEAP);
+        scene.at(heap.end - error);
+        heap.clone().for_each(|label| _ = scene.send(heap.clone(), label, 1));
+        scene.clock_lag = 0;
+        let fates = (scene.at(300).store().len() as Tick, scene.salvage().len() as Tick);
+        assert_eq!(fates, (LONG_HEAP - error, error));
     }
 }
 
