@@ -70,6 +70,11 @@ impl Stretches {
         }
     }
 
+    /// The token after the last that any node has shown, or `least` if that is later.
+    fn reach(&self, source: SourceId, least: u64) -> u64 {
+        self.0.get(&source).into_iter().flatten().fold(least, |end, it| end.max(it.end))
+    }
+
     /// The first token from `from` on that no node has shown.
     pub fn first_gap(&self, source: SourceId, from: u64) -> u64 {
         let mut stretches = Vec::from_iter(self.0.get(&source).into_iter().flatten());
@@ -185,10 +190,10 @@ impl Ingest {
         newest.filter(|it| it.question.began >= since && it.roster == seen.view().roster.changed)
     }
 
-    /// How many tokens a source has stored, by its own reports or by the latest poll.
-    pub fn known_extent(&self, seen: Observed, source: SourceId) -> u64 {
+    /// The end of all that a source has stored, also beyond a gap, by its own reports or by the latest poll.
+    pub fn known_reach(&self, seen: Observed, source: SourceId) -> u64 {
         let reported = seen.acknowledged(seen.running(), source);
-        self.inventory_poll(seen, Time::ZERO).map_or(reported, |it| it.extent(source, reported))
+        self.inventory_poll(seen, Time::ZERO).map_or(reported, |it| it.held.reach(source, reported))
     }
 
     /// For each input, the tokens that are stored without a gap. That covers all that was acknowledged before `since`,

@@ -52,7 +52,7 @@ impl SourceNotes {
     ) -> Result<(), RequestError> {
         let view = seen.view();
         let slices = Vec::from_iter(view.sources.iter().enumerate().map(|(id, entry)| {
-            let stored = ingest.known_extent(seen, id).max(entry.acknowledged);
+            let stored = ingest.known_reach(seen, id).max(entry.acknowledged);
             let end = if seen.is_source_connected(id) { u64::MAX } else { stored };
             NotedSlice {
                 input: entry.input,
