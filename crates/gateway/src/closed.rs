@@ -45,9 +45,9 @@ impl Closed {
         {
             let start = (stretch % (settings.frame / settings.stretch)) as usize * length;
             for (lane, bytes) in frame.chunks(settings.lane_bytes() as usize).enumerate() {
-                let ours = settings.tiling.flags_of(lane);
-                if row[ours[0]] == 1 && bytes[start..][..length].iter().all(|&byte| byte == 0) {
-                    found.extend(ours.iter().map(|&flag| (flag, stretch)));
+                if row[settings.tiling.flags_of(lane)[0]] == 1 {
+                    let zeros = settings.tiling.zero_flags(lane, &bytes[start..][..length]);
+                    found.extend(zeros.map(|flag| (flag, stretch)));
                 }
             }
         }

@@ -63,6 +63,8 @@ pub struct Gateway {
     clock: Clock,
     /// For each lane, the stamp of its last early packet.
     last_early: Vec<Option<Stamp>>,
+    /// For each lane, who sent the last piece that could get in, unless that has been taken back.
+    last_senders: Vec<Option<SocketAddr>>,
     wraps: Wraps,
     probation: Probation,
     unknown_origin: Option<UnknownOrigin>,
@@ -94,6 +96,7 @@ impl Gateway {
             window: Window::new(settings.clone(), first),
             clock: Clock::new(settings.clone(), first),
             last_early: vec![None; settings.lanes()],
+            last_senders: vec![None; settings.lanes()],
             wraps: Wraps::new(settings.clone()),
             probation: Probation::default(),
             unknown_origin: None,
@@ -151,8 +154,13 @@ impl Gateway {
             let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
             let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
             let stamp = Stamp { arrival, end, heap_end, is_last_of_heap, is_behind, was_early: false };
+            let last_sender = &mut self.last_senders[span.lane];
+            let is_excluded = last_sender.is_some_and(|it| it != piece.sender) && self.window.excludes(span);
+            if !is_excluded {
+                *last_sender = Some(piece.sender);
+            }
             match piece.descriptors_due {
-                Some(_) if end <= self.window.first_open() => {}
+                Some(_) if is_excluded || end <= self.window.first_open() => {}
                 Some(due) => self.probation.hold(
                     span.lane,
                     piece.sender,
@@ -240,8 +248,14 @@ impl Gateway {
         Some(self.clock.position(now) as f64 / self.settings.sample_rate?)
     }
 
+    /// The senders whose samples a lane may hold: the last, and any others whose descriptors are awaited.
+    pub fn senders_of(&self, lane: usize) -> impl Iterator<Item = SocketAddr> {
+        self.last_senders[lane].into_iter().chain(self.probation.senders_of(lane))
+    }
+
     /// Takes back the pieces of a lane, as far as they have not been sent on.
     pub fn handle_misread(&mut self, lane: usize) {
+        self.last_senders[lane] = None;
         self.window.salvage_misread(lane);
         self.probation.give_up(|it, _| it == lane);
     }

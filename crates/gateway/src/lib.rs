@@ -28,6 +28,7 @@ mod clock;
 mod closed;
 mod early;
 mod ending;
+mod flag_bytes;
 mod frames;
 mod gateway;
 mod link;

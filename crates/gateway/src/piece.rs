@@ -116,12 +116,13 @@ impl<'a> Span<'a> {
         (Span { bytes: before, ..self }, Span { start: at, bytes: after, ..self })
     }
 
-    /// The bytes of the lane that its whole stretches take, for those that are all zeros.
-    pub fn zero_stretches(self, settings: &Settings) -> impl Iterator<Item = Range<u64>> {
+    /// The flags whose samples are all zeros in one of its whole stretches, each with the lane's bytes of that stretch.
+    pub fn zero_stretches(self, settings: &Settings) -> impl Iterator<Item = (usize, Range<u64>)> {
         let length = settings.stretch * settings.cell_bytes();
         let starts = settings.bytes_of(&settings.stretches_within(&self.range())).step_by(length as usize);
-        starts.map(move |start| start..start + length).filter(move |it| {
-            self.split_at(it.start).1.split_at(it.end).0.bytes.iter().all(|&byte| byte == 0)
+        starts.map(move |start| start..start + length).flat_map(move |it| {
+            let stretch = self.split_at(it.start).1.split_at(it.end).0.bytes;
+            settings.tiling.zero_flags(self.lane, stretch).map(move |flag| (flag, it.clone()))
         })
     }
 

@@ -54,6 +54,12 @@ impl Probation {
         }
     }
 
+    /// Those for whom a lane is held back.
+    pub fn senders_of(&self, lane: usize) -> impl Iterator<Item = SocketAddr> {
+        let least = SocketAddr::from(([0; 4], 0));
+        self.entries.range((lane, least)..(lane + 1, least)).filter_map(|(key, it)| it.first.map(|_| key.1))
+    }
+
     /// The first position that is held back.
     pub fn first(&self) -> Option<u64> {
         self.entries.values().filter_map(|it| it.first).min()

@@ -43,7 +43,7 @@ pub(crate) struct Window {
     real: Vec<RangeSet>,
     /// For each lane, the latest bytes that a standby has supplied.
     supplied: Vec<RangeSet>,
-    /// For each lane, the latest released stretches that arrived as all zeros, and are not known to be stored.
+    /// For each flag, the latest released stretches that arrived as all zeros, and are not known to be stored.
     zeros: Vec<RangeSet>,
     /// For each lane, how many of the released positions it had.
     real_positions: Vec<u64>,
@@ -68,7 +68,7 @@ impl Window {
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
-            zeros: vec![RangeSet::default(); settings.lanes()],
+            zeros: vec![RangeSet::default(); settings.tiling.flags()],
             real_positions: vec![0; settings.lanes()],
             held_bytes: 0,
             supplied_bytes: 0,
@@ -128,6 +128,15 @@ impl Window {
         let mut spans =
             self.frames.all_spans(self.settings.bytes_of(&(position.max(self.floor)..self.placed)));
         spans.any(|it| !self.settings.stretches_within(&it.range()).is_empty())
+    }
+
+    /// Whether none of a span can get in, since its place is closed or has other bytes.
+    pub fn excludes(&self, span: Span) -> bool {
+        let open = span.split_at(self.first_open() * self.settings.cell_bytes()).1;
+        open.split_by_frame(self.settings.lane_bytes()).all(|part| {
+            let mut held = self.frames.spans(part.lane, part.range());
+            held.any(|it| !part.split_at(it.start).1.bytes.starts_with(it.bytes))
+        })
     }
 
     pub fn push_salvage(&mut self, salvaged: Salvaged) {
@@ -458,7 +467,7 @@ impl Window {
                 let is_partial = settings.stretches_within(&gap).is_empty();
                 let cause = if is_partial { Cause::Incomplete } else { Cause::Unconfirmed };
                 let unconfirmed = span.split_at(gap.start).1.split_at(gap.end).0;
-                unconfirmed.zero_stretches(settings).for_each(|it| self.zeros[span.lane].insert(it));
+                unconfirmed.zero_stretches(settings).for_each(|(flag, it)| self.zeros[flag].insert(it));
                 self.salvage.save(cause, unconfirmed);
             }
         }
@@ -471,9 +480,12 @@ impl Window {
         while let Some(number) = self.frames.first_number().filter(|it| *it < end / settings.frame) {
             self.frames.remove(number);
         }
-        for ranges in self.real.iter_mut().chain(&mut self.supplied).chain(&mut self.zeros) {
+        for ranges in self.real.iter_mut().chain(&mut self.supplied) {
             ranges.keep_last(MAX_SUMMARY_RANGES.div_ceil(settings.lanes()));
         }
+        self.zeros
+            .iter_mut()
+            .for_each(|it| it.keep_last(MAX_SUMMARY_RANGES.div_ceil(settings.tiling.flags())));
     }
 
     /// Sets those of the `flags`, from position `first` on, whose samples are real even if they are stored as zeros.
@@ -482,12 +494,12 @@ impl Window {
         for (row, start) in flags.chunks_mut(tiling.flags()).zip((first..).step_by(*stretch as usize)) {
             let bytes = self.settings.bytes_of(&(start..start + stretch));
             for lane in 0..tiling.lanes() {
-                let mut held = self.frames.spans(lane, bytes.clone());
-                if self.real[lane].covers(bytes.clone())
-                    || self.zeros[lane].covers(bytes.clone())
-                    || held.any(|it| it.zero_stretches(&self.settings).next().is_some())
-                {
-                    tiling.flags_of(lane).iter().for_each(|&flag| row[flag] = 1);
+                let is_real = self.real[lane].covers(bytes.clone());
+                for &flag in tiling.flags_of(lane) {
+                    row[flag] |= u8::from(is_real || self.zeros[flag].covers(bytes.clone()));
+                }
+                for held in self.frames.spans(lane, bytes.clone()) {
+                    held.zero_stretches(&self.settings).for_each(|(flag, _)| row[flag] = 1);
                 }
             }
         }

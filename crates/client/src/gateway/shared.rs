@@ -48,8 +48,6 @@ struct Lane {
     /// Who sent the last, and when.
     sender: SocketAddr,
     heard_at: Duration,
-    /// Whether a piece has been taken since its pieces were last taken back as misread.
-    has_pieces: bool,
 }
 
 impl Monitor {
@@ -82,7 +80,6 @@ impl Shared {
             antenna: settings.tiling.ranges_of(lane)[0].start,
             sender: UNKNOWN_SENDER,
             heard_at: Duration::ZERO,
-            has_pieces: false,
         };
         let state = State {
             machine: Machine::new(settings.clone(), first),
@@ -176,12 +173,9 @@ impl State {
 
     /// Salvages the open samples of senders that have turned out to have another layout.
     pub fn take_back_misread(&mut self, decoder: &spead::Decoder, is_spared: impl Fn(SocketAddr) -> bool) {
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
-            if lane.has_pieces
-                && !is_spared(lane.sender)
-                && decoder.may_have_misread(lane.sender, lane.antenna as u64)
-            {
-                lane.has_pieces = false;
+        for (index, lane) in self.lanes.iter().enumerate() {
+            let is_misread = |it| !is_spared(it) && decoder.may_have_misread(it, lane.antenna as u64);
+            if self.machine.senders_of(index).any(is_misread) {
                 self.machine.handle_misread(index);
             }
         }
@@ -232,7 +226,7 @@ impl Handler for State {
         match self.machine.handle_piece(piece) {
             Ok(index) => {
                 let lane = &mut self.lanes[index];
-                (lane.sender, lane.heard_at, lane.has_pieces) = (sender, time, true);
+                (lane.sender, lane.heard_at) = (sender, time);
                 if self.machine.is_holding_back(index) {
                     self.unusable.note_held_back(Arrival { sender, time }, lane.antenna);
                 }

@@ -37,6 +37,8 @@ pub(super) struct Sender {
     has_sent_samples: bool,
     /// Whether its last samples that were taken had been described.
     was_checked: bool,
+    /// Whether that was by its own descriptors. Another socket's do not rule out that its own will differ.
+    had_own_descriptors: bool,
     /// Whether it is refused for the descriptors of another socket, which may yet turn out to be that socket's own.
     has_borrowed_fault: bool,
     /// Whether a packet other than the first of its heap has been stamped, and none has been unstamped since.
@@ -110,7 +112,7 @@ impl Senders {
     /// Whether a sender is refused now, and may have had the same fault when its samples of `antenna` were taken.
     pub fn may_have_misread(&self, address: SocketAddr, antenna: u64) -> bool {
         self.table.get(&address).is_some_and(|sender| {
-            let has_heard_change = sender.was_checked && sender.description.check().is_err();
+            let has_heard_change = sender.had_own_descriptors && sender.description.check().is_err();
             !has_heard_change && self.known_fault(address, Some(antenna), sender.was_checked).is_some()
         })
     }
@@ -205,9 +207,9 @@ impl Senders {
         if !is_described && self.verdicts.may_have_forgotten() {
             return Err(Refusal::TooManyRefusals);
         }
-        sender.was_checked = is_described;
-        let descriptors_due =
-            Some(sender.first_heard_at + PROBATION).filter(|it| !is_described && arrival.time < *it);
+        (sender.was_checked, sender.had_own_descriptors) = (is_described, is_described && borrowed.is_none());
+        let descriptors_due = Some(sender.first_heard_at + PROBATION)
+            .filter(|it| !sender.had_own_descriptors && arrival.time < *it);
         let lacking = |item| match item {
             _ if packet.has(item) => Refusal::Unstamped,
             _ if !is_plain => Refusal::Unplaced(item),
