@@ -12,12 +12,15 @@ from testbed import eventually, free_port, require
 
 import retune
 
+AHEAD = 32768
+WAIT, SLACK = 0.2, 0.01
+
 
 class Ahead(Plain):
     """The clock of antenna 0 jumps ahead by 0.64 s after 2 s."""
 
     def packets(self, position, lane):
-        items = {0x1600: position + 32768 * (lane == 0 and position >= 2 * self.rate), 0x3101: lane}
+        items = {0x1600: position + AHEAD * (lane == 0 and position >= 2 * self.rate), 0x3101: lane}
         data, number = self.sky(position, position + self.heap)[:, lane].tobytes(), position // self.heap + 1
         return [
             spead(number, items, data[it:][:8192], size=len(data), offset=it)
@@ -32,16 +35,37 @@ class WithoutRate(Ahead):
         return path
 
 
-def wrong_positions(bed, telescope):
-    Array(bed, telescope.submit(bed), to(gateway := start(bed, "gateway", telescope)))
-    await_flags(bed, telescope, 6 * telescope.rate)
-    stop(gateway)
-    return audit(bed, telescope)[1].sum()
+class TimedArray(Array):
+    """Notes the wrong heaps that a slow machine has made look right, which docs/gateway.md lists among its limits.
+
+    Such a heap was delayed by its clock's error less `--wait`, or its packets were spread over half of `--wait`.
+    """
+
+    def __init__(self, *arguments):
+        self.disguised, self.plainly_wrong, self.began = [], [], time.monotonic()
+        super().__init__(*arguments)
+
+    def send(self, position, lane, gateways):
+        rate, heap, first_at = self.telescope.rate, self.telescope.heap, time.monotonic()
+        super().send(position, lane, gateways)
+        if lane == 0 and position >= 2 * rate:
+            now, due = time.monotonic(), self.began + (position + heap) / rate
+            is_disguised = now - due >= AHEAD / rate - WAIT - SLACK or now - first_at >= WAIT / 2 - SLACK
+            (self.disguised if is_disguised else self.plainly_wrong).append(position + AHEAD)
 
 
 @pytest.mark.parametrize("heap", [1024, 32768])
 def test_a_heap_of_a_clock_that_is_ahead_is_not_believed(bed, heap):
-    assert wrong_positions(bed, Ahead(heap=heap)) == 0
+    telescope = Ahead(heap=heap).submit(bed)
+    array = TimedArray(bed, telescope, to(gateway := start(bed, "gateway", telescope)))
+    count = (4 * telescope.rate - AHEAD) // heap
+    require(eventually(lambda: len(array.plainly_wrong) >= count, 120), "wrong heaps that are sent in time")
+    await_flags(bed, telescope, array.plainly_wrong[count - 1] + heap)
+    stop(gateway)
+    is_wrong = audit(bed, telescope)[1]
+    for first in array.disguised:
+        is_wrong[first : first + heap] = False
+    assert is_wrong.sum() == 0
 
 
 def test_a_program_without_a_sample_rate_is_refused_unless_clocks_are_trusted_or_there_is_one(bed):

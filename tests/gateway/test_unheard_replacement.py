@@ -3,10 +3,12 @@
 import signal
 import time
 
+import gateway_kit as kit
 import numpy as np
+import pytest
 import test_layout_edges as edges
 import test_layouts as layouts
-from edge_tools import mark
+from edge_tools import mark, stored
 from files_kit import Shell
 from testbed import Reader, eventually, require
 
@@ -36,3 +38,22 @@ def test_a_gateway_stops_where_its_samples_would_be_misread(bed):
     assert eventually(
         lambda: max(it["acknowledged"] for it in mark(bed, "sources")) == 20 * telescope.heap, 20
     )
+
+
+@pytest.mark.open_bug("A111", shows="misread, and flagged as real", timing=True)
+def test_frames_of_vdif_that_came_before_the_gateway_heard_of_it_are_not_misread(bed):
+    telescope = kit.PackedVdif().submit(bed, keep=600)
+    array = kit.Array(bed, telescope, kit.to(gateway := kit.start(bed, "gateway", telescope)))
+    kit.await_flags(bed, telescope, telescope.rate)
+    gateway.process.send_signal(signal.SIGSTOP)
+    array.send_to()
+    require(eventually(lambda: not any(it["connected"] for it in mark(bed, "sources")), 30), "silence")
+    telescope.stage = 'kind = "unpack", bits = 4, bit_order = "little", coding = "offset"'
+    at = (array.sent // telescope.frame + 1) * telescope.frame
+    Shell(bed.folder, bed).does(f"replace {telescope.write_program(bed)} --name next --at {at}")
+    array.send_to(gateway)
+    time.sleep(0.5)
+    gateway.process.send_signal(signal.SIGCONT)
+    kit.await_flags(bed, telescope, end := max(array.sent, at + telescope.frame), 60)
+    real = stored(bed, "arrived", at, end).sum()
+    assert not real, f"misread, and flagged as real: {real} stretches"

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from files_kit import dada, voltages
+from test_beyond_a_gap import feed_after_any_gaps
 from test_placing_files import submitted
 from testbed import eventually, require
 
@@ -42,7 +43,7 @@ def test_a_large_file_is_not_taken_for_one_that_differs_in_a_few_samples(bed, is
         shell.does("feed x --from large.npy --close")
     values[3000:4000] = 7
     np.save(bed.folder / "large.npy", values)
-    is_fed = shell.tries("feed x --from large.npy --close")[0]
+    is_fed = feed_after_any_gaps(shell, "feed x --from large.npy --close", values[0])[0]
     (bed.folder / "large.npy").unlink()
     assert is_fed == is_interrupted
     assert not is_fed or np.array_equal(bed.cluster.read("out_x").all()[-len(values) :], values)

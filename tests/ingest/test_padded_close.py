@@ -4,8 +4,9 @@ import time
 
 import numpy as np
 import pytest
-from edge_tools import mark
+from edge_tools import mark, stored
 from files_kit import RATE, SAMPLES, Shell, copying, flags, make_nodes_distant, vdif_frames, voltages
+from test_beyond_a_gap import acknowledged, feed_after_any_gaps
 from testbed import eventually, require
 
 PAD = "feed x --slice antenna=1 --from zeros.npy"
@@ -41,9 +42,12 @@ def test_the_flags_of_padding_follow_those_that_a_killed_feed_has_left(bed):
     require(eventually(lambda: mark(bed, "ingested") > RATE, 30), "input")
     feed.kill()
     np.save(bed.folder / "zeros.npy", np.zeros((10 * SAMPLES, 1), np.int8))
-    np.save(bed.folder / "missing.npy", np.zeros((10, 1), np.uint8))
-    shell.does("feed x --from zeros.npy")
-    assert "feed 10 tokens" in shell.tries("feed x --close")[1]
+    is_fed, said, gaps = feed_after_any_gaps(shell, "feed x --from zeros.npy", np.zeros(1, np.int8))
+    assert is_fed, said
+    is_real = stored(bed, "x", 0, acknowledged(bed)).reshape(-1, SAMPLES).any(axis=1)
+    assert (~is_real).sum() == 10 + sum(map(len, gaps)) // SAMPLES
+    np.save(bed.folder / "missing.npy", due := is_real[is_real.argmin() :, None].astype(np.uint8))
+    assert f"feed {len(due)} tokens" in shell.tries("feed x --close")[1]
     shell.does("feed arrived --from missing.npy")
     shell.does("feed x --close")
     is_real = shell.output("out_x").reshape(-1, SAMPLES).any(axis=1)
