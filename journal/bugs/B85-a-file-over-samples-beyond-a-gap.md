@@ -9,7 +9,7 @@
 A block that is sent on credit overtakes earlier ones that wait for grants. So a killed feed can leave *strays*, which are blocks beyond a gap. With nodes 0.3 s away and 20 to 100 frames a second, 4 of 24 kills did.
 The nodes' fence was sound: those blocks had arrived before the next source opened, and it knew of them.
 
-A feed of another file filled the gap, and was then refused for "other bytes". It had recorded itself as unfinished. So its repeat, which that message advises, went on beyond the strays and took them for its own samples. That breaks P15.
+A feed of another file filled the gap, and was then refused for "other bytes". It had recorded itself as unfinished. So its repeat, which that message advises, went on beyond the strays and took them for its own samples. In one run the third try succeeded, and 9 of the 500 frames were not those of the file. That breaks P15.
 
 ## Fix
 
