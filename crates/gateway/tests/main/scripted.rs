@@ -46,7 +46,7 @@ impl Scene {
     fn at(&mut self, end: Tick) -> &mut Scene {
         while self.now < end {
             self.now += 1;
-            let (now, front) = (time(self.now), position(self.now.saturating_sub(self.clock_lag)));
+            let (now, front) = (time(self.now), position((self.now - self.clock_lag).max(0)));
             if self.now % REPORT == 0 {
                 let at = LeaderTime { epoch: time(0), time: now };
                 let reading = Reading { min_position: front, max_position: front, state: State::Set };
