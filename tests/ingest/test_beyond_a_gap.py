@@ -30,6 +30,8 @@ def feed_after_any_gaps(shell, line, token):
         gaps.append(gap := range(*map(int, found.groups())))
         np.save(shell.folder / "gap.npy", np.zeros((len(gap), *token.shape), token.dtype))
         shell.does(f"feed x --from gap.npy --at {gap.start}")
+        # A file of zeros begins with the whole of that one.
+        line = line.removesuffix(" --again") + " --again"
     return *outcome, gaps
 
 
