@@ -1,14 +1,16 @@
 # C35: a node that restarts with too little memory, before it is missed, goes beyond it
 
-## Status
-
-Open in part. An independent test at 681fc6dd restarted four nodes with too little memory, and then added a large one. Output still waited, in 3 runs of 3, until all had more.
-In 4 of 7 such runs, nodes of 64 MiB also peaked at up to 166 MiB. The wait came with the change below, which is kept because it was worse to exceed `--memory` for good.
-`test_a_large_node_takes_over_after_all_have_restarted_with_too_little_memory` is marked.
+## If every node is too small
 
 At first, if *every* node of the plan came back with too little, they ran it all the same and went beyond `--memory` for good.
 From cluster version 30 each of them checks the plan itself, and lets its tasks wait if it does not fit. A smaller plan then takes over without waiting for the old one to finish.
 If none fits, output waits and `why` names the memory that is needed. The two tests `test_if_all_nodes_restart_...` in `tests/memory/test_small_node.py` show both.
+
+An independent test at 681fc6dd restarted four nodes with too little memory, and then added a large one. Output still waited in 3 runs of 3, and in 4 of 7 a node of 64 MiB peaked at up to 166 MiB.
+Both take nodes that come back one after another, so that the first is left out of the plan before the others are known to have shrunk.
+A node outside the plan counted as large enough if it had as much memory as any node in it, even one that had itself shrunk.
+So the planner never tried without that first node, and after a switch the node ran tasks without checking that they fit.
+Now a node that has shrunk is no measure for others. The two tests `test_a_small_node_that_was_left_out_earlier_...` stage that order.
 
 ## How it showed
 

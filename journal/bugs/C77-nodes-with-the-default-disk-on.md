@@ -13,10 +13,15 @@ Nodes shared a file system that was smaller than their allowances together. One 
 Each node has its file system set aside its share of the input that the program needs at once, and one more frame. Only that input may use the room, once the file system is full.
 As with [snapshots](C54-no-room-for-a-snapshot.md), the room is set aside only while four times as much stays free, and a file system that copies on write promises nothing.
 
+With only that, output crawled whenever the file system did fill up: 94 to 277 frames of 1,200 in 20 s, in 6 runs of 6 at 69461e10.
+The early source took each page as soon as it was freed, so the late one had only the reserve, which is about four frames for each rise of the floor.
+Now a node whose write has found no room refuses later frames, and [lets two more in for each that is freed](../../crates/protocol/src/node/storage/slow_start.rs).
+All 1,200 frames then took 8 to 9 s, in 6 runs of 6. The simulator's full disks do not reach this code.
+
 ## Tests
 
 [test_full_file_system.py](../../tests/storage/test_full_file_system.py)
 
 ## Cost
 
-That disk is taken from the start of each run.
+That disk is taken from the start of each run. After other files have made room on a full file system, input can wait for up to 2 s more.

@@ -32,7 +32,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a lost host that returns alone stops the stream |  | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | New nodes are kept out of service. One with blocks is not |
-| [C35](C35-restart-with-too-little-memory.md) | After all nodes restart with too little memory, a large one does not take over |  | [test_small_node.py](../../tests/memory/test_small_node.py) | Nothing |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [C109](C109-a-trigger-that-dumps-waits-for.md) | With `--dump`, the trigger prints no candidates while no controller leads |  | [test_trigger_without_leader.py](../../tests/clients/test_trigger_without_leader.py) | No fix was tried |
 | [C110](C110-a-standby-waits-for-the-election.md) | A standby waits for the election if the leader dies with the active gateway |  | [test_takeover_with_the_leader.py](../../tests/large/test_takeover_with_the_leader.py) | No fix was tried |
@@ -134,6 +133,13 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F41](F41-a-best-effort-reader-misses-output.md) | A best-effort reader missed output too soon, and a host on small disks waited for a best-effort guest | with its tests | [test_best_effort_slack.py](../../tests/guests/test_best_effort_slack.py) | On full disks, a best-effort guest with state is evicted sooner |
 | [F43](F43-sound-plans-are-withdrawn.md) | One peak of lag withdrew a sound plan | with its tests | [rehearsals.rs](../../crates/sim/tests/main/rehearsals.rs) | 1 of 240 is still called off on a network with uneven delays |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes | with its tests | [text.rs](../../crates/cli/src/text.rs) | Speed was not measured |
+| [B86](B86-a-viewer-freed-kept-input.md) | A best-effort reader of a failed scan had its kept input freed | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | `status` lists those subscriptions for longer |
+| [B87](B87-a-monitor-passed-for-an-heir.md) | A monitor passed for the heir of a scan that failed at its start | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
+| [C111](C111-an-outage-let-a-small-host-in.md) | A pause of the only host let a waiting small host in, which stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | None is known |
+| [C112](C112-no-mend-on-full-disks.md) | Once kept input had filled the disks, the mend of a scan with state was refused | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
+| [C113](C113-an-old-fault-held-the-next-scan.md) | A side guest that had failed long ago held the floor at the next replacement | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
+| [F52](F52-two-failed-disks-stayed-in-doubt.md) | Two nodes whose disks failed together stayed in doubt after all their blocks were copied | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | One more commit after such a loss |
+| [C35](C35-restart-with-too-little-memory.md) | Nodes that restarted with too little memory went beyond it, and kept a large one from taking over | with its tests | [test_small_node.py](../../tests/memory/test_small_node.py) | Protocol and format |
 | [B66](B66-a-deleted-folder.md) | A node whose folder was deleted went on acknowledging input | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | Two calls of `stat` for each sync |
 | [B68](B68-rot-in-the-journal.md) | Rot in a node's journal went unnoticed until a restart | with its tests | [files.rs](../../crates/store/src/tests/files.rs) | Writes wait for four reads or more each second |
 | [C77](C77-nodes-with-the-default-disk-on.md) | Nodes with the default `--disk` on one file system, and a late source, stop the stream for good | with its tests | [test_full_file_system.py](../../tests/storage/test_full_file_system.py) | That disk is taken from the start of each run |

@@ -333,3 +333,110 @@ def test_a_side_guest_that_fails_across_a_handover_keeps_nothing(bed, at):
     cluster.feed("x", DATA)
     require(side.call.ends_within(40) and isinstance(side.call.error, retune.StageFault), "the fault")
     assert eventually(lambda: floor(bed) > 8192, 30), bed.waiting_for()
+
+
+# Where a program with a step of 16 has its first turn after the fault.
+NEXT_TURN = 2576
+
+
+def stepping(bed):
+    text = FRAGILE.replace('Read(i32["lane"]', 'Read(i32["lane"], pop=16').replace("!= ", "!= -")
+    (bed.folder / "step.py").write_text(text)
+    return program(bed, "step.py:fragile")
+
+
+@pytest.mark.parametrize("is_replacement", [True, False])
+def test_a_viewer_of_a_failed_scan_frees_nothing(bed, is_replacement):
+    cluster = bed.start(3)
+    cluster.submit(stepping(bed))
+    if is_replacement:
+        cluster.replace(program(bed, "fragile.py:fragile"), "scan2", at=FAILS_AT)
+    else:
+        cluster.add(program(bed, "fragile.py:fragile"), "scan2", at=FRAME)
+        cluster.remove("out", at=NEXT_TURN)
+    cluster.replace(program(bed), "scan3", at=10**9)
+    Reader(cluster, "scan2.out", subscription="look", best_effort=True)
+    require(eventually(lambda: "look" in str(cluster.status()["run"]["subscriptions"]), 20), "the viewer")
+    scan, _ = Reader(cluster, "scan2.out"), Reader(cluster)
+    cluster.feed("x", DATA)
+    require(scan.call.ends_within(30) and isinstance(scan.call.error, retune.StageFault), "the fault")
+    require(eventually(lambda: "is left out" in bed.run("why").stdout, 40), "the scan to be retired")
+    assert not eventually(lambda: floor(bed) > NEXT_TURN, 3)
+    cluster.add(program(bed), "mended", at=NEXT_TURN)
+    cluster.source("x").close()
+    assert np.array_equal(cluster.read("mended.out").all(), DATA[NEXT_TURN:])
+    assert eventually(lambda: floor(bed) == len(DATA), 20)
+
+
+def test_a_monitor_is_no_heir_of_a_scan_that_fails_within_the_last_step_of_the_old_one(bed):
+    cluster = bed.start(3)
+    cluster.submit(stepping(bed))
+    cluster.replace(program(bed, "fragile.py:fragile"), "scan2", at=FAILS_AT - 4)
+    cluster.add(stepping(bed), "monitor", at=FRAME)
+    scan, *_ = (Reader(cluster, name) for name in ("scan2.out", "out", "monitor.out"))
+    cluster.feed("x", DATA)
+    require(scan.call.ends_within(30) and isinstance(scan.call.error, retune.StageFault), "the fault")
+    assert not eventually(lambda: floor(bed) > NEXT_TURN, 5)
+    cluster.remove("scan2", discard_unread=True)
+    assert eventually(lambda: floor(bed) == len(DATA), 30)
+
+
+def test_a_side_guest_that_failed_long_ago_does_not_hold_a_scan_that_is_only_viewed(bed):
+    cluster = bed.start(3)
+    cluster.submit(program(bed))
+    cluster.add(program(bed, "fragile.py:fragile"), "side", at=0)
+    side, _ = Reader(cluster, "side.out"), Reader(cluster)
+    cluster.feed("x", DATA)
+    require(side.call.ends_within(30) and isinstance(side.call.error, retune.StageFault), "the fault")
+    require(eventually(lambda: floor(bed) == len(DATA), 20), "the floor to pass the fault")
+    cluster.replace(program(bed), "scan2", at=len(DATA) + FRAME, subscriptions=[])
+    Reader(cluster, "scan2.out", best_effort=True)
+    cluster.feed("x", DATA + DATA.size)
+    assert eventually(lambda: floor(bed) == 2 * len(DATA), 20), bed.waiting_for()
+
+
+RING = """
+from retune.language import *
+
+@stage(independent="lane")
+def ring(x: Read(i32["lane"]), y: Write(i32["lane"]), past: State(i32["lane", "n=100000"]), i: State(i32["lane"])):
+    assert x[0] != {bad}
+    past[i] = x[0]
+    y[0] = past[i]
+    i = (i + 1) % 100000
+"""
+
+
+def test_a_scan_with_state_is_mended_although_its_kept_input_has_filled_the_disks(bed):
+    def scan(name, bad):
+        (bed.folder / f"{name}.py").write_text(RING.format(bad=bad))
+        return program(bed, f"{name}.py:ring", "i32[lane=16]", 4096)
+
+    cluster, at = bed.start(2, disk="64MiB"), 100_000
+    tokens = np.random.default_rng(0).integers(0, 2**31, (1_200_000, 16), np.int32)
+    tokens[at, 0] = -1
+    cluster.submit(program(bed, token="i32[lane=16]", frame=4096))
+    cluster.replace(scan("failing", bad=-1), "scan2", at=0)
+    reader = Reader(cluster, "scan2.out")
+    Call(cluster.feed, "x", tokens, close=True)
+    require(reader.call.ends_within(40) and isinstance(reader.call.error, retune.StageFault), "the fault")
+    require(eventually(lambda: "disks are full" in str(cluster.status()), 30), "the disks to fill")
+    time.sleep(1)
+    cluster.add(scan("sound", bad=-2), "mended", at=at, force=True)
+    assert np.array_equal(cluster.read("mended.out").all(), tokens[at:])
+
+
+def test_mends_that_fail_beside_a_monitor_free_nothing(bed):
+    cluster = bed.start(3)
+    cluster.submit(program(bed))
+    cluster.replace(program(bed, "fragile.py:fragile"), "scan2", at=0)
+    cluster.add(program(bed), "monitor", at=0)
+    scan, _ = Reader(cluster, "scan2.out"), Reader(cluster, "monitor.out")
+    cluster.feed("x", DATA)
+    require(scan.call.ends_within(30) and isinstance(scan.call.error, retune.StageFault), "the fault")
+    for at in FAILS_AT, FAILS_AT + 10:
+        (bed.folder / "later.py").write_text(FRAGILE.replace(str(DATA[FAILS_AT, 0]), str(DATA[at + 10, 0])))
+        cluster.add(program(bed, "later.py:fragile"), f"mend{at}", at=at)
+        with pytest.raises(retune.StageFault):
+            cluster.read(f"mend{at}.out").all()
+        assert not eventually(lambda end=at + 10: floor(bed) > end, 3)

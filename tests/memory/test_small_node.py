@@ -3,7 +3,6 @@
 import time
 
 import numpy as np
-import pytest
 
 from allowances import load
 from testbed import Call, Reader, eventually, require
@@ -84,8 +83,8 @@ def test_a_node_that_restarts_with_too_little_memory_stays_within_it(bed):
     assert eventually(lambda: reader.tokens > before, 60), "output has stopped"
 
 
-def restart_all_with(bed, memory):
-    old = {name: bed.processes[name] for name in bed.names}
+def restart_all_with(bed, memory, names=None):
+    old = {name: bed.processes[name] for name in names or bed.names}
     for process in old.values():
         process.kill()
         process.wait()
@@ -123,7 +122,6 @@ def test_if_all_nodes_restart_with_memory_only_for_another_plan_that_one_takes_o
     assert max(peak_of(bed, name) for name in bed.names) <= 150, "a node went beyond its memory"
 
 
-@pytest.mark.open_bug("C35", shows="stuck at", timing=True)
 def test_a_large_node_takes_over_after_all_have_restarted_with_too_little_memory(bed):
     source, reader = run_on_large_nodes(bed, 4)
     restart_all_with(bed, "64MiB")
@@ -134,3 +132,29 @@ def test_a_large_node_takes_over_after_all_have_restarted_with_too_little_memory
     bed.spawn("large", bed.command("node", "--dir", bed.folder / "large", *options))
     require(eventually(lambda: "large" in bed.nodes_that_are("up"), 30), "the large node to join")
     assert eventually(lambda: reader.tokens == 7, 30), f"stuck at {reader.tokens}"
+
+
+def shrink_the_first_node(bed):
+    restart_all_with(bed, "64MiB", ["n0"])
+    left_out = ["n0 stayed out", "n0 became available, but no plan fits"]
+    require(eventually(lambda: any(words in str(bed.cluster.why()) for words in left_out), 60), "n0 to be left out")
+
+
+def test_a_small_node_that_was_left_out_earlier_runs_no_task_once_the_others_are_as_small(bed):
+    source, reader = run_on_large_nodes(bed, 3)
+    shrink_the_first_node(bed)
+    bed.cluster.switch(layout="dealt", force=True)
+    restart_all_with(bed, "64MiB", ["n1", "n2"])
+    source.send(np.ones((4 * 8192, 256, 2), np.int8))
+    source.flush()
+    assert not eventually(lambda: peak_of(bed, "n0") > 1.25 * 64, 5), peak_of(bed, "n0")
+
+
+def test_a_small_node_that_was_left_out_earlier_keeps_no_large_one_from_taking_over(bed):
+    source, reader = run_on_large_nodes(bed, 3)
+    shrink_the_first_node(bed)
+    restart_all_with(bed, "64MiB", ["n1", "n2"])
+    options = ["--name", "large", "--host", "large", "--cores", "1", "--memory", "1GiB", "--disk", "1GiB"]
+    bed.spawn("large", bed.command("node", "--dir", bed.folder / "large", *options))
+    Call(source.send, np.ones((4 * 8192, 256, 2), np.int8))
+    assert eventually(lambda: reader.tokens == 7, 40), f"stuck at {reader.tokens}: {bed.cluster.why()}"

@@ -10,19 +10,19 @@ from testbed import Call, Reader, eventually, require
 
 import retune
 
-FRAME, LANES = 64, 1024
+LANES = 1024
 
 
-def test_privileged_a_late_source_finds_room_on_a_full_file_system(bed):
+def feed_one_source_late(bed, frame, frames):
     allow(150)
-    cluster, program = start_on_own_file_systems(bed, "--disk", "150MiB"), retune.Program(frame=FRAME)
+    cluster, program = start_on_own_file_systems(bed, "--disk", "150MiB"), retune.Program(frame=frame)
     for name in bed.names:
         folder = Path(f"/proc/{bed.processes[f'{name}-disk'].pid}/root{bed.folder / name}")
         with open(folder / "other", "wb") as other:
             os.posix_fallocate(other.fileno(), 0, 160 << 20)
     program.output("out", program.stage("copy", program.input("x", f"i32[lane={LANES}]")))
     cluster.submit(program, tune=False)
-    tokens = np.random.default_rng(0).integers(-(2**31), 2**31, (400 * FRAME, LANES), np.int32)
+    tokens = np.random.default_rng(0).integers(-(2**31), 2**31, (frames * frame, LANES), np.int32)
     reader = Reader(cluster, expected=tokens)
 
     early, late = [(cluster.source("x", it), it) for it in (range(LANES // 2), range(LANES // 2, LANES))]
@@ -36,3 +36,12 @@ def test_privileged_a_late_source_finds_room_on_a_full_file_system(bed):
     Call(feed, *late)
     assert eventually(lambda: reader.tokens == len(tokens), 90), f"{reader.tokens}: {bed.waiting_for()}"
     assert reader.is_exact
+
+
+def test_privileged_a_late_source_finds_room_on_a_full_file_system(bed):
+    feed_one_source_late(bed, frame=64, frames=400)
+
+
+def test_privileged_a_late_source_gets_the_room_that_is_freed_on_a_full_file_system(bed):
+    """If the early source took that room, these frames would take minutes."""
+    feed_one_source_late(bed, frame=64, frames=1600)

@@ -1,5 +1,6 @@
 """A second host has room for the program only with both of its nodes, and one of them is dead."""
 
+import signal
 import time
 
 import pytest
@@ -37,4 +38,22 @@ def test_a_small_node_that_is_alone_on_its_host_does_not_stop_the_stream(bed, ha
         restart(bed, "b0")
         time.sleep(4)
     Call(lambda: (source.send(tokens[40 * FRAME :]), source.close()))
+    bed.assert_gets(reader, len(tokens), 45)
+
+
+def test_a_pause_of_the_large_host_does_not_let_the_small_one_in(bed):
+    cluster, tokens = start(bed, ["a"] * 3, disk="64MiB"), noise(300 * FRAME, LANES)
+    (bed.folder / "delay.toml").write_text(PROGRAM)
+    program = retune.Program.load(bed.folder / "delay.toml")
+    cluster.submit(program, tune=False)
+    source, reader = cluster.source("x"), Reader(cluster, expected=program.reference(x=tokens)["out"])
+    source.send(tokens[: 100 * FRAME])
+    source.flush()
+    join(bed, "small", "b", disk="16MiB", state="drained")
+    bed.signal(["n0", "n1"], signal.SIGSTOP)
+    await_state(bed, "down", "n0", "n1")
+    bed.signal(["n0", "n1"], signal.SIGCONT)
+    await_state(bed, "up", "n0", "n1")
+    assert bed.nodes_that_are("drained") == ["small"]
+    Call(lambda: (source.send(tokens[100 * FRAME :]), source.close()))
     bed.assert_gets(reader, len(tokens), 45)

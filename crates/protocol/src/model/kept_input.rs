@@ -91,7 +91,10 @@ fn first_orphaned(
         view.subscriptions.iter().filter(move |it| graph.outputs[it.output].stream == stream)
     };
     let is_held = |output: &Endpoint| subscriptions(output).any(|it| !it.is_best_effort);
-    let is_best_effort = |output: &Endpoint| subscriptions(output).next().is_some() && !is_held(output);
+    let is_replacement = |output: &Endpoint| graph.is_replacement(output.life.guest);
+    // A replacement is a main program, whoever reads it, and however soon it fails.
+    let is_best_effort =
+        |it: &Endpoint| !is_replacement(it) && subscriptions(it).next().is_some() && !is_held(it);
     let inputs = |output: &Endpoint| BTreeSet::from_iter(graph.inputs_behind(output.stream));
     let (ours, floor) = (&graph.outputs[output], view.marks.floor);
     // The floor may have entered the failed firing's input before that was whole.
@@ -100,6 +103,11 @@ fn first_orphaned(
     let mended =
         failed_outputs(view).filter(|&(_, at, version)| Some(version) < joined(ours) && ours.life.from <= at);
     let mended = BTreeSet::from_iter(mended.map(|(output, ..)| graph.outputs[output].life.guest));
+    // A mend is as old as the program that it mends, so a guest that ran beside that one is no older than ours.
+    let faults = Vec::from_iter(failed_outputs(view));
+    let original = faults.iter().rfold(ours, |mend, &(output, at, version)| {
+        if Some(version) < joined(mend) && mend.life.from <= at { &graph.outputs[output] } else { mend }
+    });
     let orphaned = inputs(ours).into_iter().filter_map(|input| {
         let others =
             graph.outputs.iter().filter(|it| it.life.guest != ours.life.guest && inputs(it).contains(&input));
@@ -111,7 +119,7 @@ fn first_orphaned(
         }
         let left_by = |counts: &dyn Fn(&Endpoint) -> bool| {
             let first = others.iter().copied().filter(|it| {
-                joined(it) < joined(ours)
+                joined(it) < joined(original)
                     && counts(it)
                     && it.life.from <= at
                     && !mended.contains(&it.life.guest)
@@ -120,16 +128,16 @@ fn first_orphaned(
             let covered = first.clone().map(next_turn).fold(next_turn(ours), Position::max);
             let read_until = first.map(end).fold(at, Position::max);
             let follows = |it: &Endpoint| {
-                graph.is_replacement(it.life.guest)
-                    && ours.life.from < it.life.from
-                    && it.life.from <= covered
+                is_replacement(it) && ours.life.from < it.life.from && it.life.from <= covered
             };
             let mends = |it: &Endpoint| joined(it) > Some(failed) && it.life.from <= from;
+            // Ours was only a guest beside the older program, which went on and handed over to another.
+            let succeeds = |it: &Endpoint| at < from && !is_replacement(ours) && is_held(it);
             let is_heir = |it: &&Endpoint| {
                 it.life.from <= read_until
                     && from.max(it.life.from).max(at) < end(it)
                     && !is_best_effort(it)
-                    && (follows(it) || mends(it) || (at < from && is_held(it)))
+                    && (follows(it) || mends(it) || succeeds(it))
             };
             ((floor..Position(u64::MAX)).contains(&from) && !others.iter().any(is_heir)).then_some(from)
         };

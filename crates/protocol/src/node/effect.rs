@@ -116,7 +116,9 @@ pub enum WriteError {
     OverAllowance,
     #[error("the file system is full, but for the room that snapshots and the oldest input need")]
     OnlyHeadroom,
-    /// An I/O error, or a full file system.
+    #[error("the file system is full")]
+    Full,
+    /// Any other failure, such as an I/O error.
     #[error("{0}")]
     Disk(String),
 }

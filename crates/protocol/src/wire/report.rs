@@ -34,6 +34,7 @@ pub struct NodeReport {
     pub snapshots: Vec<Position>,
     pub awaited_state: Option<AwaitedState>,
     /// Every block that it had before it learned of this roster version has a second copy under that roster.
+    /// It is zero while the node serves and some of its own copies are not known to be sound.
     pub repaired: ViewVersion,
     /// Only builds of cluster version 29 set this. It is ignored.
     pub needs_waiver: bool,

@@ -10,7 +10,7 @@ use crate::controller::observed::Observed;
 use crate::model::frames::{first_frame_needed, input_position, least_frames};
 use crate::model::resolved_view::ResolvedRun;
 use crate::model::storage::{NoRoom, StorageNeeds, Unopened};
-use crate::model::view::{Member, Profile, Standing, View};
+use crate::model::view::{Member, Profile, Standing, State, View};
 use crate::wire::request::RequestError;
 
 /// Fails with advice unless `graph` can run in units of `span`, with the tables and the sources of `view`.
@@ -48,6 +48,8 @@ pub fn check_new_source(seen: Observed, input: usize, width: usize) -> Result<()
 /// From any later start, that input is freed before they grow.
 pub fn check_backlog(seen: Observed, amended: &Graph, from: Position) -> Result<(), RequestError> {
     let (roster, run) = (&seen.view().roster, seen.running());
+    // No snapshot has both the guest's state and that of a stage which ends by its start, such as one that it mends.
+    let amended = &amended.with_retirement(Position(from.0.saturating_add(1)));
     let is_crowded = |&node: &_| {
         let profile = &roster[node].profile;
         let [old, new] = [&*run.graph, amended].map(|graph| profile.footprint.of_snapshots(graph));
@@ -93,19 +95,27 @@ pub fn check_room_without(seen: Observed, leaving: &BTreeSet<NodeId>) -> Result<
 
 /// Whether these nodes would stop a program that runs on one host by coming into service. Every block would then need a
 /// copy on them, and they lack room for the input that is needed at once.
-pub fn would_stop_the_run<'a>(
-    seen: Observed<'a>,
-    newcomers: impl Iterator<Item = &'a Profile> + Clone,
-) -> bool {
+pub fn would_stop_the_run<'a>(seen: Observed<'a>, newcomers: impl Iterator<Item = &'a Profile>) -> bool {
     let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return false };
     let serving = view.roster.serving().map(|node| &view.roster[node].profile);
     let mut hosts = serving.clone().map(|profile| &profile.host);
     let Some(only) = hosts.next().filter(|&first| hosts.all(|host| host == first)) else { return false };
     let needs = StorageNeeds::new(&run.graph, view, None, Unopened::OneSource);
     let positions = least_frames(&run.graph, run.longest_span()).saturating_mul(run.graph.frame);
-    newcomers.clone().any(|profile| profile.host != *only)
-        && needs.check(positions, serving.clone(), false).is_ok()
-        && needs.check(positions, serving.chain(newcomers), false).is_err()
+    let newcomers = Vec::from_iter(newcomers);
+    let would_stop = |nodes: Vec<&Profile>| {
+        needs.check(positions, nodes.iter().copied(), false).is_ok()
+            && needs.check(positions, nodes.iter().chain(&newcomers).copied(), false).is_err()
+    };
+    // The run may stand still only until the host's other nodes are back, and a node that has served is never kept out.
+    let is_away = |it: &&Member| {
+        (it.state, it.standing) == (State::Down, Standing::Member)
+            && !it.was_drained
+            && it.profile.host == *only
+    };
+    let away = view.roster.0.iter().filter(is_away).map(|member| &member.profile);
+    newcomers.iter().any(|profile| profile.host != *only)
+        && (would_stop(serving.clone().collect()) || would_stop(serving.chain(away).collect()))
 }
 
 /// The hosts beside the largest, if they lack room for their copy of the backlog or of what the program needs at once,

@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use retune_compiler::NodeId;
 use retune_graph::Position;
 
+use super::Membership;
+use super::leaving::scarce;
 use crate::ViewVersion;
 use crate::controller::observed::Observed;
 use crate::model::frames::{frame_of, frame_tokens};
-use crate::model::view::{Doubt, Member, Standing};
+use crate::model::view::{Doubt, Member, Standing, View};
 use crate::wire::report::ClientReport;
 
 pub fn new_doubt(seen: Observed, has_restarted: bool) -> Option<Doubt> {
@@ -25,12 +27,55 @@ pub fn settled_doubts(seen: Observed) -> Vec<NodeId> {
     let doubts: Vec<(NodeId, Doubt)> =
         view.roster.iter().filter_map(|(node, member)| Some((node, member.doubt?))).collect();
     let Some(newest) = doubts.iter().map(|(_, doubt)| doubt.version).max() else { return Vec::new() };
-    // With two hosts in doubt and a node still away, a block that only they had could yet turn up.
-    let is_complete = view.can_spare(view.roster.in_doubt()) || !view.roster.0.iter().any(Member::is_awaited);
-    let is_made_good = is_complete && is_repaired(seen, newest);
+    let is_made_good = match may_hide_blocks(view, view.roster.in_doubt()) {
+        false => is_repaired(seen, newest),
+        true => is_second_round(view, seen.membership.rescued) && is_rescued(seen),
+    };
     let frame = seen.log.draft.run.as_ref().map_or(1, |run| run.graph.frame);
     let is_outrun = |doubt: Doubt| view.marks.first_frame * frame >= doubt.limit.0;
     doubts.iter().filter(|&&(_, doubt)| is_made_good || is_outrun(doubt)).map(|&(node, _)| node).collect()
+}
+
+/// Whether a block that only these doubted nodes had could yet turn up: they are on two hosts, and one is still away.
+fn may_hide_blocks(view: &View, mut doubted: impl Iterator<Item = NodeId> + Clone) -> bool {
+    !view.can_spare(doubted.clone()) && doubted.any(|node| view.roster[node].is_awaited())
+}
+
+/// Whether nothing can be hidden after all, since enough of the nodes that are down still run, and have handed all that
+/// they had to nodes in service. Nodes that are down for their disks do so, if those can still be read.
+fn is_rescued(seen: Observed) -> bool {
+    let (view, roster) = (seen.view(), &seen.view().roster);
+    let has_handed_over = |node: NodeId| {
+        let report = seen.membership.reports().get(&node).filter(|report| report.run == view.run_id());
+        roster[node].doubt.is_some_and(|doubt| !doubt.has_restarted)
+            && report.is_some_and(|report| report.repaired >= roster.changed)
+    };
+    !roster.has_write_offs()
+        && !may_hide_blocks(view, roster.in_doubt().filter(|&node| !has_handed_over(node)))
+        && is_repaired(seen, roster.changed)
+        && scarce(seen, roster.serving()) == 0
+}
+
+/// Whether all nodes must report again under a new roster, since one may have done so before it got a rescued block.
+pub fn must_confirm_rescue(seen: Observed) -> bool {
+    let view = seen.view();
+    may_hide_blocks(view, view.roster.in_doubt())
+        && !is_second_round(view, seen.membership.rescued)
+        && is_rescued(seen)
+}
+
+/// Whether the present roster is the one that was made in version `asked`, to have every node report again.
+/// It must have changed nothing else, or there are new blocks to hand over under it.
+pub(super) fn is_second_round(view: &View, asked: ViewVersion) -> bool {
+    let has_news = view.spread.changed == asked || view.roster.0.iter().any(|member| member.changed == asked);
+    view.roster.changed == asked && !has_news
+}
+
+impl Membership {
+    /// Records that this `version` of the roster is made to confirm a rescue.
+    pub fn note_rescue(&mut self, version: ViewVersion) {
+        self.rescued = version;
+    }
 }
 
 /// A lower limit for the doubts, when one host is away and a node of another has restarted.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use super::Membership;
-use super::doubts::{is_all_input_freed, is_repaired};
+use super::doubts::{is_all_input_freed, is_repaired, is_second_round};
 use crate::controller::deadlines::{Cause, Wait};
 use crate::controller::ingest::disks::{are_disks_filled, check_room_without};
 use crate::controller::observed::Observed;
@@ -129,10 +129,7 @@ pub fn next_drain_step(seen: Observed, nodes: &BTreeSet<NodeId>) -> Result<Drain
     }
     // Every block is now on a node in service. But one that got it as a copy may have reported before
     // that, so all are asked once more, under a new roster, whether their blocks are on two such nodes.
-    // That roster must change nothing else, or there are new blocks to hand over under it.
-    let has_news = view.spread.changed == view.roster.changed
-        || view.roster.0.iter().any(|member| member.changed == view.roster.changed);
-    let is_confirmed = seen.membership.handed_over == view.roster.changed && !has_news;
+    let is_confirmed = is_second_round(view, seen.membership.handed_over);
     Ok(if is_confirmed { DrainStep::Finish } else { DrainStep::AskAgain })
 }
 
@@ -147,7 +144,9 @@ pub fn wait_of_drain(seen: Observed, nodes: &BTreeSet<NodeId>) -> Wait {
         });
         return Cause::Handover.with_progress(readers.fold(0, u64::wrapping_add));
     }
-    let blocks = view.roster.alive().filter_map(|node| Some(seen.report(node)?.blocks));
+    // A node that reads its blocks again after damage shows its progress only by its single copies.
+    let reports = view.roster.alive().filter_map(|node| seen.report(node));
+    let blocks = reports.map(|report| report.blocks.wrapping_sub(report.single_copies));
     let has_blocks_to_copy = !is_repaired(seen, view.roster.changed);
     Cause::Copies.with_progress(blocks.filter(|_| has_blocks_to_copy).fold(0, u64::wrapping_add))
 }

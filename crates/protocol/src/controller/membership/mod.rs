@@ -37,6 +37,8 @@ pub struct Membership {
     drains_blocked: Option<Time>,
     /// The version of the roster that was made once the draining nodes had handed over their blocks.
     handed_over: ViewVersion,
+    /// The same for nodes that are down, but still run.
+    rescued: ViewVersion,
 }
 
 impl Membership {
@@ -49,6 +51,7 @@ impl Membership {
             drain_began: now,
             drains_blocked: None,
             handed_over: ViewVersion(0),
+            rescued: ViewVersion(0),
         }
     }
 

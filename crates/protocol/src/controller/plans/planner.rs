@@ -278,14 +278,14 @@ impl Planner {
         }
     }
 
-    /// The same without the smallest of the nodes that the present plan does without, if they have less memory than any
-    /// that it counts on, or else without the smallest of those that have shrunk. They must not keep the others from
-    /// having a plan.
+    /// The same without the smallest of the nodes that may be too small: those that have shrunk, and those with less
+    /// memory than any that the present plan is known to fit. They must not keep the others from having a plan.
     fn without_small_newcomers(&self) -> Option<Planner> {
         let memory = |&node: &NodeId| self.view.roster.get(node).map_or(0, |it| it.profile.memory_bytes);
-        let (shrunk, least_in_use) =
-            (Vec::from_iter(self.view.shrunk_nodes()), self.view.plans.basis.iter().map(memory).min()?);
-        let is_small = |node: &NodeId| memory(node) < least_in_use || shrunk.contains(node);
+        let shrunk = Vec::from_iter(self.view.shrunk_nodes());
+        let known_to_fit = |node| if shrunk.contains(node) { u64::MAX } else { memory(node) };
+        let enough = self.view.plans.basis.iter().map(known_to_fit).min()?;
+        let is_small = |node: &NodeId| memory(node) < enough || shrunk.contains(node);
         let least = self.nodes.iter().filter(|node| is_small(node)).map(memory).min()?;
         let nodes =
             Vec::from_iter(self.nodes.iter().copied().filter(|node| !is_small(node) || memory(node) > least));

@@ -151,15 +151,17 @@ impl Controller {
         let graph = self.observed().running().graph.clone();
         replacement.iter().flat_map(|guest| removals(&graph, guest)).for_each(|removal| self.amend(removal));
         unclaimed.into_iter().for_each(|name| self.await_first_readers(graph.outputs_called(&name)));
-        // A best-effort reader that returns must still learn what it has missed. And only its subscription shows that
-        // no input is to be kept for an output that has failed.
-        let failed = BTreeSet::from_iter(failed_outputs(self.view()).map(|(output, ..)| output));
+        // A best-effort reader that returns must still learn what it has missed. And only the subscriptions of an output
+        // that has failed show whether input is to be kept for it, so a best-effort one must not outlast those that hold.
+        let view = self.view();
+        let is_watched =
+            |&output: &usize| view.subscriptions.iter().any(|it| it.is_best_effort && it.output == output);
+        let watched = failed_outputs(view).map(|(output, ..)| output).filter(is_watched);
+        let failed = BTreeSet::from_iter(watched.chain(KeptInput::all(view, &graph).map(|kept| kept.output)));
         let floor = self.observed().running().floor.clone();
         edit!(self, subscriptions).retain(|it| {
             let has_missed = it.is_best_effort && it.confirmed < graph.output_before(&floor, it.output);
-            has_missed
-                || (it.is_best_effort && failed.contains(&it.output))
-                || !graph.outputs[it.output].life.is_retired()
+            has_missed || failed.contains(&it.output) || !graph.outputs[it.output].life.is_retired()
         });
         Ok(latest_cut)
     }

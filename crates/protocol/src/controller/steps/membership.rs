@@ -8,7 +8,9 @@ use retune_compiler::NodeId;
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_for_node;
 use crate::controller::log::edit;
-use crate::controller::membership::doubts::{narrower_doubt_limit, new_doubt, settled_doubts};
+use crate::controller::membership::doubts::{
+    must_confirm_rescue, narrower_doubt_limit, new_doubt, settled_doubts,
+};
 use crate::controller::membership::failed_disks::failed_disks;
 use crate::controller::membership::hosts::separation_changes;
 use crate::controller::membership::joining::{Joining, judge_join, nodes_with_room};
@@ -165,6 +167,10 @@ impl Controller {
             let doubts = edit!(self, roster).0.iter_mut().filter_map(|member| member.doubt.as_mut());
             doubts.for_each(|doubt| doubt.limit = doubt.limit.min(limit));
         }
+        if must_confirm_rescue(self.observed()) {
+            self.membership.note_rescue(self.log.next());
+            edit!(self, roster);
+        }
         for node in settled_doubts(self.observed()) {
             edit!(self, roster)[node].doubt = None;
         }
@@ -298,6 +304,7 @@ mod tests {
     use crate::controller::SideRecords;
     use crate::controller::observed::Scene;
     use crate::model::view::{Head, View};
+    use crate::wire::report::DiskCondition;
     use crate::{Message, StateMachine};
 
     const N0: NodeId = NodeId(0);
@@ -412,6 +419,34 @@ mod tests {
         assert!(forget(&mut cluster).unwrap_err().to_string().contains("n1 has copies that cannot be read"));
         cluster.report(N1);
         assert_eq!(forget(&mut cluster), Ok(()));
+    }
+
+    #[test]
+    fn two_hosts_that_are_down_leave_doubt_in_two_rounds_if_one_has_handed_over_all_that_it_had() {
+        for (reports, has_restarted, rounds) in
+            [(true, false, Some(2)), (false, false, None), (true, true, None)]
+        {
+            let mut cluster = on_hosts("abcd");
+            if has_restarted {
+                cluster.join(0, cluster.0.view().roster[N0].profile.clone(), 2);
+            }
+            [N0, N1].into_iter().for_each(|node| cluster.0.mark_down(node));
+            let settled = (1..10).find(|_| {
+                cluster.report_all();
+                let (run, repaired) = (cluster.0.view().run_id(), cluster.0.view().roster.changed);
+                let disk = DiskCondition::Failed { is_readable: true, lasted: Duration::ZERO };
+                if reports {
+                    cluster.0.heartbeat(
+                        N0,
+                        None,
+                        NodeReport { run, repaired, disk, ..NodeReport::default() },
+                    );
+                }
+                cluster.0.clear_doubts();
+                cluster.in_doubt().is_empty()
+            });
+            assert_eq!(settled, rounds);
+        }
     }
 
     #[test]

@@ -189,15 +189,16 @@ impl View {
         self.may_be_too_small(node, epoch) && self.plans.basis.iter().any(is_fit)
     }
 
-    /// Whether a node has shrunk since a plan was made, or is smaller than all that the newest plan counts on.
+    /// Whether a node has shrunk since a plan was made, or is smaller than all that the newest plan is known to fit.
     pub(crate) fn may_be_too_small(&self, node: NodeId, epoch: Epoch) -> bool {
         let (roster, Plans { log, basis, .. }) = (&self.roster, &*self.plans);
         let Some(plan) = log.iter().find(|entry| entry.epoch == epoch) else { return false };
         let memory = |node| roster.get(node).map(|member| member.profile.memory_bytes);
+        let has_lost_memory = |node| roster.get(node).is_some_and(|member| member.shrunk > plan.since);
         let is_small_outsider = || {
             log.last().is_some_and(|newest| newest.epoch == epoch)
                 && basis.binary_search(&node).is_err()
-                && basis.iter().all(|&other| memory(other) > memory(node))
+                && basis.iter().all(|&other| memory(other) > memory(node) || has_lost_memory(other))
         };
         roster.has_shrunk(node, plan) || is_small_outsider()
     }

@@ -83,8 +83,15 @@ impl DiskReserve {
         }
     }
 
-    /// Whether to take a block.
-    pub fn admits(&self, view: &View, run: &ResolvedRun, block_index: &BlockIndex, label: Label) -> bool {
+    /// Whether to take a block. The file system is thought to have no room for the frames from `window_end` on.
+    pub fn admits(
+        &self,
+        view: &View,
+        run: &ResolvedRun,
+        block_index: &BlockIndex,
+        label: Label,
+        window_end: u64,
+    ) -> bool {
         let (Key::Input { frame, source }, Some(total)) = (label.key, block_index.bytes_with(label)) else {
             return true;
         };
@@ -104,6 +111,7 @@ impl DiskReserve {
         let (free, is_near) = (free + replaced, frame < near_end);
         free >= self.spare_bytes
             && (is_near || free >= self.disk_bytes / FAR_INPUT_DIVISOR)
+            && (is_near || frame < window_end)
             && self.leaves_room_for(front..frame, view.marks.first_frame, block_index, free)
     }
 
@@ -210,6 +218,7 @@ mod tests {
                 self.resolved.run.as_ref().unwrap(),
                 &self.block_index,
                 label,
+                u64::MAX,
             )
         }
 

@@ -121,7 +121,8 @@ impl Storage {
         {
             return Err(Refusal::NotNow);
         }
-        if !self.disk_reserve.admits(cx.agent.view(), run, &self.block_index, label) {
+        let window_end = self.slow_start.window_end(cx.agent.now, cx.agent.view().marks.first_frame);
+        if !self.disk_reserve.admits(cx.agent.view(), run, &self.block_index, label, window_end) {
             return Err(Refusal::NoRoom);
         }
         // Until we know what a new incarnation found, we cannot tell how much of an older block it must repeat.
@@ -208,6 +209,11 @@ impl Storage {
     pub fn written(&mut self, cx: &mut Context, label: Label, outcome: Result<(), WriteError>) {
         timeline::block(label, "synced");
         let is_synced = outcome.is_ok();
+        if let (Err(WriteError::Full | WriteError::OnlyHeadroom), Key::Input { frame, .. }) =
+            (&outcome, label.key)
+        {
+            self.slow_start.found_no_room(cx.agent.now, cx.agent.view().marks.first_frame, frame);
+        }
         match outcome {
             Ok(()) => self.disk.wrote(),
             // Without a table the node can do no work, so for that there must be room.

@@ -31,6 +31,7 @@ mod relays;
 mod repair;
 mod scrub;
 mod sightings;
+mod slow_start;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +58,7 @@ use self::relays::Relays;
 use self::repair::Repair;
 use self::scrub::Scrub;
 use self::sightings::Sightings;
+use self::slow_start::SlowStart;
 use self::writers::{DeferredOffers, Write};
 use super::send_budget::SendBudget;
 use super::{Context, Effect, ReadError};
@@ -83,6 +85,7 @@ pub(super) struct Storage {
     /// For blocks that are being written: the other holder's receipt, if it came with the block, and from whom.
     early_receipts: BTreeMap<Label, (Link, SignedReceipt)>,
     disk_reserve: DiskReserve,
+    slow_start: SlowStart,
     largest_block_bytes: usize,
     /// The highest incarnation that has scanned us, for each source.
     fences: BTreeMap<SourceId, Incarnation>,
@@ -120,6 +123,7 @@ impl Storage {
             early_receipts: BTreeMap::new(),
             deferred: DeferredOffers::default(),
             disk_reserve: DiskReserve::default(),
+            slow_start: SlowStart::default(),
             largest_block_bytes: 0,
             fences: BTreeMap::new(),
             early_scans: BTreeMap::new(),
@@ -327,7 +331,7 @@ impl Storage {
         let view = cx.agent.view().clone();
         if is_new_run {
             (self.fences, self.respondent, self.repair, self.relays, self.juror) = Default::default();
-            self.sightings = Sightings::default();
+            (self.sightings, self.slow_start) = Default::default();
         }
         let is_amended = view.amendments.revision() != old.amendments.revision();
         let basis =
@@ -428,10 +432,9 @@ impl Storage {
     /// Fills in what a heartbeat says of blocks and the disk.
     pub fn fill_report(&mut self, agent: &Agent, report: &mut NodeReport) {
         let index = &self.block_index;
-        (report.repaired, report.single_copies) = self.repair.report(agent, index);
         report.blocks = index.held.len() as u64;
-        report.single_copies +=
-            if self.disk.holds_copies() { self.scrub.unverified() } else { report.blocks };
+        let unproven = if self.disk.holds_copies() { self.scrub.unverified() } else { report.blocks };
+        (report.repaired, report.single_copies) = self.repair.report(agent, index, unproven);
         report.newest_frame = index.newest_frame();
         report.voted_until = self.juror.voted_until();
         report.unreadable_copies = index.quarantine().items().count() as u64;

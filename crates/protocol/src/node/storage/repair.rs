@@ -362,8 +362,8 @@ impl Repair {
     }
 
     /// Returns the newest roster under which all older blocks are safe, and how many have no partner or only one
-    /// that is drained or needlessly near.
-    pub fn report(&mut self, agent: &Agent, block_index: &BlockIndex) -> (ViewVersion, u64) {
+    /// that is drained or needlessly near. Our own copies of `unproven` blocks are not known to be sound.
+    pub fn report(&mut self, agent: &Agent, block_index: &BlockIndex, unproven: u64) -> (ViewVersion, u64) {
         let roster = agent.view().roster.changed;
         let under_repair = || self.repair_tasks.keys().filter_map(|key| block_index.held.get(key));
         // A copy that waits for room on a candidate is in the wrong place, but it is a second copy.
@@ -372,7 +372,11 @@ impl Repair {
         // The controller counts the copies of tables and snapshots itself.
         let unreadable =
             block_index.quarantine().items().filter(|item| frame(item.label.key).is_some()).count();
-        if unreadable == 0 && under_repair().filter(|held| held.arrived < roster).all(is_double) {
+        let unsound = unreadable as u64 + unproven;
+        // Our partners count on our copies while we serve, so damage takes back what was said before it was found.
+        if unsound > 0 && agent.me.is_some_and(|me| agent.view().roster.serves(me)) {
+            self.repaired = ViewVersion(0);
+        } else if unreadable == 0 && under_repair().filter(|held| held.arrived < roster).all(is_double) {
             self.repaired = roster;
         }
         let is_overdue = |held: &&Held| held.item.replicated > 0 || held.arrived < roster;
@@ -382,7 +386,7 @@ impl Repair {
             partner.is_none_or(|partner| is_needlessly_near(agent, partner, &candidates))
         };
         let singles = under_repair().filter(is_overdue).filter(is_single).count();
-        (self.repaired, (singles + unreadable) as u64)
+        (self.repaired, singles as u64 + unsound)
     }
 }
 
@@ -440,7 +444,7 @@ mod tests {
         }
 
         fn report(&mut self) -> (ViewVersion, u64) {
-            self.repair.report(&self.agent, &self.block_index)
+            self.repair.report(&self.agent, &self.block_index, 0)
         }
     }
 
@@ -453,6 +457,17 @@ mod tests {
         assert!(node.block_index.read_failed(label, crate::node::ReadError::Io, true));
         node.block_index.written(label, true, ViewVersion(2));
         assert_eq!(node.report(), (ViewVersion(0), 1));
+    }
+
+    #[test]
+    fn a_copy_in_doubt_is_not_safe_unless_its_node_is_leaving() {
+        let mut node = Holder0::new(&["a", "b", "c"]);
+        let label = node.store(b"samples");
+        node.hear_of_copy(1, label);
+        assert_eq!(node.report(), (ViewVersion(1), 0));
+        assert_eq!(node.repair.report(&node.agent, &node.block_index, 1), (ViewVersion(0), 1));
+        node.set_state(0, State::Draining);
+        assert_eq!(node.repair.report(&node.agent, &node.block_index, 1), (ViewVersion(2), 1));
     }
 
     #[test]
