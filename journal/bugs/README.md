@@ -53,7 +53,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
 | [C107](C107-killed-while-creating-the-store.md) | A controller that was killed while it created its store never started again | with its tests | [test_store_at_a_start.py](../../tests/control/test_store_at_a_start.py) | A few more syncs at the first start |
-| [A112](A112-a-blind-majority-sets-the-gains.md) | `calibrate` gave gains to a blind majority of a large array | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A few more sound antennas get 0 after a short integration |
+| [A113](A113-weak-antennas-were-taken-for-blind.md) | `solve_gains` gave no gain to weak but sound antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | More blind antennas keep a gain in faint skies |
+| [A112](A112-a-blind-majority-sets-the-gains.md) | `calibrate` gave gains to a blind majority of a large array | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | 5 more of 87,950 sound antennas get 0 |
 | [A105](A105-a-wide-burst-gave-two-candidates.md) | The leading edge of a wide burst gave a second candidate | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A burst that lies on such an edge is taken for it |
 | [B83](B83-a-gateway-gave-up-on-paused-nodes.md) | A gateway exited if two nodes paused while it mended flags | with its tests | [test_mended_flags.py](../../tests/gateway/test_mended_flags.py) | None is known |
 | [B84](B84-a-pulse-hid-a-wide-burst.md) | A brief pulse hid a wide burst that most beams saw | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | None is known |

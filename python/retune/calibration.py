@@ -172,9 +172,9 @@ def _source_voltages(matrix: Array, integrate: int | None, most_noise: float, re
     # Without `integrate`, more noise than that of so few spectra is probably a second source.
     spectra = integrate or max(_FEWEST_SPECTRA, max(noise, _TOLERANCE) ** -2)
     sees = _is_detected(vector, shared, noise)
-    if np.count_nonzero(vector) >= _MANY_ANTENNAS:
-        sees &= ~_is_blind(vector, shared, spectra)
-    works = _is_strong(strength * sees)
+    # A weak antenna can look blind too, so that alone takes no gain away.
+    is_doubted = _is_blind(vector, shared, spectra) & (np.count_nonzero(vector) >= _MANY_ANTENNAS)
+    works = _is_strong(strength * sees, is_doubted)
     if refuse_doubt and (works != _is_strong(strength)).any():
         raise ValueError("so few antennas cannot tell noise from a faint source; give `integrate`")
     voltages = np.where(works, vector * np.sqrt(eigenvalue), 0)
@@ -205,10 +205,13 @@ def _refined(coherence: Array, voltages: Array) -> Array:
     return voltages
 
 
-def _is_strong(strength: Array) -> Array:
+def _is_strong(strength: Array, is_doubted: ArrayLike = False) -> Array:
+    """Doubted antennas have no say in what is usual, since they may be the majority."""
     if np.count_nonzero(strength) < 2:
         return np.zeros(len(strength), bool)
-    return np.asarray(strength >= _WEAKEST * np.median(strength[strength > 0]))
+    trusted = np.where(is_doubted, 0, strength)
+    usual = trusted if trusted.any() else strength
+    return np.asarray(strength >= _WEAKEST * np.median(usual[usual > 0]))
 
 
 def _unexplained(coherence: Array, vector: Array, eigenvalue: float, most_noise: float) -> float:

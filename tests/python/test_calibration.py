@@ -147,6 +147,21 @@ def test_a_blind_majority_of_a_large_array_gets_no_gain(antennas, sound, star, i
     np.testing.assert_allclose(np.abs(gains[sees]), 1, atol=0.15)
 
 
+@pytest.mark.parametrize(("star", "second", "integrate"), [(0.5, 0.7, None), (0.15, 0, 4096)])
+def test_weak_antennas_of_a_large_array_are_not_taken_for_blind_ones(star, second, integrate):
+    rng = np.random.default_rng(8)
+    strengths = np.where(np.arange(128) < 32, 0.4, 1)
+    sky = noise(rng, 4096, 1) + second * noise(rng, 4096, 1) * np.exp(2j * np.pi * rng.random(128))
+    voltages = 8 * (star * sky * strengths + noise(rng, 4096, 128))
+    sums = (voltages.T @ voltages.conj())[np.tril_indices(128)]
+
+    gains = retune.solve_gains(pairs(sums[None], np.int64), integrate=integrate)
+
+    assert gains[32:].all()
+    # The faint source is near the limit of detection for the weak ones, so noise hides it from one on average.
+    assert np.count_nonzero(gains[:32] == 0) <= (0 if second else 8)
+
+
 def visibilities_of_two_sources(antennas, first, second, spectra=2048):
     """256 channels. The sources' amplitudes are in units of each antenna's noise."""
     rng = np.random.default_rng(0)
