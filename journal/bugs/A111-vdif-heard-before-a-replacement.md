@@ -15,9 +15,12 @@ A paused gateway woke with 2-bit frames in its socket, and flagged 1,600 stretch
 
 A frame is checked once, when it is decoded, against the programs that the gateway knows of then. By reading, frames that wait in its buffer behind a backlog are not checked again either.
 
-## What was considered
+## What was tried
 
-No fix was built.
+One fix was built and undone. A gateway set a flag in its slice's record before it sent its first packed frame, and cleared it at a clean stop. While the flag was set, the leader refused a `replace` with another `unpack`.
+That refuses every such change under a running gateway, even if the senders do change their mode. So it broke both cases of `test_two_bits_are_replaced_by_four`.
+
+These were only considered:
 
 - To check the held frames again when the news comes is not enough. A source sends blocks at once when it wakes, and input must go on without a controller (P41).
 - To refuse the `replace` while a gateway is silent would refuse it after every stop between scans, since the slice's record does not say that its gateway has stopped.

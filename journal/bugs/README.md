@@ -15,9 +15,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | No fix was tried |
 | [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
+| [B89](B89-a-kill-while-descriptors-are-awaited.md) | A lone gateway that is killed while it waits for descriptors loses up to 2.5 s |  | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Without the wait, wrong samples are flagged as real. No fix was built |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
-| [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | on its page |
+| [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
@@ -78,7 +79,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C103](C103-a-new-leader-checks-every-program.md) | A run whose programs were slow to check had no leader for that long after each election | with its tests | [test_slow_programs.py](../../tests/control/test_slow_programs.py) | A standby holds the graphs in memory, and reads all records from etcd every 2 s |
 | [F38](F38-after-an-upgrade-some-filterbanks-cannot.md) | After an upgrade, some filterbanks could not be continued. A node that was refused said nothing, and spoiled its folder | with its tests | [test_stored_data.py](../../tests/upgrades/test_stored_data.py) | A new node that starts while all controllers still run bccd3e95 must be started again |
 | [A103](A103-only-streams-took-detours.md) | A gateway or a trigger that lost its way to the leader missed changes, or hung | with its tests | [test_cut_from_the_leader.py](../../tests/gateway/test_cut_from_the_leader.py) | on its page |
-| [A110](A110-two-senders-of-one-antenna.md) | A gateway takes back the wrong samples if two sockets send for one antenna | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Borrowed descriptors no longer spare the first wait of 2.5 s |
+| [A110](A110-two-senders-of-one-antenna.md) | A gateway takes back the wrong samples if two sockets send for one antenna | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Borrowed descriptors no longer spare the first wait of 2.5 s, which widens B89 |
 | [A109](A109-real-zeros-in-a-shared-heap.md) | A dead antenna that shares its heaps loses its flags when a gateway is killed | with its tests | [test_real_zeros.py](../../tests/gateway/test_real_zeros.py) | as for A89 |
 | [A108](A108-a-replacement-misreads-strays.md) | A replacement misreads samples that lie beyond a gap | with its tests | [test_beyond_a_gap.py](../../tests/ingest/test_beyond_a_gap.py) | none |
 | [A107](A107-a-doubted-heap-is-split.md) | Jitter lets in the first packets of a long heap whose clock is ahead | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | not measured |

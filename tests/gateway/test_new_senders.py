@@ -3,6 +3,7 @@
 import socket
 import time
 
+import pytest
 import spead2
 import spead2.send
 from gateway_kit import Array, Plain, audit, await_flags, spead, start, stop, to
@@ -84,3 +85,21 @@ def test_the_descriptors_of_another_socket_do_not_end_the_wait_for_its_own(bed):
     rivals = Rivals(bed)
     rivals.send_wrong(0, 1, 2, 3)
     assert rivals.real_heaps() == 0
+
+
+@pytest.mark.open_bug("B89", shows="heard a second before the kill, and lost", timing=True)
+def test_a_kill_during_the_wait_loses_only_the_last_moments(bed):
+    telescope = Plain().submit(bed)
+    gateway = start(bed, "gateway", telescope)
+    with socket.socket(type=socket.SOCK_DGRAM) as describer:
+        describer.sendto(descriptors((1024, 1, 2), "i1"), gateway.address)
+        time.sleep(0.3)
+        array = Array(bed, telescope, to(gateway))
+    require(eventually(lambda: array.sent >= 2 * telescope.rate, 30), "two seconds of samples")
+    gateway.process.kill()
+    gateway.process.wait()
+    array.send_to(start(bed, "gateway", telescope))
+    await_flags(bed, telescope, telescope.rate)
+    flags, is_wrong = audit(bed, telescope, end=telescope.rate)
+    assert not is_wrong.any()
+    assert flags.all(), f"heard a second before the kill, and lost: {(flags == 0).sum()} stretches"

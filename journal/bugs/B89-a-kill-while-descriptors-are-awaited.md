@@ -1,0 +1,30 @@
+# B89: A lone gateway that is killed while it waits for descriptors loses up to 2.5 s
+
+## Status
+
+Open.
+
+## Who found it
+
+An independent test of the fix of [A110](A110-two-senders-of-one-antenna.md), 696944a4. It is not at d8f0b98b.
+
+## How it showed, and its cause
+
+The senders' descriptors came from another socket of their host, and the only gateway was killed 2 s after their first samples.
+All that it had heard became flagged zeros, and none was in salvage, in 3 of 3 runs. Before that fix, or with the senders' own descriptors, 98% were real. That breaks P79.
+
+A gateway closes no frame while it waits for a new sender's own descriptors, so up to 2.5 s of its slice are only in its memory. None of that is acknowledged.
+The fix of [A95](A95-unheard-descriptors.md) brought that wait for senders without descriptors, and that of A110 extended it to those that borrow them.
+
+## What was tried
+
+No fix was built. Builds without that wait were run: 69461e10 and d8f0b98b pass the marked test, and both fail `test_the_descriptors_of_another_socket_do_not_end_the_wait_for_its_own`, with 4,096 wrong positions flagged as real.
+The fix was kept, because the old bug was worse. Nothing tells a reader of those wrong samples, whereas these are flagged as missing, like all that is sent while a lone gateway is down.
+
+No shorter wait mends both. A socket that only describes sends the same packets as a neighbour that has yet to start, even if it repeats them. So until a sender's own descriptors come, the gateway cannot tell the two cases apart.
+To salvage the held samples at once would not be enough either: their layout is in doubt, so `dump --salvage` would leave them out.
+What is left to try is to write them to a file, which a successor reads and judges before it closes their frames.
+
+## Tests
+
+`test_a_kill_during_the_wait_loses_only_the_last_moments` in [test_new_senders.py](../../tests/gateway/test_new_senders.py)
