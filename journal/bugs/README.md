@@ -140,6 +140,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B87](B87-a-monitor-passed-for-an-heir.md) | A monitor passed for the heir of a scan that failed at its start | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
 | [C111](C111-an-outage-let-a-small-host-in.md) | A pause of the only host let a waiting small host in, which stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | None is known |
 | [C112](C112-no-mend-on-full-disks.md) | Once kept input had filled the disks, the mend of a scan with state was refused | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
+| [C114](C114-an-offer-was-never-answered.md) | A node dropped a renewed source's offer, and input stopped | with its tests | [writers.rs](../../crates/protocol/src/node/storage/writers.rs) | None |
 | [C113](C113-an-old-fault-held-the-next-scan.md) | A side guest that had failed long ago held the floor at the next replacement | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
 | [F52](F52-two-failed-disks-stayed-in-doubt.md) | Two nodes whose disks failed together stayed in doubt after all their blocks were copied | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | One more commit after such a loss |
 | [C35](C35-restart-with-too-little-memory.md) | Nodes that restarted with too little memory went beyond it, and kept a large one from taking over | with its tests | [test_small_node.py](../../tests/memory/test_small_node.py) | Protocol and format |

@@ -54,6 +54,13 @@ impl DeferredOffers {
         self.0.is_empty()
     }
 
+    /// An offer of another block under the same key stays, since its source still waits for an answer.
+    fn close(&mut self, link: Link, label: Label) {
+        if self.0.get(&(link, label.key)).is_some_and(|offer| offer.label == label) {
+            self.0.remove(&(link, label.key));
+        }
+    }
+
     pub fn lost(&mut self, link: Link) {
         self.0.retain(|&(from, _), _| from != link);
     }
@@ -149,7 +156,7 @@ impl Storage {
         receipts: [SignedReceipt; 2],
     ) {
         self.grant_queue.close(from, label);
-        self.deferred.0.remove(&(from, label.key));
+        self.deferred.close(from, label);
         let (holders, roster) = (receipts.map(|it| it.receipt.holder), &cx.agent.view().roster);
         if holders[0].node == holders[1].node
             || !receipts.iter().all(|&it| self.receipt_key.has_signed(label, it))
@@ -262,5 +269,25 @@ impl Storage {
             }
         }
         self.fetch_input(cx, run, key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Incarnation;
+    use crate::model::view::RunId;
+
+    #[test]
+    fn the_acknowledgement_of_an_earlier_block_leaves_the_offer_of_its_successor() {
+        let (link, key) = (Link::Caller(1), Key::Input { frame: 9, source: 0 });
+        let [earlier, label] = [1, 2].map(|it| Label::new(RunId(1), key, Incarnation(it), &[]));
+        let (found_on, version) = Default::default();
+        let offer = Offer { label, found_on, version, until: Time::ZERO, has_fetched: false };
+        let mut deferred = DeferredOffers([((link, key), offer)].into());
+        deferred.close(link, earlier);
+        assert!(!deferred.is_empty());
+        deferred.close(link, label);
+        assert!(deferred.is_empty());
     }
 }
