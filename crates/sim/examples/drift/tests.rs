@@ -130,3 +130,11 @@ fn heavy_state_leaves_slow_nodes_in_time() {
 fn a_program_that_is_all_state_leaves_slow_nodes_in_time() {
     delay_stays_under_two_seconds_while_pairs_of_nodes_slow_down("predictor", 38.0);
 }
+
+#[test]
+fn output_soon_recovers_when_nodes_with_heavy_state_slow_down() {
+    let figures = run("extends = 'slow-pairs.toml'", Some(66.0));
+    assert!(figures.switches.len() >= 3, "the state did not move\n{}", figures.decisions);
+    let slump = figures.course.longest_slump(5.0..65.0, 66e6);
+    retune_sim::open_bug("F54", || assert!(slump <= SECONDS_TO_NOTICE, "output was slow for {slump:.2} s"));
+}
