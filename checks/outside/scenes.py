@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import threading
 import time
 
@@ -389,7 +390,9 @@ def rolling(t):
     """Nodes are drained and replaced in turn. The last sleeps, and is then lost together with another."""
     for name in t.nodes[:3]:
         t.expect([17, 50], eventually(t.is_all_clear, 20), "status is all clear within 20 s")
-        if not t.expect([48, 50], t.order("drain", name, seconds=25).ok, "drain returns within 25 s"):
+        answer = t.order("drain", name, seconds=25)
+        said = " ".join(re.sub("[│|]", "", answer.said).split())[-250:]
+        if not t.expect([48, 50], answer.ok, f"drain returns within 25 s: {said}"):
             return t.finish([50])
         with t.fault(*(("paused" if name == t.nodes[2] else "lost_disk"), [name])):
             time.sleep(5)

@@ -79,7 +79,7 @@ def observe(site, path, replace_at):
             assert old.tobytes() == unbroken[name][: len(old)].tobytes()
             assert cluster.read(prefix + name).all().tobytes() == afresh[name].tobytes()
     else:
-        site.retune(f"tables --save history{replace_at}")
+        site.retune(f"tables --save history{replace_at} --follow")
         replay = f"reference {words} --history history{replace_at}"
         replay += " --guest scan2" * bool(prefix and program.tables)
         replay += "".join(f" --input {name}={name}.npy" for name in inputs)

@@ -113,6 +113,20 @@ fn a_hiccup_during_the_probes_has_no_sound_plan_withdrawn() {
     assert!(!tally.refusals.iter().any(|it| it.contains("% of the link of")), "{:?}", tally.refusals);
 }
 
+#[test]
+fn echoes_that_are_late_for_long_are_not_blamed_on_a_links_rate() {
+    let faults = vec![(When::After(ms(3000)), Fault::SlowPeerLinks(ms(700), ms(12_000)))];
+    let tally = holds(0..16, |seed| Scenario {
+        seed,
+        faults: faults.clone(),
+        is_calm: false,
+        has_short_delays: true,
+        ..in_a_row(1, 70, 1)
+    });
+    let is_blamed = tally.refusals.iter().any(|it| it.contains("% of the link of"));
+    retune_sim::open_bug("F53", || assert!(!is_blamed, "{:?}", tally.refusals));
+}
+
 /// Asks 24 nodes with frames of 64 MiB to leave `dealt`. Returns whether they did, and the longest gap in the output.
 fn modelled(layout: &str, link_rate: f64) -> (bool, Duration) {
     let defines = [("antennas", "512"), ("channels", "1024"), ("beams", "256")];

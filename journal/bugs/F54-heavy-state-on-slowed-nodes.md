@@ -1,0 +1,17 @@
+# F54: Output is slow for too long when nodes with heavy state slow down
+
+## Status
+
+Open. Every output was exact. No fix was tried.
+
+## Who found it
+
+The model of drifting nodes showed it, and an audit of the promises at d8f0b98b listed the caveat.
+
+## How it showed, and its cause
+
+Pairs of nodes slow down under a load of 66 MB/s. Output was slow for 2.43 s, where 2 s are allowed. Frames cannot be dealt round a node that holds state, so they wait until the tuner has noticed and moved it.
+
+## Tests
+
+`output_soon_recovers_when_nodes_with_heavy_state_slow_down` in [tests.rs](../../crates/sim/examples/drift/tests.rs)
