@@ -1,5 +1,9 @@
 # A112: `calibrate` gave gains to antennas with only noise, if those were most of a large array
 
+## Status
+
+It is fixed for bright sources. It is open if the source stands out less than about ten times from the noise of an antenna's summed spectra.
+
 ## Who found it
 
 An independent test of the clients at 69461e10. It is at d8f0b98b too.
@@ -30,10 +34,11 @@ None, 25% or 65% of the antennas are blind. In half of the arrays a quarter have
 Many of those skies are too faint to tell blind antennas from weak ones. Half of the last 20 cases have 12 or 16 antennas, and in those with a bright source the gain is that which a weak median antenna gives.
 The others have 64 spectra, and a source of 4 to 8 times the noise of their sum. There a blind majority still sets the scale.
 To keep the test even for faint sources made the last row 6; 10. But 20 sound antennas, in place of 5, then lost a gain that they had at 69461e10, so it was not taken.
+Nothing else was tried. With 64 spectra, 90 sound antennas of 256 and a source of 0.8 times the noise, their median gain is under 0.3 on 9 seeds of 10.
 
 ## Tests
 
-`test_a_blind_majority_of_a_large_array_gets_no_gain` in [test_calibration.py](../../tests/python/test_calibration.py)
+[test_calibration.py](../../tests/python/test_calibration.py) has `test_a_blind_majority_of_a_large_array_gets_no_gain` for what is fixed, and `test_a_blind_majority_does_not_set_the_scale_with_few_spectra` for what is open.
 
 ## Cost
 

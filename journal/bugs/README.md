@@ -21,6 +21,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
+| [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` lets a blind majority set the gains | f999e307 | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed for bright sources. The same test for faint ones took the gains of sound antennas |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -57,7 +58,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 |---|---|---|---|---|
 | [C107](C107-killed-while-creating-the-store.md) | A controller that was killed while it created its store never started again | with its tests | [test_store_at_a_start.py](../../tests/control/test_store_at_a_start.py) | A few more syncs at the first start |
 | [A113](A113-weak-antennas-were-taken-for-blind.md) | `solve_gains` gave no gain to weak but sound antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | More blind antennas keep a gain in faint skies |
-| [A112](A112-a-blind-majority-sets-the-gains.md) | `calibrate` gave gains to a blind majority of a large array | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | 5 more of 87,950 sound antennas get 0 |
 | [A105](A105-a-wide-burst-gave-two-candidates.md) | The leading edge of a wide burst gave a second candidate | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A burst that lies on such an edge is taken for it |
 | [B83](B83-a-gateway-gave-up-on-paused-nodes.md) | A gateway exited if two nodes paused while it mended flags | with its tests | [test_mended_flags.py](../../tests/gateway/test_mended_flags.py) | None is known |
 | [B84](B84-a-pulse-hid-a-wide-burst.md) | A brief pulse hid a wide burst that most beams saw | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | None is known |

@@ -147,6 +147,20 @@ def test_a_blind_majority_of_a_large_array_gets_no_gain(antennas, sound, star, i
     np.testing.assert_allclose(np.abs(gains[sees]), 1, atol=0.15)
 
 
+@pytest.mark.open_bug("A112", shows="blind antennas set the scale")
+def test_a_blind_majority_does_not_set_the_scale_with_few_spectra():
+    rng = np.random.default_rng(7)
+    sees = np.arange(256) < 90
+    voltages = 8 * (0.8 * noise(rng, 64, 1) * sees + noise(rng, 64, 256))
+    sums = (voltages.T @ voltages.conj())[np.tril_indices(256)]
+
+    gains = retune.solve_gains(pairs(sums[None], np.int64), integrate=64)
+
+    assert gains[sees].all()
+    usual = np.median(np.abs(gains[sees]))
+    assert usual > 0.5, f"blind antennas set the scale: the sound ones have a median gain of {usual:.2f}"
+
+
 @pytest.mark.parametrize(("star", "second", "integrate"), [(0.5, 0.7, None), (0.15, 0, 4096)])
 def test_weak_antennas_of_a_large_array_are_not_taken_for_blind_ones(star, second, integrate):
     rng = np.random.default_rng(8)
