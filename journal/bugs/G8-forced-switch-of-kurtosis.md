@@ -51,7 +51,7 @@ The busiest node needed 0.70 to 1.02 s for each frame of that plan, and frames c
 | only one frame in 1,023 ms | 1 | the nodes' times |
 
 These are [the stated rules](../../docs/plans.md#rehearsals), so nothing was changed. It is not known whether those switches would have stalled for over 500 ms.
-The test's mark also excuses a switch to `unfused` that is called off as too slow. It excuses no other refusal, and none of `dealt`.
+The test's mark also excuses a switch to `unfused` that is called off as too slow. It excuses no other refusal, none of `dealt`, and no broken promise but that on stalls.
 
 ## Cost
 

@@ -45,7 +45,8 @@ def test_forced_switches_of_kurtosis_do_not_stall(tmp_path):
     failed = failures(report)
     refusals = events(tmp_path / "records/trial0/conductor.jsonl", "request_failed")
     refusals = [f"{it['what']}: {it['why']}" for _, it in refusals]
-    if all(name in failed and failed[name]["measured"] == len(refusals) for name in withdrawn):
+    only_refusals_failed = set(failed) - {SWITCH_STALL_PROMISE} == set(withdrawn)
+    if only_refusals_failed and all(failed[name]["measured"] == len(refusals) for name in withdrawn):
         assert_in_time(not all(re.match(UNFUSED_IS_SLOW, it) for it in refusals), f"`unfused` was too slow: {refusals}")
     assert_in_time(set(failed) <= {SWITCH_STALL_PROMISE}, f"{failed}\n{refusals}\n{bench.stderr}")
 
