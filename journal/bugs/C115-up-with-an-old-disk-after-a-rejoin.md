@@ -17,4 +17,4 @@ The cause is not confirmed. Probably `down` came before the other two had stored
 
 ## Tests
 
-[test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py)
+[test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py). The marked test has also passed, so it shows the bug only in some runs.

@@ -31,6 +31,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C29](C29-damaged-block-and-dead-node.md) | A damaged, unacknowledged block and a dead node hold a restarted source |  | [a_restarted_source_that_sends_a_damaged_block_again_needs_no_operator](../../crates/sim/tests/main/scripted.rs) | Mended within a host. Across hosts any fix would break P27 |
 | [C34](C34-one-crash-and-a-restart.md) | After one crash and another host's reboot, a restarted source waits for a person | 2b6f07bf | [a_source_goes_on_beside_a_dead_node_although_it_went_down_in_a_reboot](../../crates/sim/tests/main/machines.rs) | Mended within a host, for restarts of a process, and for sources that restart later. Its file shows that no fix can be complete |
 | [C46](C46-memory-among-a-thousand-nodes.md) | Among 1,000 nodes, one of little memory goes beyond it under overload |  | [test_nodes_stay_within_their_memory_through_an_overload](../../tests/large/test_thousand_nodes.py) | No fix was tried |
+| [C116](C116-memory-behind-a-backlog-of-state.md) | A small node with large state goes beyond `--memory` while it works off a backlog |  | [test_storage_memory.py](../../checks/finds/storage/test_storage_memory.py) | No fix was tried |
 | [C54](C54-no-room-for-a-snapshot.md) | With state, a full file system or a lower `--disk` behind a backlog stopped the stream for good | 443c816a, 62dabfc9 | [test_privileged_a_small_file_system_keeps_room_for_snapshots_from_other_files](../../tests/storage/test_snapshot_room.py) | Room is kept for snapshots. To keep it on a small file system too let no input in |
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
