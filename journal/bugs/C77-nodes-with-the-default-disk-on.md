@@ -18,9 +18,12 @@ The early source took each page as soon as it was freed, so the late one had onl
 Now a node whose write has found no room refuses later frames, and [lets two more in for each that is freed](../../crates/protocol/src/node/storage/slow_start.rs).
 All 1,200 frames then took 8 to 9 s, in 6 runs of 6. The simulator's full disks do not reach this code.
 
+With blocks of 16 KiB on crowded cores, the late source still crawled. By reading, each failed write costs a new journal, so the writer now tries only one in a batch.
+That case has since [passed 34 runs of 34](../tests-and-chance.md#the-test-of-c77-that-was-given-larger-blocks).
+
 ## Tests
 
-[test_full_file_system.py](../../tests/storage/test_full_file_system.py)
+[test_full_file_system.py](../../tests/storage/test_full_file_system.py), and [test_small_blocks_on_a_full_file_system.py](../../tests/large/test_small_blocks_on_a_full_file_system.py), which runs only when named.
 
 ## Cost
 
