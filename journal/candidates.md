@@ -48,7 +48,7 @@ A candidate at a wrong time or trial counts both as a miss and as a false alarm.
 | 16, 256, 512 | 0 / 0, 0 / 0 | 40 / 1, 8 / 0 | 23 / 1, 12 / 1 | 39 / 7, 32 / 1 | 25 / 4, 21 / 3 |
 
 In all, misses fell from 391 to 227 and false alarms from 25 to 7. One figure rose by one.
-In development, most misses in trains were of faint bursts beside far brighter ones. With one beam, a faint wide burst of short sweep is charged for its own trial 0.
+In development, most misses in trains were of faint bursts beside far brighter ones.
 
 ## Full disks
 
@@ -75,6 +75,27 @@ The first fixes of A97 and B74 had been judged on too few wide bursts. Three bui
 
 Most cases are hard on purpose. In pairs, five bursts count as found only in the second row. Each was matched by a narrow hit at the end of an output, on a wide burst's edge.
 After dropouts, three count as found only in the first, two of them with a far higher `snr` than they had.
+
+## Bursts that raise trial 0
+
+A wide burst of short sweep was charged all of its own trial 0 (B88). If it explains every excess near it, it now counts by the part of its `snr` that is orthogonal to trial 0.
+
+A first version subtracted only the square of the greatest excess. On seeds 1000 to 1011 of `checks/bursts/wide.py`, misses fell from 4,142 to 2,848, but false alarms rose from 88 to 91.
+Two were misplaced bursts near outages, and one had no burst, in a sky with changes in part of the band. The second version sums the squares over all outputs of the sweep.
+It still gives two of those three: a misplaced burst, and the candidate with no burst, of `snr` 10 in one beam.
+It was judged once, on seeds 2000 to 2011, with one, two and four beams. Each cell has misses / false alarms.
+
+| sky | bursts | before | now |
+|---|--:|--:|--:|
+| Clean | 1,440 | 398 / 0 | 182 / 0 |
+| Trains | 4,320 | 1,186 / 0 | 652 / 0 |
+| Steps in gain | 1,440 | 688 / 3 | 561 / 3 |
+| Outages | 1,440 | 683 / 4 | 525 / 4 |
+| Undispersed pulses | 1,440 | 489 / 8 | 319 / 8 |
+| The last three with no burst | 0 | 0 / 22 | 0 / 22 |
+| Those of injections.py | 3,226 | 640 / 28 | 609 / 28 |
+
+The bursts are faint and wide on purpose, and some have a sweep shorter than their width. The misses that remain were not traced one by one.
 
 ## Tests that need long blocks
 

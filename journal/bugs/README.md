@@ -44,6 +44,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
+| [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader cannot go back to d8f0b98b while its file ends in zeros |  | [test_remainders_levels.py](../../checks/finds/remainders/test_remainders_levels.py) | To lengthen `.levels` would undo a part of C89's fix |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
@@ -70,6 +71,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C57](C57-small-nodes-at-full-speed.md) | in plain use at full speed, a small node goes beyond its memory | with its tests | [test_small_nodes.py](../../tests/large/test_small_nodes.py) | Small nodes cache fewer blocks, and take more page faults when nearly full |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file | with its tests | [test_small_frames.py](../../tests/gateway/test_small_frames.py) | Batches of up to eight spectra with many channels always form beams by panels |
 | [D24](D24-memory-under-attack.md) | attacks still take a small node up to a fifth beyond its memory | with its tests | [test_attacks.py](../../tests/large/test_attacks.py) | As for C57 |
+| [B88](B88-a-wide-burst-is-charged-for-itself.md) | A lone wide burst was charged as its own excess, and missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | Two new false alarms are known in 26,613 injections |
 | [B82](B82-a-rewritten-block-counts-as-repaired.md) | A block that was written again after a failed read counted as repaired | with its tests | [repair.rs](../../crates/protocol/src/node/storage/repair.rs) | None |
 | [C98](C98-last-acknowledgements-of-a-dead-source.md) | The last input of a dead source has no output until its slice is opened again | with its tests | [test_dead_source.py](../../tests/ingest/test_dead_source.py) | One question and one answer for each node in each round, for as long as an open slice has no source |
 | [B81](B81-salvage-goes-to-a-replaced-file.md) | Salvage went to a file that had been replaced | with its tests | [test_salvage_file.py](../../tests/gateway/test_salvage_file.py) | Three more calls of `stat` for each batch |

@@ -217,3 +217,21 @@ def wide_bursts_in_all_beams(dm, snr, pulse):
 def test_a_wide_burst_in_most_beams_is_found_across_a_pulse_of_interference(bed):
     fed(bed, search(bed), wide_bursts_in_all_beams(dm=245, snr=24, pulse=25))
     assert [it["time"] for it in Trigger(bed).finish()] == pytest.approx(ENDS, abs=4)
+
+
+def middle_beam(program, stream):
+    beam = program.stage("select", stream, axis="beam", index=1)
+    return program.stage("reshape", beam, axes=["beam=1", f"channel={CHANNELS}"])
+
+
+@pytest.mark.parametrize("beams", [middle_beam, unchanged], ids=["one_beam", "all_beams"])
+def test_wide_bursts_of_short_sweep_are_found_and_undispersed_pulses_are_not(bed, beams):
+    powers = sky([], 9 * 1024)
+    for end, (trial, width) in zip(ENDS, [(40, 16), (60, 24)] * 4, strict=True):
+        dm = -trial / delay(1, FREQUENCIES[0])
+        for times, _, channels in [sweep(end, dm, width), sweep(end + 512, 0, width)]:
+            powers[times, :, channels] += 16 / np.sqrt(64 * times.size)
+        at_trial_0 = matched_filter(powers, sweep(end + 16 - (trial + width) // 2, 0, 32), ALL)
+        require(at_trial_0 > 4, "the burst to raise trial 0 as an excess does")
+    fed(bed, search(bed, before=beams), powers)
+    assert [it["time"] for it in Trigger(bed).finish()] == pytest.approx(ENDS, abs=16)

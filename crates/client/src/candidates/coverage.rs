@@ -49,16 +49,22 @@ impl Coverage {
 
     /// The part of a hit's terms that are not masked.
     pub fn of(&self, hit: &Hit) -> f64 {
-        let spectra = hit.start() + 1 - hit.width()..hit.end + 1;
-        let parts = self.versions_in(spectra.clone()).map(|(version, during)| {
-            if during == spectra {
+        self.within(hit, 0, hit.start() + 1 - hit.width()..hit.end + 1)
+    }
+
+    /// Likewise, but only those in these spectra count. With them go the terms up to `spill` spectra outside its boxcar.
+    pub fn within(&self, hit: &Hit, spill: i64, spectra: Range<i64>) -> f64 {
+        let whole = hit.start() + 1 - hit.width() - spill..hit.end + 1 + spill;
+        let parts = self.versions_in(spectra).map(|(version, during)| {
+            if during == whole {
                 return version.total();
             }
             let before = |spectrum: i64| {
                 let passed = (spectrum - hit.start()) as f64 - 0.5;
                 version.sums[self.lags.partition_point(|lag| lag * (hit.trial as f64) < passed)]
             };
-            let rows = (0..hit.width()).map(|back| before(during.end + back) - before(during.start + back));
+            let rows = (-spill..hit.width() + spill)
+                .map(|back| before(during.end + back) - before(during.start + back));
             rows.sum::<f64>() / hit.width() as f64
         });
         parts.sum()
@@ -105,6 +111,11 @@ mod tests {
                     (0..16).flat_map(|it| (0..hit.width()).filter(move |back| is_left(last(it) - back, it)));
                 let expected = left.count() as f64 / (16 * hit.width()) as f64;
                 assert!((coverage.of(&hit) - expected).abs() < 1e-9, "{hit:?}");
+                let is_within = |at: i64, channel| (95..127).contains(&at) && is_left(at, channel);
+                let left = (0..16)
+                    .flat_map(|it| (-2..hit.width() + 2).filter(move |back| is_within(last(it) - back, it)));
+                let within = left.count() as f64 / (16 * hit.width()) as f64;
+                assert!((coverage.within(&hit, 2, 95..127) - within).abs() < 1e-9, "{hit:?}");
                 assert!(coverage.least_in(hit.start() - 31..end + 1) <= expected + 1e-9, "{hit:?}");
             }
         }

@@ -2,12 +2,14 @@
 //!
 //! `whiten` divides by the mean of the block before. While that is too low, every trial of every beam scores. Trial 0
 //! scores as much as any, whereas a burst gives it little. So a hit counts only by what it has over trial 0.
+//! A wide burst of short sweep raises trial 0 by itself, and is charged less for that.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::coverage::Coverage;
 use super::hit::{Hit, SLACK};
 
 /// A beam has an excess if trial 0 reaches so many standard deviations.
@@ -47,6 +49,19 @@ impl Excess {
     fn snr_for(&self, hit: &Hit) -> f64 {
         let part = if self.length.is_none() { hit.part_of_lasting_pulse() } else { 1.0 };
         self.snrs[hit.beam].max(0.0) * part
+    }
+
+    /// Whether it would be no excess in the hit's beam without what a burst on that sweep gives trial 0.
+    fn is_explained_by(&self, hit: &Hit, coverage: &Coverage) -> bool {
+        let width = self.length.unwrap_or(SLACK);
+        let whole = hit.snr * (hit.width() as f64 / width as f64).sqrt() / coverage.of(hit);
+        // A burst can last about half as long again as its best boxcar.
+        let spill = (hit.width() + 2) / 4;
+        let explains =
+            |spectra| self.snrs[hit.beam] - whole * coverage.within(hit, spill, spectra) < MIN_EXCESS;
+        // The first test covers all of trial 0's boxcars at once, and spares most hits the second.
+        explains(self.spectra.start + 1 - width..self.spectra.end)
+            && self.spectra.clone().any(|end| explains(end + 1 - width..end + 1))
     }
 }
 
@@ -100,6 +115,24 @@ impl Excesses {
             sum = f64::max(sum, lasting.min(hit.common_snr * hit.part_of_lasting_pulse()));
         }
         hit.snr - greatest.min(sum)
+    }
+
+    /// If a burst on its sweep explains every excess near it, the part of its `snr` that is orthogonal to trial 0.
+    ///
+    /// An undispersed pulse adds nothing to that part. Its square is what is left after the energy of trial 0.
+    pub fn lone_snr(&self, hit: &Hit, coverage: &Coverage) -> Option<f64> {
+        let is_near =
+            |it: &&Excess| it.spectra.start - SLACK <= hit.end && hit.start() - SLACK < it.spectra.end;
+        let mut near = self.0.iter().filter(is_near);
+        let snr = |it: &Excess| it.snrs[hit.beam].max(0.0);
+        let greatest = near.clone().map(snr).reduce(f64::max)?;
+        // An output's boxcars reach back into those before it, so each counts only by the part that is its own.
+        let own_part = |it: &Excess| 1.0 - SLACK as f64 / (it.spectra.end - it.spectra.start + SLACK) as f64;
+        let energy: f64 = near.clone().map(|it| snr(it).powi(2) * own_part(it)).sum();
+        let left = hit.snr.powi(2) - energy.max(greatest.powi(2));
+        // A pulse in part of the band gives a sweep as much as trial 0, and noise may add a little.
+        let is_dispersed = left > 0.0 && hit.snr - greatest >= MIN_EXCESS;
+        (is_dispersed && near.all(|it| it.is_explained_by(hit, coverage))).then(|| left.sqrt())
     }
 
     /// Whether an excess is one of so many in a row that no pulse which fits a boxcar gives them.

@@ -181,7 +181,8 @@ impl Sifter {
     }
 
     fn is_peak(&self, hit: &Hit) -> bool {
-        let margin = self.excesses.net_snr(hit) - self.threshold;
+        let lone_snr = self.excesses.lone_snr(hit, &self.coverage).unwrap_or(0.0);
+        let margin = self.excesses.net_snr(hit).max(lone_snr) - self.threshold;
         let leak = |cause: &Hit| {
             let part = if cause.width() == SLACK { hit.part_of_lasting_pulse() } else { 1.0 };
             self.excesses.net_snr(cause) * cause.overlap(hit) * part
