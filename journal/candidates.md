@@ -97,6 +97,9 @@ It was judged once, on seeds 2000 to 2011, with one, two and four beams. Each ce
 
 The bursts are faint and wide on purpose, and some have a sweep shorter than their width. The misses that remain were not traced one by one.
 
+An independent check gave the same scores to both builds, with one, two and four beams. It had 18,900 disturbances with no burst: pulses, trains of pulses, steps in gain and dropouts, of which all but the trains also came in part of the band.
+Both builds printed the same 74 false candidates, all with one or two beams, and 70 of them for pulses in part of the band. Of 2,700 lone bursts, misses fell from 360 to 211, and none was lost. Of 5,400 in close pairs, they fell from 1,546 to 1,106.
+
 ## Tests that need long blocks
 
 Sixteen of the independent tests of d8f0b98b give no verdict, and cannot all pass unchanged.

@@ -1,4 +1,9 @@
-# B88: A lone wide burst was charged as its own excess, and missed
+# B88: A lone wide burst is charged for its own trial 0, and can be missed
+
+## Status
+
+Open for faint bursts whose sweep is at most a few times their width, with one beam or if most beams see them.
+Such a burst differs little from an undispersed pulse, which must give no candidate: see [A83](A83-a-brief-return-with-few-beams.md).
 
 ## Who found it
 
@@ -10,12 +15,16 @@ It breaks P232. In clean noise, the trigger missed 43 of 110 wide bursts with on
 
 ## Fix
 
-If a burst on a hit's sweep explains every excess near it, the excess is subtracted in quadrature. All of those bursts are now found. See [the numbers, and a version that failed](../candidates.md#bursts-that-raise-trial-0).
+If a burst on a hit's sweep explains every excess near it, the excess is subtracted in quadrature. All of those 110 are now found.
+Among 1,440 harder ones in clean noise, misses fell from 398 to 182. See [the numbers, and a version that failed](../candidates.md#bursts-that-raise-trial-0).
 
 ## Tests
 
-[test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py)
+- [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py)
+- [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) shows what is open.
 
 ## Cost
 
-False alarms stayed at 65 on 13,306 fresh injections. On as many that served for development, two new ones are known beside the 88 from before. Speed was not measured. A faint burst whose sweep is not much longer than its width is still missed, as in [A83](A83-a-brief-return-with-few-beams.md).
+False alarms stayed at 65 on 13,306 fresh injections. On as many that served for development, two new ones are known beside the 88 from before. Speed was not measured.
+
+A wide burst that is now found accounts for a weaker one whose sweep touches its own, as any burst does. Of 5,400 bursts in close pairs, 460 were gained and 20 lost.

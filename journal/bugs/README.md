@@ -11,6 +11,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
 | [B74](B74-bursts-in-an-excess-are-missed.md) | Bursts inside an excess of power, or faint beside bright ones, are missed |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
+| [B88](B88-a-wide-burst-is-charged-for-itself.md) | A lone wide burst is charged for its own trial 0, and can be missed |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | A charge in quadrature about halved the misses in clean noise. A smaller one gave more false alarms |
 | [B80](B80-a-kill-on-full-disks.md) | On full disks, a kill of the trigger during a sweep loses the burst |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | Fixed where the next trigger sees the checkpoint |
 | [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | No fix was tried |
 | [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
@@ -71,7 +72,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C57](C57-small-nodes-at-full-speed.md) | in plain use at full speed, a small node goes beyond its memory | with its tests | [test_small_nodes.py](../../tests/large/test_small_nodes.py) | Small nodes cache fewer blocks, and take more page faults when nearly full |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file | with its tests | [test_small_frames.py](../../tests/gateway/test_small_frames.py) | Batches of up to eight spectra with many channels always form beams by panels |
 | [D24](D24-memory-under-attack.md) | attacks still take a small node up to a fifth beyond its memory | with its tests | [test_attacks.py](../../tests/large/test_attacks.py) | As for C57 |
-| [B88](B88-a-wide-burst-is-charged-for-itself.md) | A lone wide burst was charged as its own excess, and missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | Two new false alarms are known in 26,613 injections |
 | [B82](B82-a-rewritten-block-counts-as-repaired.md) | A block that was written again after a failed read counted as repaired | with its tests | [repair.rs](../../crates/protocol/src/node/storage/repair.rs) | None |
 | [C98](C98-last-acknowledgements-of-a-dead-source.md) | The last input of a dead source has no output until its slice is opened again | with its tests | [test_dead_source.py](../../tests/ingest/test_dead_source.py) | One question and one answer for each node in each round, for as long as an open slice has no source |
 | [B81](B81-salvage-goes-to-a-replaced-file.md) | Salvage went to a file that had been replaced | with its tests | [test_salvage_file.py](../../tests/gateway/test_salvage_file.py) | Three more calls of `stat` for each batch |

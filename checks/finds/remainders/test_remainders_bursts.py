@@ -81,3 +81,17 @@ def test_a_burst_of_three_boxcars_gives_one_candidate(bed, width):
     found = candidates(bed, sky([(sweep(end, 158, width), 40) for end in ends], 9 * 1024))
     assert len(found) >= len(ends)
     assert len(found) == len(ends), "false candidates"
+
+
+@pytest.mark.parametrize(
+    "beams", cases(slice(None), pytest.mark.open_bug("B88", shows="a burst is missed"), 1)
+)
+def test_a_faint_burst_with_a_sweep_of_under_twice_its_width_is_found(bed, beams):
+    powers, ends = sky([], 9 * 1024), _KIT["ENDS"]
+    for end in ends:
+        times, _, channels = sweep(end, dm=20, width=16)
+        powers[times, beams, channels] += 13 / np.sqrt(64 * times.size)
+    found = [it["time"] for it in candidates(bed, powers)]
+    assert all(pytest.approx(it, abs=16) in ends for it in found)
+    assert len(found) >= len(ends), "a burst is missed"
+    assert found == pytest.approx(ends, abs=16)

@@ -52,12 +52,12 @@ impl Coverage {
         self.within(hit, 0, hit.start() + 1 - hit.width()..hit.end + 1)
     }
 
-    /// Likewise, but only those in these spectra count. With them go the terms up to `spill` spectra outside its boxcar.
+    /// Likewise for its terms in these spectra. Those up to `spill` spectra outside its boxcar count too, so it can exceed 1.
     pub fn within(&self, hit: &Hit, spill: i64, spectra: Range<i64>) -> f64 {
         let whole = hit.start() + 1 - hit.width() - spill..hit.end + 1 + spill;
         let parts = self.versions_in(spectra).map(|(version, during)| {
             if during == whole {
-                return version.total();
+                return version.total() * ((hit.width() + 2 * spill) as f64 / hit.width() as f64);
             }
             let before = |spectrum: i64| {
                 let passed = (spectrum - hit.start()) as f64 - 0.5;
@@ -118,6 +118,16 @@ mod tests {
                 assert!((coverage.within(&hit, 2, 95..127) - within).abs() < 1e-9, "{hit:?}");
                 assert!(coverage.least_in(hit.start() - 31..end + 1) <= expected + 1e-9, "{hit:?}");
             }
+        }
+    }
+
+    #[test]
+    fn the_spill_counts_whether_the_spectra_just_hold_it_or_have_more() {
+        let coverage = Coverage::new(vec![0.0, 0.5, 1.0]);
+        let hit = Hit { score: 3, snr: 0.0, common_snr: 0.0, beam: 0, trial: 20, end: 100 };
+        assert_eq!(hit.width(), 8);
+        for spectra in [71..103, 70..104] {
+            assert_eq!(coverage.within(&hit, 2, spectra), 1.5);
         }
     }
 }
