@@ -1,0 +1,20 @@
+# A114: After a gap is padded, a replacement misreads the samples beyond it
+
+## Status
+
+Open. No fix was tried.
+
+## Who found it
+
+An independent test of the clients at 95b1462e. It was not staged on d8f0b98b.
+
+## How it showed, and its cause
+
+A feed of 2-bit VDIF was killed, and left samples beyond a gap. Half of the gap was padded with a `.npy` file. `replace` then accepted a program that unpacks 4 bits from the end of the gap on, in 4 of 4 runs.
+With no padding it was refused, as the fix of [A108](A108-a-replacement-misreads-strays.md) intends.
+
+`Feed::open` and `Source::prepare` cut the slice's record at the first gap. That drops the packing of the samples beyond it, although they stay in the stream.
+
+## Tests
+
+[test_record_beyond_a_gap.py](../../checks/finds/record/test_record_beyond_a_gap.py)
