@@ -30,6 +30,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
 | [C119](C119-a-feed-refused-for-a-gap-ends-a-source.md) | A feed that is refused for a gap has ended the running source |  | [test_record_beyond_a_gap.py](../../checks/finds/record/test_record_beyond_a_gap.py) | No fix was tried |
+| [C124](C124-a-guest-on-packed-input-during-an-upgrade.md) | During an upgrade, a guest on packed input shuts out every process of d8f0b98b |  | [test_operating_byte_axis.py](../../checks/finds/operating/test_operating_byte_axis.py) | No fix was tried |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed only where the cost model is about right |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
@@ -47,6 +48,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
+| [E24](E24-a-drain-fills-slow-links.md) | The copies of a drain fill slow links, and stall output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
+| [E25](E25-probes-on-very-slow-links.md) | On very slow links, probes still hold up a frame |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
+| [E26](E26-no-probes-during-an-upgrade.md) | Until an upgrade is finished, a switch onto slow links that were unused stalls output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader cannot go back to d8f0b98b while its file ends in zeros |  | [test_remainders_levels.py](../../checks/finds/remainders/test_remainders_levels.py) | To lengthen `.levels` would undo a part of C89's fix |

@@ -1,0 +1,22 @@
+# C124: During an upgrade, a guest on packed input shuts out every process of d8f0b98b
+
+## Status
+
+Open. No fix was tried.
+
+## Who found it
+
+An independent test of the operator's tools at 95b1462e.
+
+## How it showed, and its cause
+
+The controller and nodes were upgraded, at cluster version 29. An `add` or `replace` then succeeded for a program whose input is `u8[antenna=4, byte=5]`, with an axis `byte` as in `programs/digitisers.toml`.
+Each feed, reader and gateway of d8f0b98b exited, the standby too, so nothing was left to hear the digitisers. A node that went back stayed down, and a controller that went back exited.
+While the nodes were still old, the `add` waited for 75 s and was withdrawn, and the stream went on. That breaks P143. It showed in every run, and never with the axis named `lane`.
+
+d8f0b98b cannot build such a guest: "the independent axis `byte` has two lengths". 69430744 mended that by renaming the clock's axis in `graph/src/builder/guest.rs`.
+But no check in `model/view/cluster_version.rs` holds such a guest back until the upgrade is finished, as one does for `max_delay`.
+
+## Tests
+
+[test_operating_byte_axis.py](../../checks/finds/operating/test_operating_byte_axis.py)
