@@ -42,6 +42,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C60](C60-a-lost-disk-during-a-rejoin.md) | A disk that is lost while another member of etcd rejoins leaves no majority | 337e6b74, d79dfeea | [test_a_disk_is_lost_just_as_another_member_removes_itself](../../tests/control/test_old_etcd_disk.py) | There is now a way out by hand. To take it unasked lets an empty member vote, and was undone |
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a lost host that returns alone stops the stream |  | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | New nodes are kept out of service. One with blocks is not |
+| [C120](C120-a-small-third-host.md) | With a small third host, the loss of one other host stops the stream |  | [test_storage_small_third_host.py](../../checks/finds/storage/test_storage_small_third_host.py) | No fix was tried |
+| [C121](C121-a-drain-beside-a-failed-disk.md) | A drain is not undone if another disk has failed, or its file system is full |  | [test_storage_blocked_drain.py](../../checks/finds/storage/test_storage_blocked_drain.py) | No fix was tried |
+| [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | No fix was tried |
+| [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
+| [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | No fix was tried |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [C109](C109-a-trigger-that-dumps-waits-for.md) | With `--dump`, the trigger prints no candidates while no controller leads |  | [test_trigger_without_leader.py](../../tests/clients/test_trigger_without_leader.py) | No fix was tried |
 | [C110](C110-a-standby-waits-for-the-election.md) | A standby waits for the election if the leader dies with the active gateway |  | [test_takeover_with_the_leader.py](../../tests/large/test_takeover_with_the_leader.py) | No fix was tried |
