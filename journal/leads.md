@@ -42,4 +42,3 @@ Suspected faults that were tried, and why they are none.
 - A `--mirror` whose syncs take 1.5 to 2.9 s slows every commit, and `status` does not name it. One switch took 29 s. To leave it behind sooner would leave commits on one disk.
 - Guests and joining nodes do not pass the gate of switches.
 - While gateways without `--origin` refuse their heaps, a slice whose digitisers were dead and then start from 0 shows that origin to them all (A81). By reading.
-- After a fault in a scan whose step is over one, the oldest guest becomes the main program in place of the mend, even a best-effort one. It was seen in 2 runs of 2.

@@ -49,6 +49,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
 | [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | No fix was tried |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
+| [C112](C112-no-mend-on-full-disks.md) | Once kept input has filled the disks, a mend with more state than the failed scan is refused | f363b706 | [test_heirs.py](../../tests/guests/test_heirs.py) | A mend with no more state is taken |
+| [C118](C118-a-monitor-added-before-the-mend.md) | A best-effort guest that is added at a fault, before the mend, becomes the main program |  | [test_heirs.py](../../tests/guests/test_heirs.py) | No fix was tried |
 | [C109](C109-a-trigger-that-dumps-waits-for.md) | With `--dump`, the trigger prints no candidates while no controller leads |  | [test_trigger_without_leader.py](../../tests/clients/test_trigger_without_leader.py) | No fix was tried |
 | [C110](C110-a-standby-waits-for-the-election.md) | A standby waits for the election if the leader dies with the active gateway |  | [test_takeover_with_the_leader.py](../../tests/large/test_takeover_with_the_leader.py) | No fix was tried |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
@@ -156,10 +158,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F43](F43-sound-plans-are-withdrawn.md) | One peak of lag withdrew a sound plan | with its tests | [rehearsals.rs](../../crates/sim/tests/main/rehearsals.rs) | 1 of 240 is still called off on a network with uneven delays |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes | with its tests | [text.rs](../../crates/cli/src/text.rs) | Speed was not measured |
 | [B86](B86-a-viewer-freed-kept-input.md) | A best-effort reader of a failed scan had its kept input freed | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | `status` lists those subscriptions for longer |
-| [B87](B87-a-monitor-passed-for-an-heir.md) | A monitor passed for the heir of a scan that failed at its start | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
+| [B87](B87-a-monitor-passed-for-an-heir.md) | A monitor passed for the heir of a scan that failed at its start | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | A side guest that has failed may need a discard |
 | [C111](C111-an-outage-let-a-small-host-in.md) | A pause of the only host let a waiting small host in, which stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | None is known |
-| [C112](C112-no-mend-on-full-disks.md) | Once kept input had filled the disks, the mend of a scan with state was refused | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
 | [C114](C114-an-offer-was-never-answered.md) | A node dropped a renewed source's offer, and input stopped | with its tests | [writers.rs](../../crates/protocol/src/node/storage/writers.rs) | None |
+| [C117](C117-a-monitor-took-the-place-of-a-mend.md) | A monitor became the main program in place of a mend | with its tests | [test_heirs.py](../../tests/guests/test_heirs.py) | A best-effort guest at the fault comes before an older one |
 | [C113](C113-an-old-fault-held-the-next-scan.md) | A side guest that had failed long ago held the floor at the next replacement | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
 | [F52](F52-two-failed-disks-stayed-in-doubt.md) | Two nodes whose disks failed together stayed in doubt after all their blocks were copied | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | One more commit after such a loss |
 | [C35](C35-restart-with-too-little-memory.md) | Nodes that restarted with too little memory went beyond it, and kept a large one from taking over | with its tests | [test_small_node.py](../../tests/memory/test_small_node.py) | Protocol and format |

@@ -46,6 +46,8 @@ pub struct Graph {
     pub guests: Vec<Joined>,
     /// Those that no longer follow from the outputs, since guests have been forgotten.
     pub past_takeovers: Vec<crate::Takeover>,
+    /// They say which guests are mends.
+    pub failures: Vec<crate::Failure>,
 }
 
 /// An input or output of the program.

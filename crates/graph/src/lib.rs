@@ -50,6 +50,6 @@ pub use program::*;
 pub use rectangle::Rectangle;
 pub use shape::*;
 pub use site::*;
-pub use succession::{MainProgram, Takeover};
+pub use succession::{Failure, MainProgram, Takeover};
 pub use timeline::*;
 pub use worker::*;

@@ -31,6 +31,16 @@ pub struct Takeover {
     from: Position,
 }
 
+/// An output's stream that a fault has ended.
+///
+/// A compacted log has its guests before its faults, and so hides their order. It has [`Takeover`]s instead.
+#[derive(Clone, Copy, Debug)]
+pub struct Failure {
+    pub(crate) stream: StreamId,
+    /// The streams from this one on belong to guests that joined after the fault.
+    next_stream: StreamId,
+}
+
 /// One program's outputs that depend on an input. There is at least one.
 #[derive(Clone, Copy)]
 struct Outputs<'a>(&'a [&'a Endpoint]);
@@ -122,8 +132,10 @@ impl Graph {
         let depends = self.depending_on(self.inputs[input].stream);
         let outputs = Vec::from_iter(self.outputs.iter().filter(|output| depends[output.stream.0]));
         let programs = outputs.chunk_by(|a, b| a.life.guest == b.life.guest).map(Outputs);
-        // A replacement that was cancelled ends before it begins.
-        let mut waiting = Vec::from_iter(programs.filter(|it| it.outlast(it.from())));
+        // A replacement that was cancelled ends before it begins. So may a scan that fails, but its mend needs its place.
+        let is_mended = |it: Outputs| programs.clone().any(|new| self.mends(new, it, None).is_some());
+        let mut waiting =
+            Vec::from_iter(programs.clone().filter(|&it| it.outlast(it.from()) || is_mended(it)));
         let mut present = Some(0)
             .filter(|_| waiting.first().is_some_and(|it| it.0[0].life.guest.is_none()))
             .map(|it| waiting.remove(it));
@@ -141,12 +153,18 @@ impl Graph {
         while let Some(&MainProgram { from: since, end, .. }) = mains.last() {
             // An heir takes over at its own start, although the old outputs need later input for their last tokens.
             let heir = present.zip(end).and_then(|(old, end)| self.heir(old, since..=end, &waiting));
+            let mend = present.zip(end).and_then(|(old, end)| self.mend(old, end, &mains, &waiting));
+            // If it was a fault that ended the old outputs, another guest has started there only by chance.
+            let heir = heir.filter(|&heir| {
+                self.is_replacement(waiting[heir].guest())
+                    || mend.is_none_or(|(mend, failed_at)| mend == heir || Some(failed_at) < end)
+            });
             let takeover = |place: usize, next: Outputs| match end {
                 _ if heir == Some(place) => Some((next.from(), Claim::Heir)),
                 _ if self.is_replacement(next.guest()) && next.from() >= since => {
                     Some((next.from(), Claim::Replacement))
                 }
-                Some(end) if next.outlast(end) => {
+                Some(end) if next.outlast(end) && mend.is_none_or(|(mend, _)| mend == place) => {
                     let has_served = mains.iter().any(|main| main.guest == next.guest());
                     Some((next.from().max(end), if has_served { Claim::Again } else { Claim::Left }))
                 }
@@ -162,6 +180,35 @@ impl Graph {
             mains.push(MainProgram { guest: next.guest(), from, end: next.end() });
         }
         mains
+    }
+
+    pub(crate) fn note_failures(&mut self, outputs: &[usize]) {
+        let next_stream = StreamId(self.streams.len());
+        let failures = outputs.iter().map(|&it| Failure { stream: self.outputs[it].stream, next_stream });
+        self.failures.extend(failures);
+    }
+
+    /// The first of the `waiting` programs that mends the last of the `mains`, and outlasts its `end`. It comes before
+    /// the guests that only ran beside that one. Returns its place, and where the failed output ends.
+    fn mend(
+        &self,
+        old: Outputs,
+        end: Position,
+        mains: &[MainProgram],
+        waiting: &[Outputs],
+    ) -> Option<(usize, Position)> {
+        // A scan may fail within the last step of the one before. Its input is then kept only from the end of that.
+        let before = mains.iter().rev().nth(1).filter(|it| self.rank(it.guest) < self.rank(old.guest()));
+        let mut lasting = waiting.iter().enumerate().filter(|(_, new)| new.outlast(end));
+        lasting.find_map(|(place, &new)| Some((place, self.mends(new, old, before.and_then(|it| it.end))?)))
+    }
+
+    /// Where an output of `old` ends that had failed when `new` joined, if `new` starts by there or by `latest`.
+    fn mends(&self, new: Outputs, old: Outputs, latest: Option<Position>) -> Option<Position> {
+        let earlier = self.failures.iter().filter(|it| it.next_stream.0 <= new.0[0].stream.0);
+        let ends =
+            earlier.filter_map(|failure| old.0.iter().find(|it| it.stream == failure.stream)?.life.removal);
+        ends.map(|it| it.at).max().filter(|&end| new.from() <= end || Some(new.from()) <= latest)
     }
 
     /// Each main program that only stood in, with the replacement that relieves it. That was queued before it joined,

@@ -162,6 +162,7 @@ impl Builder {
             expense: Default::default(),
             guests: Vec::new(),
             past_takeovers: Vec::new(),
+            failures: Vec::new(),
         };
         for (index, (name, shape, span)) in self.inputs.iter().enumerate() {
             check_size(shape, 1, "a token").map_err(|error| error.at(span.clone(), ""))?;

@@ -117,6 +117,14 @@ fn first_orphaned(
         if is_best_effort(ours) && !is_main(ours) {
             return None;
         }
+        let mains = graph.mains_from(input, Position(0));
+        let is_side_guest = !is_replacement(ours) && mains.iter().all(|it| it.guest != ours.life.guest);
+        // One that is merely left over, and younger than ours, would not have taken over but for the fault.
+        let comes_first = |it: &Endpoint| {
+            is_replacement(it)
+                || joined(it) < joined(original)
+                || mains.iter().any(|main| (main.guest, main.from) == (it.life.guest, it.life.from))
+        };
         let left_by = |counts: &dyn Fn(&Endpoint) -> bool| {
             let first = others.iter().copied().filter(|it| {
                 joined(it) < joined(original)
@@ -132,7 +140,7 @@ fn first_orphaned(
             };
             let mends = |it: &Endpoint| joined(it) > Some(failed) && it.life.from <= from;
             // Ours was only a guest beside the older program, which went on and handed over to another.
-            let succeeds = |it: &Endpoint| at < from && !is_replacement(ours) && is_held(it);
+            let succeeds = |it: &Endpoint| at < from && is_side_guest && is_held(it) && comes_first(it);
             let is_heir = |it: &&Endpoint| {
                 it.life.from <= read_until
                     && from.max(it.life.from).max(at) < end(it)

@@ -209,3 +209,38 @@ fn an_heir_that_starts_just_where_the_old_program_ends_comes_before_an_older_gue
         assert_eq!(mains(&graph), [(None, 0), (Some(2), 3000)]);
     }
 }
+
+/// Ends the output of a guest that has only one, as a fault in its last stage does.
+fn fail(graph: &Graph, output: usize, at: u64) -> Graph {
+    let stage = graph.writer(graph.outputs[output].stream).unwrap();
+    let firing = graph.front(Position(at), &graph.open_ends()).firings[stage.0];
+    graph.with_fault(
+        &[output],
+        Position(at),
+        &graph.locate(Fault::new(firing, "it was made to fail"), &graph[stage]),
+    )
+}
+
+#[test]
+fn a_mend_comes_before_the_guests_that_ran_beside_the_failed_scan() {
+    // The scan's step and start, the monitor's start, the fault, and the mend's start. The first program's step is 16.
+    for (step, scan, monitor, fault, mend) in [
+        (16, 256, 512, 2575, 2560),
+        (16, 256, 512, 2575, 2570),
+        (1, 256, 2567, 2567, 2567),
+        (1, 2560, 2560, 2560, 2560),
+        (16, 2560, 2560, 2575, 2560),
+        (1, 2563, 512, 2567, 2576),
+    ] {
+        let (copy, program) = (resampling(1, 1, 1), resampling(step, step, 1));
+        let graph = join(&resampling(16, 16, 1), 1, &program, "x", scan);
+        let graph = graph.with_removal(&[0], graph.handover(0, Position(scan)));
+        let failed = fail(&join(&graph, 2, &copy, "x", monitor), 1, fault);
+        assert_eq!(failed.main_at(0, Position(5000)).guest, Some(2));
+        let mended = join(&join(&failed, 3, &program, "x", mend), 4, &copy, "x", mend);
+        let guests = Vec::from_iter(mains(&mended).into_iter().map(|it| it.0));
+        assert_eq!(guests, [None, Some(1), Some(3)], "a scan from {scan} that fails at {fault}");
+        let late = join(&failed, 3, &program, "x", 3000);
+        assert_eq!(late.main_at(0, Position(5000)).guest, Some(2));
+    }
+}
