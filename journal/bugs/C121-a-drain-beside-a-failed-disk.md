@@ -1,9 +1,5 @@
 # C121: A drain is not undone if another disk has failed, or its file system is full
 
-## Status
-
-Open. No fix was tried.
-
 ## Who found it
 
 An independent test of the core at 95b1462e. d8f0b98b has it too.
@@ -15,8 +11,12 @@ The drain was withdrawn after 209 s in one run. With its command killed, the str
 
 A drain that filled the other nodes' file systems was likewise withdrawn only after 120 s. With its command killed, it was still under way a minute later, in 4 runs of 4.
 
-`blocked_drains` in [leaving.rs](../../crates/protocol/src/controller/membership/leaving.rs), the fix of [C78](C78-a-drain-with-too-little-room.md), only compares the stored bytes with `--disk`.
+`blocked_drains` in [leaving.rs](../../crates/protocol/src/controller/membership/leaving.rs), the fix of [C78](C78-a-drain-with-too-little-room.md), only compared the stored bytes with `--disk`.
+
+## Fix
+
+A disk that its node reports as failed counts as filled. That includes one whose file system stays full. A disk that is only suspect does not count, since a slow sync would then undo a sound drain.
 
 ## Tests
 
-[test_storage_blocked_drain.py](../../checks/finds/storage/test_storage_blocked_drain.py)
+[test_blocked_drain.py](../../tests/storage/test_blocked_drain.py), and `a_drain_is_undone_once_the_other_disks_have_long_been_full`.

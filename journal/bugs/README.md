@@ -22,7 +22,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` miss the stream |  | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | No fix was tried |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
-| [A114](A114-padding-drops-the-packing-of-strays.md) | After a gap is padded, a replacement misreads the samples beyond it |  | [test_record_beyond_a_gap.py](../../checks/finds/record/test_record_beyond_a_gap.py) | No fix was tried |
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source takes sound gains away |  | [test_remainders_calibration.py](../../checks/finds/remainders/test_remainders_calibration.py) | No fix was tried |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
@@ -44,7 +43,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a lost host that returns alone stops the stream |  | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | New nodes are kept out of service. One with blocks is not |
 | [C120](C120-a-small-third-host.md) | With a small third host, the loss of one other host stops the stream |  | [test_storage_small_third_host.py](../../checks/finds/storage/test_storage_small_third_host.py) | No fix was tried |
-| [C121](C121-a-drain-beside-a-failed-disk.md) | A drain is not undone if another disk has failed, or its file system is full |  | [test_storage_blocked_drain.py](../../checks/finds/storage/test_storage_blocked_drain.py) | No fix was tried |
 | [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | No fix was tried |
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
 | [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | No fix was tried |
@@ -102,6 +100,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A103](A103-only-streams-took-detours.md) | A gateway or a trigger that lost its way to the leader missed changes, or hung | with its tests | [test_cut_from_the_leader.py](../../tests/gateway/test_cut_from_the_leader.py) | on its page |
 | [A110](A110-two-senders-of-one-antenna.md) | A gateway takes back the wrong samples if two sockets send for one antenna | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Borrowed descriptors no longer spare the first wait of 2.5 s, which widens B89 |
 | [A109](A109-real-zeros-in-a-shared-heap.md) | A dead antenna that shares its heaps loses its flags when a gateway is killed | with its tests | [test_real_zeros.py](../../tests/gateway/test_real_zeros.py) | as for A89 |
+| [A114](A114-padding-drops-the-packing-of-strays.md) | After a gap is padded, a replacement misreads the samples beyond it | with its tests | [test_beyond_a_gap.py](../../tests/ingest/test_beyond_a_gap.py) | None |
 | [A108](A108-a-replacement-misreads-strays.md) | A replacement misreads samples that lie beyond a gap | with its tests | [test_beyond_a_gap.py](../../tests/ingest/test_beyond_a_gap.py) | none |
 | [A107](A107-a-doubted-heap-is-split.md) | Jitter lets in the first packets of a long heap whose clock is ahead | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | not measured |
 | [B85](B85-a-file-over-samples-beyond-a-gap.md) | A file that followed a killed feed lost the samples that lay on its strays | with its tests | [test_beyond_a_gap.py](../../tests/ingest/test_beyond_a_gap.py) | Gaps must be closed before another file |
@@ -160,6 +159,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B86](B86-a-viewer-freed-kept-input.md) | A best-effort reader of a failed scan had its kept input freed | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | `status` lists those subscriptions for longer |
 | [B87](B87-a-monitor-passed-for-an-heir.md) | A monitor passed for the heir of a scan that failed at its start | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | A side guest that has failed may need a discard |
 | [C111](C111-an-outage-let-a-small-host-in.md) | A pause of the only host let a waiting small host in, which stopped the stream | with its tests | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | None is known |
+| [C121](C121-a-drain-beside-a-failed-disk.md) | A drain is not undone if another disk has failed, or its file system is full | with its tests | [test_blocked_drain.py](../../tests/storage/test_blocked_drain.py) | Such a drain must be repeated once the disk works |
 | [C114](C114-an-offer-was-never-answered.md) | A node dropped a renewed source's offer, and input stopped | with its tests | [writers.rs](../../crates/protocol/src/node/storage/writers.rs) | None |
 | [C117](C117-a-monitor-took-the-place-of-a-mend.md) | A monitor became the main program in place of a mend | with its tests | [test_heirs.py](../../tests/guests/test_heirs.py) | A best-effort guest at the fault comes before an older one |
 | [C113](C113-an-old-fault-held-the-next-scan.md) | A side guest that had failed long ago held the floor at the next replacement | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |

@@ -3,6 +3,7 @@
 import re
 
 import numpy as np
+import pytest
 from edge_tools import mark
 from files_kit import FRAMES, Shell, flags, make_nodes_distant, vdif_frames, voltages
 from testbed import eventually, require
@@ -68,8 +69,15 @@ def test_another_file_is_refused_until_there_is_room_for_all_of_it(bed):
     assert np.array_equal(shell.output("bytes")[-len(values) :], values)
 
 
-def test_no_replacement_misreads_them(bed):
+@pytest.mark.parametrize("padder", [None, "feed", "source"])
+def test_no_replacement_misreads_them(bed, padder):
     shell, gap = leave_strays(bed)
+    padding = np.zeros((len(gap) // 2, 1), np.uint8)
+    if padder == "feed":
+        np.save(bed.folder / "gap.npy", padding)
+        shell.does("feed x --from gap.npy")
+    elif padder == "source":
+        bed.cluster.feed("x", padding)
     (bed.folder / "next.toml").write_text(PROGRAM % 'bits = 4, coding = "offset"')
     require(eventually(lambda: not any(it["connected"] for it in mark(bed, "sources")), 60), "no source")
     assert "would misread" in shell.tries(f"replace next.toml --at {gap.stop}")[1]

@@ -34,6 +34,6 @@ def test_privileged_a_starved_loop_under_faults_stays_within_memory(tmp_path):
 @pytest.mark.open_bug("F53", shows="a drain was called off for a sound link", timing=True)
 def test_privileged_a_drain_returns_on_a_starved_core(tmp_path):
     verdict = verdict_on("rolling", "7196233", 1, tmp_path)
-    blame = re.search(r"BROKEN P48 .*% of the link of .*\(1 in all\)", verdict)
+    blame = re.search(r"BROKEN P48\b.*% of the link of .*\(1 in all\)", verdict)
     assert not blame, f"a drain was called off for a sound link: {verdict}"
     assert_kept("P48", verdict)

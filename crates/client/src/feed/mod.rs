@@ -159,7 +159,7 @@ impl Feed {
         source.skip_released_before(placement.recorded_end);
         let mut record = Record { log: placement.log.clone(), ..source.record().clone() };
         if record.log != source.record().log {
-            record.cut(extent);
+            record.cut(extent, source.strays());
             record.packed.add_file(samples.packing(), placement.tokens.clone());
         }
         let mut flag_feed = None;

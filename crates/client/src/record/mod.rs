@@ -9,6 +9,8 @@ mod pending;
 mod scan;
 mod text;
 
+use std::ops::Range;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD_NO_PAD as BASE64;
 use retune_graph::{Graph, Rectangle};
@@ -63,10 +65,10 @@ impl Record {
         Record { pending_flags, packed, ..record }
     }
 
-    /// Other samples than those of the newest file follow from this token on.
-    pub fn cut(&mut self, token: u64) {
+    /// Other samples than those of the newest file follow from this token on, but for the `strays`, which stay.
+    pub fn cut(&mut self, token: u64, strays: &[Range<u64>]) {
         self.pending_flags.iter_mut().for_each(|pending| pending.cut(token));
-        self.packed.cut(token);
+        self.packed.cut(token, strays);
     }
 
     /// The note, in the form that all clients of a cluster at `version` read.

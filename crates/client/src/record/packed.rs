@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use retune_formats::{Expected, Packed, Stated};
-use retune_graph::{Graph, Position};
+use retune_graph::{Graph, Position, overlap};
 use retune_protocol::controller::NotedSlice;
 use retune_stages::expected_of;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ const MAX_FILES: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PackedSamples {
-    /// With their tokens, in order.
+    /// With their tokens. The last is the one that the next source follows, so what lies beyond a gap comes before it.
     files: Vec<(Packed, Range<u64>)>,
     /// What the last gateway's layout says.
     pub packets: Option<Packed>,
@@ -35,11 +35,17 @@ impl PackedSamples {
         self.files.drain(..self.files.len().saturating_sub(MAX_FILES));
     }
 
-    pub(super) fn cut(&mut self, token: u64) {
+    pub(super) fn cut(&mut self, token: u64, strays: &[Range<u64>]) {
+        let beyond = strays.first().zip(strays.last()).map_or(0..0, |(first, last)| first.start..last.end);
+        let stranded = Vec::from_iter(
+            self.files.iter().filter_map(|(packing, tokens)| Some((*packing, overlap(tokens, &beyond)?))),
+        );
         self.files.retain_mut(|(_, tokens)| {
             tokens.end = tokens.end.min(token);
             tokens.start < tokens.end
         });
+        let newest = self.files.len().saturating_sub(1);
+        self.files.splice(newest..newest, stranded);
     }
 }
 

@@ -137,10 +137,17 @@ pub fn hosts_too_small(seen: Observed<'_>) -> BTreeSet<&str> {
 
 /// Whether too few of the serving nodes have room left for a block to be stored safely.
 pub fn are_disks_filled(seen: Observed, run: &ResolvedRun) -> bool {
+    are_disks_filled_or(seen, run, |_| false)
+}
+
+/// The same, if the disks that are `unusable` count as filled.
+pub fn are_disks_filled_or(seen: Observed, run: &ResolvedRun, unusable: impl Fn(NodeId) -> bool) -> bool {
     let (view, roster) = (seen.view(), &seen.view().roster);
     let needs = StorageNeeds::new(&run.graph, view, None, Unopened::OneSource);
-    let is_filled =
-        |node| seen.report(node).is_some_and(|it| needs.is_filled(&roster[node].profile, it.stored_bytes));
+    let is_filled = |node| {
+        unusable(node)
+            || seen.report(node).is_some_and(|it| needs.is_filled(&roster[node].profile, it.stored_bytes))
+    };
     roster.serving().any(is_filled) && !roster.is_safe_on(roster.serving().filter(|&node| !is_filled(node)))
 }
 

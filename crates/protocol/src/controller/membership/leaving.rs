@@ -8,7 +8,7 @@ use retune_compiler::NodeId;
 use super::Membership;
 use super::doubts::{is_all_input_freed, is_repaired, is_second_round};
 use crate::controller::deadlines::{Cause, Wait};
-use crate::controller::ingest::disks::{are_disks_filled, check_room_without};
+use crate::controller::ingest::disks::{are_disks_filled_or, check_room_without};
 use crate::controller::observed::Observed;
 use crate::model::view::{PlanEntry, Standing, State};
 use crate::wire::report::NodeReport;
@@ -50,13 +50,14 @@ impl Membership {
     }
 }
 
-/// The draining nodes, if blocks have yet to be copied and the other disks are full.
+/// The draining nodes, if blocks have yet to be copied and the other disks are full or have failed.
 pub fn blocked_drains(seen: Observed) -> BTreeSet<NodeId> {
     let roster = &seen.view().roster;
     let draining = BTreeSet::from_iter(roster.alive().filter(|&node| roster[node].state == State::Draining));
+    let has_failed = |node| seen.membership.has_failed_disk(node);
     let is_blocked = !draining.is_empty()
         && !is_repaired(seen, roster.changed)
-        && seen.log.draft.run.as_ref().is_some_and(|run| are_disks_filled(seen, run));
+        && seen.log.draft.run.as_ref().is_some_and(|run| are_disks_filled_or(seen, run, has_failed));
     if is_blocked { draining } else { BTreeSet::new() }
 }
 

@@ -242,7 +242,7 @@ impl Controller {
         if !refused.is_empty() {
             let names = self.observed().names(refused.clone());
             let why = format!(
-                "the drain of {names} was undone, since the other disks are full; add nodes, or wait until more has been read"
+                "the drain of {names} was undone, since the other disks are full or have failed; add nodes, or wait until more has been read"
             );
             self.undo_drains(&refused, &why.into());
         }
@@ -555,12 +555,20 @@ mod tests {
 
     #[test]
     fn a_drain_is_undone_once_the_other_disks_have_long_been_full() {
-        for (stored_bytes, state) in [(0, State::Draining), (1 << 30, State::Up)] {
+        use crate::wire::report::DiskCondition::{Failed, Sound, Suspect};
+        let failed = Failed { is_readable: true, lasted: Duration::ZERO };
+        for (stored_bytes, disk, state) in [
+            (0, Sound, State::Draining),
+            (0, Suspect, State::Draining),
+            (1 << 30, Sound, State::Up),
+            (0, failed, State::Up),
+        ] {
             let mut cluster = on_hosts("abbc");
             cluster.0.drain(&[N0].into()).unwrap();
             cluster.0.log.draft.run = Scene::new(crate::fixture::view()).log.draft.run;
             edit!(cluster.0, roster).0.iter_mut().for_each(|member| member.profile.disk_bytes = 1 << 30);
-            let report = NodeReport { run: cluster.0.view().run_id(), stored_bytes, ..NodeReport::default() };
+            let report =
+                NodeReport { run: cluster.0.view().run_id(), stored_bytes, disk, ..NodeReport::default() };
             cluster.0.heartbeat(NodeId(3), None, report);
             for (seconds, expected) in [(0, State::Draining), (7, State::Draining), (8, state)] {
                 cluster.0.now = Time::ZERO + Duration::from_secs(seconds);

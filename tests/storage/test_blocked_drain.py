@@ -3,7 +3,6 @@
 import subprocess
 import time
 
-import pytest
 from durability_kit import allow, await_state, copying_i32, disk_fault, kill, start, unpackable
 from testbed import Call, Reader, eventually, require
 
@@ -40,7 +39,6 @@ def feed_beside_a_failed_disk(bed, drains):
     bed.assert_gets(reader, len(tokens), 60)
 
 
-@pytest.mark.open_bug("C121", shows="stuck at")
 def test_a_drain_beside_a_failed_disk(bed):
     feed_beside_a_failed_disk(bed, drains=True)
 
@@ -78,7 +76,6 @@ def drain_behind_a_backlog(bed, megabytes):
     assert is_over, f"n2 is still draining: {cluster.status()['waiting_for']}"
 
 
-@pytest.mark.open_bug("C121", shows="n2 is still draining")
 def test_privileged_a_drain_that_fills_the_other_file_systems(bed):
     drain_behind_a_backlog(bed, 100)
 
