@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No fix was tried.
+It is fixed in part, and the case that first showed it passes. It is open if the second source reaches all the other antennas in nearly one phase, which is most often so with three.
 
 ## Who found it
 
@@ -17,6 +17,37 @@ None was 0 without the second source. The solver of d8f0b98b gave all 256 a modu
 
 With `solve_gains` on 64 random channels, it showed with 3 to 5 antennas and a source of 5 or 20 times the noise, in up to 30% of the channels. At most 1% of the gains were 0 with 6 antennas or more, or with a source of twice the noise.
 
+## Fix
+
+An antenna's own noise is at most the power that the others cannot predict. With up to five antennas, one that the rule of a fifth would leave out keeps its gain if that is under half of what the fit left it,
+and if by that measure it has a fifth of the best antenna's strength. The half is lowered for what few spectra predict by chance. No gain is taken away by this, and the refusals are the same.
+
+These counts are of 3,000 random arrays of four channels, each solved with `integrate` and without, on a seed that was not used to choose the fix. They have 3 to 11 antennas, 16 to 65,536 spectra and a source of 3 to 30 times the noise.
+Two thirds have a second source of 0.1 to 0.7 times that. A refusal counts as zeros.
+
+| | at d8f0b98b | before the fix | now |
+|---|---|---|---|
+| sound antennas with no gain, of 33,880 with `integrate` and 256 spectra or more | 0 | 541 | 314 |
+| weak antennas with none, of 4,456 | 0 | 684 | 670 |
+| blind antennas with a gain, of 15,704 | 8,890 | 19 | 19 |
+| antennas with a tenth of the strength and a gain, of 4,032 | 4,016 | 1,516 | 1,516 |
+| mean loss of the beam's power against equal gains, in the 316 channels that changed | 6% | 43% | 7% |
+
+No channel's loss rose by more than 1%. With sources from 0.2 times the noise, on another seed, nothing got worse either.
+
+## What is open
+
+If the second source reaches all but one of the antennas in the same phase, the visibilities are exactly those of one source and one noisy antenna. A single channel cannot tell the two apart, and a noisy antenna must get 0.
+Neighbouring channels could, which was not tried. With 6 to 11 antennas, a second source with half of the first's power still takes a few gains away.
+
+## What was tried and failed
+
+- With no allowance for few spectra, antennas that were off target got gains from 16 spectra of one source.
+- For up to 11 antennas, the fix made 13 of 48,000 channels worse, all with 6 or more and a second source of 0.7.
+- Against the median strength in place of the best, up to 2 more of 2,900 antennas that were off target got a gain.
+- A quarter in place of the half did not mend the case that first showed the bug.
+
 ## Tests
 
-[test_remainders_calibration.py](../../checks/finds/remainders/test_remainders_calibration.py)
+[test_remainders_calibration.py](../../checks/finds/remainders/test_remainders_calibration.py) is the first case.
+[test_calibration.py](../../tests/python/test_calibration.py) has `test_a_second_source_is_not_taken_for_the_noise_of_one_of_a_few_antennas` for what is fixed, and `test_nor_is_one_that_reaches_all_the_other_antennas_alike` for what is open.

@@ -22,7 +22,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` miss the stream |  | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | No fix was tried |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
-| [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source takes sound gains away |  | [test_remainders_calibration.py](../../checks/finds/remainders/test_remainders_calibration.py) | No fix was tried |
+| [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source takes sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed where the other antennas can tell the two sources apart |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` lets a blind majority set the gains | f999e307 | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed for bright sources. The same test for faint ones took the gains of sound antennas |

@@ -20,6 +20,8 @@ _LEAST_NOISE = 1e-4
 """The smallest part of an antenna's power that counts as its noise, well above the solver's own error."""
 _MANY_ANTENNAS = 12
 """With fewer, a second source that passes for noise can hide the first."""
+_FEW_ANTENNAS = 5
+"""With no more, the fit of one source can take up a second, and leave some antennas no noise at all."""
 _FEWEST_SPECTRA = 256
 """However smooth the band, the noise may be that of so few."""
 
@@ -177,6 +179,9 @@ def _source_voltages(matrix: Array, integrate: int | None, most_noise: float, re
     works = _is_strong(strength * sees, is_doubted)
     if refuse_doubt and (works != _is_strong(strength)).any():
         raise ValueError("so few antennas cannot tell noise from a faint source; give `integrate`")
+    if np.count_nonzero(vector) <= _FEW_ANTENNAS and works.any() and (sees & ~works).any():
+        bound = noise if integrate else most_noise
+        works = works | _is_strong_beside_another_source(coherence, source * sees, bound)
     voltages = np.where(works, vector * np.sqrt(eigenvalue), 0)
     if np.count_nonzero(works) == 2:
         # One baseline gives only the product of their amplitudes, so take both antennas to be equally sensitive.
@@ -212,6 +217,25 @@ def _is_strong(strength: Array, is_doubted: ArrayLike = False) -> Array:
     trusted = np.where(is_doubted, 0, strength)
     usual = trusted if trusted.any() else strength
     return np.asarray(strength >= _WEAKEST * np.median(usual[usual > 0]))
+
+
+def _is_strong_beside_another_source(coherence: Array, source: Array, noise: float) -> Array:
+    """Which antennas are strong against their own noise, of those whose other power is mostly a second source.
+
+    A fit of one source to a few antennas puts a second one down as the noise of only some of them. But an antenna's
+    own noise is at most the power that the others cannot predict, which is 1 over the inverse matrix's diagonal.
+    `noise` bounds that of a coherence.
+    """
+    measured = coherence.copy()
+    np.fill_diagonal(measured, 1)
+    values, vectors = np.linalg.eigh(measured)
+    own = 1 / (np.abs(vectors) ** 2 @ (1 / values.clip(min=_LEAST_NOISE)))
+    # In few spectra, the others also predict a part of its own noise by chance.
+    least_left = max(0, 1 - np.count_nonzero(measured[np.argmax(source)]) * noise**2 - _LEAST_SNR * noise)
+    is_shared = own < least_left * (1 - source) / 2
+    # These are lower bounds, and their median may be a loose one, so each is compared with the best.
+    strength = np.sqrt(source / own)
+    return np.asarray(is_shared & (strength > _WEAKEST * strength.max()))
 
 
 def _unexplained(coherence: Array, vector: Array, eigenvalue: float, most_noise: float) -> float:

@@ -241,3 +241,21 @@ def test_two_antennas_that_see_a_faint_source_are_made_alike_whatever_the_noise_
     assert not corrected[2].any()
     np.testing.assert_allclose(abs(corrected[0] / corrected[1]), 1, atol=0.05)
     np.testing.assert_allclose(np.angle(corrected[0] / corrected[1]), 0, atol=0.25)
+
+
+def gains_beside_a_second_source(phases):
+    """Exact visibilities of equal antennas. A source has 20 times the noise's amplitude, and a second 6 times."""
+    second = 6 * np.exp(1j * np.radians(phases))
+    matrix = 20**2 + np.outer(second, second.conj()) + np.eye(len(phases))
+    sums = pairs(1e4 * matrix[None, *np.tril_indices(len(phases))], np.int32)
+    return retune.solve_gains(sums, integrate=4096)
+
+
+@pytest.mark.parametrize("phases", [(0, 0, 30, 180), (0, 0, 30, 270), (0, 0, 0, 30, 210)])
+def test_a_second_source_is_not_taken_for_the_noise_of_one_of_a_few_antennas(phases):
+    np.testing.assert_allclose(gains_beside_a_second_source(phases), 1, atol=0.25)
+
+
+@pytest.mark.open_bug("A115", shows="sound antennas got 0")
+def test_nor_is_one_that_reaches_all_the_other_antennas_alike():
+    assert gains_beside_a_second_source([0, 0, 180]).all(), "sound antennas got 0"

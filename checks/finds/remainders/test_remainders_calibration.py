@@ -3,7 +3,6 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 from array_site import ROOT
 
 import retune
@@ -41,7 +40,6 @@ def calibrate(bed, second):
     assert gains.all(), f"sound antennas got 0: {np.count_nonzero(gains == 0)} of {gains.size} gains"
 
 
-@pytest.mark.open_bug("A115", shows="sound antennas got 0")
 def test_a_second_source_with_a_tenth_of_the_power_takes_no_gain_away(bed):
     calibrate(bed, second=0.3)
 
