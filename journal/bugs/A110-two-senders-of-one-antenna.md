@@ -22,5 +22,5 @@ A second sender counts only once a packet of it could get in. An antenna is judg
 
 ## Cost
 
-Senders whose descriptors come from another socket now delay output once, by up to 2.5 s, like those that have none. A lone gateway that is killed meanwhile can lose what it holds, which is [B89](B89-a-kill-while-descriptors-are-awaited.md).
+Senders whose descriptors come from another socket now delay output once, by up to 2.5 s, like those that have none. A lone gateway that is killed meanwhile loses what it holds, which is [B89](B89-a-kill-while-descriptors-are-awaited.md).
 If both senders got samples in, all the antenna's open samples are still salvaged as doubted.

@@ -39,5 +39,5 @@ A standby also supplies such samples at once to an active gateway that does not 
 
 ## Cost
 
-Output pauses once, for up to 2.5 s, when a gateway first hears a sender that has not described its samples. A lone gateway that is killed meanwhile can lose what it holds, which is flagged: [B89](B89-a-kill-while-descriptors-are-awaited.md).
+Output pauses once, for up to 2.5 s, when a gateway first hears a sender that has not described its samples. A lone gateway that is killed meanwhile loses what it holds, which is flagged: [B89](B89-a-kill-while-descriptors-are-awaited.md).
 After 1,280 refusals, senders without descriptors are salvaged until the file of refusals is deleted.

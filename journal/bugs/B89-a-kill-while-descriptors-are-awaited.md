@@ -2,8 +2,7 @@
 
 ## Status
 
-It is fixed for a successor that starts within 10 s with the same `--salvage` folder, and hears the same senders.
-It is open for any other, and for senders whose own first descriptors come only after the kill.
+Open.
 
 ## Who found it
 
@@ -17,31 +16,23 @@ All that it had heard became flagged zeros, and none was in salvage, in 3 of 3 r
 A gateway closes no frame while it waits for a new sender's own descriptors, so up to 2.5 s of its slice are only in its memory. None of that is acknowledged.
 The fix of [A95](A95-unheard-descriptors.md) brought that wait for senders without descriptors, and that of A110 extended it to those that borrow them.
 
-## Fix
+## What was tried
 
-While it waits, the active gateway logs what it holds in the file `held-INPUT-*` beside its salvage file, with each antenna's senders, and with what it takes back. The file goes once the cluster has those samples.
-A successor keeps them out of its frames, and closes none, until it has heard their senders itself and has waited for their descriptors afresh: [held.rs](../../crates/gateway/src/held.rs).
-It salvages them as doubted in these cases:
-
-- The sender is refused, or is not heard within 2.5 s.
-- The log is over 10 s old. The first version had no such bound, and flagged wrong samples as real if their sender was mended during the outage.
-- The sender had not described itself, and now does so soundly. The second version believed that, and flagged wrong samples as real if the sender was mended within the 10 s.
-
-One doubt remains, as a case of [A95](A95-unheard-descriptors.md). A sender may describe a wrong layout only during the outage, and then go on within 10 s from the same port without descriptors. Its held samples are then believed like its later ones.
-
-## What else was tried
-
-Builds without that wait were run: 69461e10 and d8f0b98b lose nothing, and both fail `test_the_descriptors_of_another_socket_do_not_end_the_wait_for_its_own`, with 4,096 wrong positions flagged as real.
+Builds without that wait were run: 69461e10 and d8f0b98b pass the marked test, and both fail `test_the_descriptors_of_another_socket_do_not_end_the_wait_for_its_own`, with 4,096 wrong positions flagged as real.
+A110's fix was kept, because the old bug was worse. Nothing tells a reader of those wrong samples, whereas these are flagged as missing, like all that is sent while a lone gateway is down.
 
 No shorter wait mends both. A socket that only describes sends the same packets as a neighbour that has yet to start, even if it repeats them. So until a sender's own descriptors come, the gateway cannot tell the two cases apart.
 To salvage the held samples at once would not be enough either: their layout is in doubt, so `dump --salvage` would leave them out.
-For a successor with another folder, the log would have to be kept in the cluster. That was not tried.
+
+3042e733 logged the held samples beside the salvage file. A successor with that folder stored them once it had heard their senders and waited for descriptors afresh. It made 99% of the samples real in the case above.
+Two drafts, and then that commit too, flagged wrong samples as real if a sender's layout was mended during the outage. An independent test of the commit found this, each in 3 of 3 runs, and it was undone:
+
+- A sender had a wrong layout, was mended after the kill, sent samples and sound descriptors from the same port, and paused for 1 s. About 60,000 wrong positions were flagged as real, and none without the log.
+- On a small disk the log crowded out the salvage file, so packets went unsaved.
+- A standby that shared the folder and could not hear one antenna took over after 2.8 s, and not 0.7 s.
+
+The first is the flaw of the design: nothing that a successor hears proves what a sender's layout was before the kill.
 
 ## Tests
 
-[test_new_senders.py](../../tests/gateway/test_new_senders.py) has `test_a_kill_during_the_wait_loses_only_the_last_moments`, whose case of another folder is marked, and two tests of what a successor must not believe.
-In the case that first showed the bug, 99% of what was sent before the kill is now real.
-
-## Cost
-
-Each wait writes up to a quarter of `--buffer` to the salvage disk, unsynced, and outside `--salvage-limit`. A successor has the log in memory besides its buffer, and waits up to 2.5 s for a sender that has gone. Speed was not measured.
+`test_a_kill_during_the_wait_loses_only_the_last_moments` in [test_new_senders.py](../../tests/gateway/test_new_senders.py)

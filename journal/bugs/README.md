@@ -16,7 +16,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | No fix was tried |
 | [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
-| [B89](B89-a-kill-while-descriptors-are-awaited.md) | A lone gateway that is killed while it waits for descriptors loses up to 2.5 s | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Fixed where a successor soon finds the log, and hears the same senders. Without the wait, wrong samples are flagged as real |
+| [B89](B89-a-kill-while-descriptors-are-awaited.md) | A lone gateway that is killed while it waits for descriptors loses up to 2.5 s |  | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Without the wait, wrong samples are flagged as real. A log for the successor did so too, and was undone |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [B90](B90-a-wrong-clock-beside-long-heaps.md) | One wrong clock costs the other antennas samples if heaps outlast `--wait` |  | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | No fix was tried |
 | [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` miss the stream |  | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | No fix was tried |

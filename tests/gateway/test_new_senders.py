@@ -1,6 +1,5 @@
 """A new sender's first samples wait for its descriptors."""
 
-import os
 import socket
 import time
 
@@ -88,11 +87,8 @@ def test_the_descriptors_of_another_socket_do_not_end_the_wait_for_its_own(bed):
     assert rivals.real_heaps() == 0
 
 
-ELSEWHERE = pytest.mark.open_bug("B89", shows="heard a second before the kill, and lost", timing=True)
-
-
-@pytest.mark.parametrize("folder", ["gateway", pytest.param("another", marks=ELSEWHERE)])
-def test_a_kill_during_the_wait_loses_only_the_last_moments(bed, folder):
+@pytest.mark.open_bug("B89", shows="heard a second before the kill, and lost", timing=True)
+def test_a_kill_during_the_wait_loses_only_the_last_moments(bed):
     telescope = Plain().submit(bed)
     gateway = start(bed, "gateway", telescope)
     with socket.socket(type=socket.SOCK_DGRAM) as describer:
@@ -102,51 +98,8 @@ def test_a_kill_during_the_wait_loses_only_the_last_moments(bed, folder):
     require(eventually(lambda: array.sent >= 2 * telescope.rate, 30), "two seconds of samples")
     gateway.process.kill()
     gateway.process.wait()
-    array.send_to(start(bed, folder, telescope))
+    array.send_to(start(bed, "gateway", telescope))
     await_flags(bed, telescope, telescope.rate)
     flags, is_wrong = audit(bed, telescope, end=telescope.rate)
     assert not is_wrong.any()
     assert flags.all(), f"heard a second before the kill, and lost: {(flags == 0).sum()} stretches"
-
-
-class Killed(Rivals):
-    """Its gateway is killed while it holds samples."""
-
-    def restart(self, heaps, outage=0):
-        def are_logged():
-            return sum(it.stat().st_size for it in self.gateway.salvage.glob("held-*")) > 2048 * heaps
-
-        require(eventually(are_logged, 30), "the held samples to be logged")
-        self.gateway.process.kill()
-        self.gateway.process.wait()
-        for log in self.gateway.salvage.glob("held-*"):
-            os.utime(log, (log.stat().st_mtime - outage,) * 2)
-        self.gateway, self.packets = start(self.bed, "gateway", self.telescope, "--origin=0", "--wait=5"), 0
-        require(eventually(lambda: "active" in self.gateway.roles, 30), "the successor to be active")
-
-
-def test_a_successor_takes_back_what_it_inherits_from_a_misdescribed_sender(bed):
-    rivals = Killed(bed)
-    rivals.send_wrong(0, 1, 2)
-    rivals.restart(heaps=3)
-    rivals.send_wrong(3)
-    assert rivals.real_heaps() == 0
-    assert rivals.gateway.counts["salvaged_samples"] == 4 * 1024
-
-
-@pytest.mark.parametrize("fate", ["replaced", "mended and described", "mended in a long outage"])
-def test_it_does_not_believe_what_it_inherits_from_a_sender_that_has_changed(bed, fate):
-    rivals = Killed(bed)
-    rivals.send_wrong(0, 1, 2)
-    rivals.restart(heaps=3, outage=60 if "outage" in fate else 0)
-    if "mended" in fate:
-        rivals.sound = rivals.wrong
-    if "outage" not in fate:
-        rivals.send(rivals.sound, descriptors((1024, 1, 2), "i1"))
-    rivals.send_sound(3)
-    require(eventually(lambda: rivals.gateway.counts.get("packets") == rivals.packets, 60), "all packets")
-    counts = stop(rivals.gateway)
-    flags, is_wrong = audit(bed, rivals.telescope)
-    assert not is_wrong.any()
-    assert flags.sum() * rivals.telescope.stretch == 1024
-    assert counts["salvaged_samples"] == 3 * 1024

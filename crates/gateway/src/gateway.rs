@@ -1,6 +1,5 @@
 //! The state machine's events and effects, and its changes of role.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -11,7 +10,6 @@ use crate::asked::Asked;
 use crate::clock::{Clock, Verdict};
 use crate::early::Stamp;
 use crate::ending::Ending;
-use crate::held::{Held, HeldLog};
 use crate::mark::Mark;
 use crate::origin::UnknownOrigin;
 use crate::piece::Span;
@@ -69,7 +67,6 @@ pub struct Gateway {
     last_senders: Vec<Option<SocketAddr>>,
     wraps: Wraps,
     probation: Probation,
-    held: HeldLog,
     unknown_origin: Option<UnknownOrigin>,
     /// The position that the array has passed. Holes become zeros when it is due.
     mark: Mark,
@@ -102,7 +99,6 @@ impl Gateway {
             last_senders: vec![None; settings.lanes()],
             wraps: Wraps::new(settings.clone()),
             probation: Probation::default(),
-            held: HeldLog::new(settings.clone()),
             unknown_origin: None,
             mark: Mark::new(settings.wait, first),
             stored: Mark::new(2 * settings.tolerance(), first),
@@ -163,12 +159,8 @@ impl Gateway {
             if !is_excluded {
                 *last_sender = Some(piece.sender);
             }
-            let can_get_in = !is_excluded && end > self.window.first_open();
-            if can_get_in {
-                self.held.hear(span.lane, &piece, &mut self.window);
-            }
             match piece.descriptors_due {
-                Some(_) if !can_get_in => {}
+                Some(_) if is_excluded || end <= self.window.first_open() => {}
                 Some(due) => self.probation.hold(
                     span.lane,
                     piece.sender,
@@ -265,44 +257,13 @@ impl Gateway {
     pub fn handle_misread(&mut self, lane: usize) {
         self.last_senders[lane] = None;
         self.window.salvage_misread(lane);
-        self.held.take_back(lane, &mut self.window);
         self.probation.give_up(|it, _| it == lane);
     }
 
     /// Whether samples are held back for their sender's descriptors. If so, report any that are
     /// [misread](Self::handle_misread) before time passes.
     pub fn awaits_descriptors(&self) -> bool {
-        self.first_held().is_some()
-    }
-
-    fn first_held(&self) -> Option<u64> {
-        self.probation.first().into_iter().chain(self.held.first()).min()
-    }
-
-    /// The next entry for the log of held samples, which the active gateway keeps for a successor.
-    pub fn poll_held(&mut self) -> Option<Held> {
-        let is_waiting = self.awaits_descriptors();
-        let senders_of = |lane: usize| {
-            let last = self.last_senders[lane].into_iter().map(|it| (it, false));
-            let mut senders = BTreeMap::from_iter(last);
-            senders.extend(self.probation.senders_of(lane).map(|it| (it, true)));
-            senders
-        };
-        self.held.poll(&self.window, is_waiting, senders_of)
-    }
-
-    /// Whether a successor would have no use for that log.
-    pub fn is_held_log_spent(&self) -> bool {
-        !self.awaits_descriptors() && self.held.ends_by(self.floor())
-    }
-
-    pub fn handle_held_log_removed(&mut self) {
-        self.held.clear();
-    }
-
-    /// Takes the log that a predecessor wrote `age` ago. Call it on becoming active, before any frame is closed.
-    pub fn handle_inherited(&mut self, now: Duration, entries: Vec<Held>, age: Duration) {
-        self.held.inherit(now, entries, age, &mut self.window);
+        self.probation.first().is_some()
     }
 
     /// Notes that a sender has said that its stream stops.
@@ -327,11 +288,9 @@ impl Gateway {
         self.expire_unplaced(self.now);
         self.probation.expire(self.now, 2 * self.settings.tolerance());
         // The rest of the buffer is for what arrives while the cluster catches up.
-        let must_end = !self.is_listening() || self.window.memory_bytes() > self.settings.buffer_bytes / 4;
-        if must_end {
+        if !self.is_listening() || self.window.memory_bytes() > self.settings.buffer_bytes / 4 {
             self.probation.give_up(|_, _| true);
         }
-        self.held.judge(self.now, must_end, &self.probation, &mut self.window);
         let needs_origin = self.needs_origin();
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
@@ -440,10 +399,11 @@ impl Gateway {
     ///
     /// `wanted` begins at the source's position. It ends where a predecessor's samples begin again, or at `u64::MAX`.
     pub fn poll_closed(&mut self, wanted: Range<u64>) -> Option<Closed> {
-        if self.first_held().is_some_and(|it| it < self.settings.frame_end(wanted.start).min(wanted.end)) {
+        let Role::Active { next } = &mut self.role else { return None };
+        if self.probation.first().is_some_and(|it| it < self.settings.frame_end(wanted.start).min(wanted.end))
+        {
             return None;
         }
-        let Role::Active { next } = &mut self.role else { return None };
         self.window.close(wanted, &self.mark).inspect(|closed| *next = closed.positions.end.max(*next))
     }
 
@@ -503,7 +463,6 @@ impl Gateway {
     /// Salvages all that the gateway still holds. Call it before any exit, also after an error.
     pub fn salvage_all(&mut self) {
         self.expire_unplaced(Duration::MAX);
-        self.held.salvage_all(&mut self.window);
         self.window.salvage_all();
     }
 

@@ -139,15 +139,6 @@ impl Window {
         })
     }
 
-    /// Whether the frames have just these bytes for the span's place.
-    pub fn holds(&self, span: Span) -> bool {
-        self.frames.holds(span)
-    }
-
-    pub fn salvage_doubted(&mut self, samples: &Supply) {
-        samples.spans().for_each(|it| self.salvage.save(Cause::Misread, it));
-    }
-
     pub fn push_salvage(&mut self, salvaged: Salvaged) {
         self.salvage.push(salvaged);
     }

@@ -13,7 +13,6 @@ mod anchor;
 mod counts;
 mod coverage;
 mod decoder;
-mod held_file;
 pub(crate) mod link;
 mod listener;
 mod mend;
@@ -41,7 +40,6 @@ use tokio::time::sleep;
 
 pub use self::counts::{Counts, SalvageCounts};
 use self::coverage::Coverage;
-use self::held_file::HeldFile;
 use self::link::Links;
 use self::listener::Listener;
 pub(crate) use self::mend::{complete_flags, flag_stored_samples};
@@ -130,7 +128,6 @@ impl Gateway {
         // Any descriptors that are in the socket already are newer than these.
         decoder.spead().into_iter().for_each(|it| it.handle_verdicts(Duration::ZERO, &verdicts));
         let zeros = ZerosList::new(&path, &name, stream_tag(run.0, samples));
-        let held = HeldFile::new(&path, &name, stream_tag(run.0, samples));
         let salvager = Salvager::start(SalvageOptions {
             path,
             max_file_bytes: options.max_salvage_bytes,
@@ -150,7 +147,6 @@ impl Gateway {
             present,
             is_alone: false,
             zeros,
-            held,
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),

@@ -10,7 +10,6 @@ use tokio::time::timeout;
 
 use super::Role;
 use super::coverage::Coverage;
-use super::held_file::HeldFile;
 use super::placement::{Placement, binding};
 use super::zeros::ZerosList;
 use crate::record::{Record, Senders};
@@ -35,7 +34,6 @@ pub(super) struct Post {
     /// Whether the slice had no other gateway when this one started.
     pub is_alone: bool,
     pub zeros: ZerosList,
-    pub held: HeldFile,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,
