@@ -24,6 +24,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source takes sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed where the other antennas can tell the two sources apart |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
+| [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
+| [A116](A116-the-mend-of-one-output-displaces-a-scan.md) | The mend of one output takes over in place of the next scan |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` lets a blind majority set the gains | f999e307 | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed for bright sources. The same test for faint ones took the gains of sound antennas |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
@@ -49,6 +51,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [C112](C112-no-mend-on-full-disks.md) | Once kept input has filled the disks, a mend with more state than the failed scan is refused | f363b706 | [test_heirs.py](../../tests/guests/test_heirs.py) | A mend with no more state is taken |
 | [C118](C118-a-monitor-added-before-the-mend.md) | A best-effort guest that is added at a fault, before the mend, becomes the main program |  | [test_heirs.py](../../tests/guests/test_heirs.py) | No fix was tried |
+| [C125](C125-a-failed-side-guest-holds-a-queued-scan.md) | A side guest that has failed stops the stream at a handover by `add` and `remove` |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
 | [C109](C109-a-trigger-that-dumps-waits-for.md) | With `--dump`, the trigger prints no candidates while no controller leads |  | [test_trigger_without_leader.py](../../tests/clients/test_trigger_without_leader.py) | No fix was tried |
 | [C110](C110-a-standby-waits-for-the-election.md) | A standby waits for the election if the leader dies with the active gateway |  | [test_takeover_with_the_leader.py](../../tests/large/test_takeover_with_the_leader.py) | No fix was tried |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |

@@ -1,0 +1,19 @@
+# C125: A side guest that has failed stops the stream at a handover by `add` and `remove`
+
+## Status
+
+Open. No fix was tried.
+
+## Who found it
+
+An independent test of the guests at ff6fba0d. It came with the second fix of [B87](B87-a-monitor-passed-for-an-heir.md). f363b706 and d8f0b98b do not have it.
+
+## How it showed, and its cause
+
+A side guest failed at 2000. The next scan had been added `--at 7680` before that, and the main program was removed at 8192. The input was kept from there on, in 3 of 3 runs. With more input, the disks filled and the source stopped. A plain `remove` of the side guest did not help.
+
+`comes_first` in [kept_input.rs](../../crates/protocol/src/model/kept_input.rs) takes no younger guest for a successor unless it takes over at its own start, even if it starts long after the fault.
+
+## Tests
+
+[test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py)
