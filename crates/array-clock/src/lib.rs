@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// A band of which nothing has been heard for this long may be forgotten.
 const BAND_LIFETIME: Duration = Duration::from_secs(60);
+/// A vote that is ahead of a set clock only shows that time passes, so it brings the front no nearer to the clock than this.
+/// Between bursts it may be the only vote, and must not bring on zeros for heaps that the others are still sampling.
+const WRONG_VOTE_LAG: Duration = Duration::from_secs(4);
 
 /// What a gateway tells the controller.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -149,7 +152,8 @@ impl ArrayClock {
         if let Some(echo) = report.echo.filter(|it| it.epoch == epoch && elapsed_samples.is_finite()) {
             self.record(now, report, report.sample_rate * now.saturating_sub(echo.time).as_secs_f64());
             self.note_hearing(seconds, band, report);
-            front = self.follow_majority(seconds, report);
+            self.follow_majority(seconds, report);
+            front = self.front(seconds, report);
             is_active_deaf = self.is_active_deaf(seconds, band, report);
         }
         let [min_position, max_position] =
@@ -181,12 +185,12 @@ impl ArrayClock {
         }
     }
 
-    /// Moves the clock as far as a majority demands, and returns the front.
-    fn follow_majority(&mut self, now: f64, report: &Report) -> u64 {
+    /// Moves the clock as far as a majority demands.
+    fn follow_majority(&mut self, now: f64, report: &Report) {
         let (majority, tolerance) = (self.ballots.len() / 2 + 1, report.tolerance.as_secs_f64());
         let mut live: Vec<_> = self.ballots.iter().filter(|it| now - it.heard_at <= tolerance).collect();
         if live.len() < majority {
-            return live.iter().map(|it| it.position).fold(self.placed, u64::max);
+            return;
         }
         let mut nth_least = |key: fn(&Ballot) -> f64| {
             key(live.select_nth_unstable_by(majority - 1, |a, b| key(a).total_cmp(&key(b))).1)
@@ -204,7 +208,21 @@ impl ArrayClock {
         if live.iter().filter(|it| agrees(it)).count() >= majority {
             self.state = State::Set;
         }
-        live.select_nth_unstable_by_key(majority - 1, |it| it.position).1.position
+    }
+
+    fn front(&self, now: f64, report: &Report) -> u64 {
+        let (majority, tolerance) = (self.ballots.len() / 2 + 1, report.tolerance.as_secs_f64());
+        let is_ahead = |it: &Ballot| {
+            self.state == State::Set && it.min_offset > self.max_offset + tolerance * report.sample_rate
+        };
+        let live = self.ballots.iter().filter(|it| now - it.heard_at <= tolerance);
+        let mut positions = Vec::from_iter(live.clone().filter(|it| !is_ahead(it)).map(|it| it.position));
+        if positions.len() < majority {
+            let long_ago = self.min_offset + report.sample_rate * (now - WRONG_VOTE_LAG.as_secs_f64());
+            positions.extend(live.clone().any(is_ahead).then_some(long_ago as u64));
+            return positions.into_iter().fold(self.placed, u64::max);
+        }
+        *positions.select_nth_unstable(majority - 1).1
     }
 
     fn note_hearing(&mut self, now: f64, band: &[usize], report: &Report) {
@@ -268,6 +286,22 @@ mod tests {
         assert_eq!(read(0, &[9000, 9000, 5000]), (5000, State::Unset));
         assert_eq!(read(0, &[9000, 4020, 4010, 4000]), (4020, State::Set));
         assert_eq!(read(2, &[9000]), (6020, State::Set));
+    }
+
+    #[test]
+    fn a_clock_that_is_ahead_moves_the_front_only_to_where_the_others_were_long_ago() {
+        let front = |seconds, positions: &[u64]| {
+            let mut clock = ArrayClock::new(4);
+            clock.exchange(Duration::ZERO, &[], &report(&[4000; 4]), 0);
+            let later = Duration::from_secs(seconds);
+            let echo = Some(LeaderTime { epoch: Duration::ZERO, time: later });
+            clock.exchange(later, &[], &Report { placed: 4000, echo, ..report(positions) }, 0).front
+        };
+        assert_eq!(front(1, &[9000]), 4000);
+        assert_eq!(front(1, &[9000, 4900, 4950]), 4950);
+        assert_eq!(front(1, &[5100]), 5100);
+        assert_eq!(front(1, &[9000; 3]), 9000);
+        assert_eq!([front(10, &[]), front(10, &[90_000])], [4000, 10_000]);
     }
 
     #[test]

@@ -47,6 +47,8 @@ struct Lane {
     /// The bytes that have been heard and were not early, and those of them that came in time.
     heard: RangeSet,
     in_time: RangeSet,
+    /// Where its last heap ends that outlasts the tolerance, and of which a packet came in time.
+    timely_heap: Option<u64>,
     /// Those of its latest packets, which outlast the packets' bytes.
     fingerprints: VecDeque<u64>,
     /// From then on, until one comes in time, its packets are overdue even if the other antennas have not passed them.
@@ -206,6 +208,20 @@ impl Backlog {
         is_second
     }
 
+    /// Notes that a packet of a long heap came in time. Returns the waiting packets of that heap that end in `ends`.
+    pub fn vouch_for_heap(&mut self, stamp: Stamp, lane: usize, ends: Range<u64>) -> Vec<QueuedPacket> {
+        let lane = &mut self.lanes[lane];
+        lane.timely_heap = Some(stamp.heap_end);
+        let is_freed = |it: Stamp| it.heap_end == stamp.heap_end && ends.contains(&it.end);
+        let freed = std::iter::from_fn(|| lane.behind.pop_back_if(|it| is_freed(it.1.stamp)));
+        let freed = freed.map(|it| it.1).collect();
+        self.forget(freed)
+    }
+
+    pub fn is_vouched_for(&self, stamp: Stamp, lane: usize) -> bool {
+        self.lanes[lane].timely_heap == Some(stamp.heap_end)
+    }
+
     pub fn remove_lane(&mut self, lane: usize) -> Vec<QueuedPacket> {
         self.remove(lane..lane + 1, Duration::MAX)
     }
@@ -218,6 +234,10 @@ impl Backlog {
     fn remove(&mut self, lanes: Range<usize>, now: Duration) -> Vec<QueuedPacket> {
         let lanes = self.lanes[lanes].iter_mut();
         let removed = Vec::from_iter(lanes.flat_map(|it| std::iter::from_fn(|| it.pop_expired(now))));
+        self.forget(removed)
+    }
+
+    fn forget(&mut self, removed: Vec<QueuedPacket>) -> Vec<QueuedPacket> {
         for span in removed.iter().map(QueuedPacket::span) {
             self.sample_bytes -= span.bytes.len();
             self.memory_bytes -= EarlyQueue::cost(span);
@@ -240,6 +260,7 @@ mod tests {
                     Stamp {
                         arrival,
                         end: 1,
+                        heap_start: 0,
                         heap_end: 1,
                         is_last_of_heap: true,
                         is_behind,
@@ -266,6 +287,7 @@ mod tests {
                 let stamp = Stamp {
                     arrival,
                     end: start + 1,
+                    heap_start: start,
                     heap_end: start + 1,
                     is_last_of_heap: true,
                     is_behind,

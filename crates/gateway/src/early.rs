@@ -17,7 +17,8 @@ pub(crate) struct Stamp {
     pub arrival: Duration,
     /// The position at which its samples end.
     pub end: u64,
-    /// The position at which its heap ends.
+    /// The positions at which its heap begins and ends.
+    pub heap_start: u64,
     pub heap_end: u64,
     pub is_last_of_heap: bool,
     /// Whether a set clock had passed it by more than the tolerance when it arrived.

@@ -153,7 +153,10 @@ impl Gateway {
             let is_behind = self.clock.is_behind(arrival, end);
             let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
             let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
-            let stamp = Stamp { arrival, end, heap_end, is_last_of_heap, is_behind, was_early: false };
+            let heap_start =
+                span.range().end.saturating_sub((offset + piece.bytes.len()) as u64) / settings.cell_bytes();
+            let stamp =
+                Stamp { arrival, end, heap_start, heap_end, is_last_of_heap, is_behind, was_early: false };
             let last_sender = &mut self.last_senders[span.lane];
             let is_excluded = last_sender.is_some_and(|it| it != piece.sender) && self.window.excludes(span);
             if !is_excluded {

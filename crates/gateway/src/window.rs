@@ -37,6 +37,9 @@ pub(crate) struct Window {
     told_front: Option<Mark>,
     /// Where packets in time last leapt from, and until when those that they overtook may come.
     leap: Option<(u64, Duration)>,
+    /// Where a packet of a long heap last leapt to. It may only have overtaken the rest of a burst, so the leap does not
+    /// count against a heap of which a packet comes in time.
+    long_leap_end: u64,
     /// While the gateway is active, the positions that it has closed from the frames. They no longer change.
     sent: Option<RangeSet>,
     /// For each lane, the latest bytes that are known to be stored as real.
@@ -65,6 +68,7 @@ impl Window {
             heard_front: Mark::new(settings.wait, first),
             told_front: None,
             leap: None,
+            long_leap_end: 0,
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
@@ -209,21 +213,33 @@ impl Window {
     }
 
     fn place_or_hold(&mut self, stamp: Stamp, span: Span) {
-        let has_passed =
-            stamp.is_behind && (stamp.end < self.due(stamp.arrival) || stamp.end <= self.first_open());
+        let is_overtaken = stamp.end < self.long_leap_end && !self.backlog.is_vouched_for(stamp, span.lane);
+        let has_passed = stamp.is_behind
+            && (stamp.end < self.due(stamp.arrival) || stamp.end <= self.first_open() || is_overtaken);
         let is_overdue =
             self.backlog.judge(stamp, span.lane, has_passed, self.leaps(span, self.heard_front.position()));
         // What a standby has supplied says nothing of what this gateway has heard for that place.
         let is_own = || self.supplied[span.lane].within(span.range()).next().is_none();
         let is_second = self.backlog.hear(stamp, span, || is_own() && self.frames.holds(span));
         if !stamp.is_behind {
+            let is_long = self.exceeds_tolerance(stamp.heap_end - stamp.heap_start);
             // A delayed array catches up step by step. A leap shows that we have missed what lies before.
             if self.leaps(span, self.placed) {
                 self.leap.take_if(|it| it.1 <= stamp.arrival);
                 self.leap.get_or_insert((self.heard_front.position(), stamp.arrival + self.settings.wait));
-                self.heard_front.rest_at(stamp.end);
+                if is_long {
+                    self.long_leap_end = stamp.end;
+                } else {
+                    self.heard_front.rest_at(stamp.end);
+                }
             }
             self.heard_front.raise(stamp.arrival, stamp.end);
+            if is_long {
+                let overtaken = self.due(stamp.arrival).max(self.first_open() + 1)..self.long_leap_end;
+                for packet in self.backlog.vouch_for_heap(stamp, span.lane, overtaken) {
+                    self.place(packet.stamp, packet.span());
+                }
+            }
         }
         self.placed = self.placed.max(stamp.end);
         if !is_overdue || self.is_taken(span) {
@@ -238,8 +254,13 @@ impl Window {
 
     /// Whether a span begins further beyond `position` than clocks may differ.
     fn leaps(&self, span: Span, position: u64) -> bool {
-        let skipped = (span.start / self.settings.cell_bytes()).saturating_sub(position) as f64;
-        self.settings.sample_rate.is_some_and(|it| skipped > it * self.settings.tolerance().as_secs_f64())
+        self.exceeds_tolerance((span.start / self.settings.cell_bytes()).saturating_sub(position))
+    }
+
+    fn exceeds_tolerance(&self, positions: u64) -> bool {
+        self.settings
+            .sample_rate
+            .is_some_and(|it| positions as f64 > it * self.settings.tolerance().as_secs_f64())
     }
 
     fn decide(&mut self, stamp: Stamp, span: Span) {

@@ -16,6 +16,8 @@ struct Scene {
     descriptors_due: Option<Tick>,
     /// How far late packets have set the array clock back.
     clock_lag: Tick,
+    /// The array's front moves in steps of this length.
+    burst: Tick,
 }
 
 impl Scene {
@@ -34,7 +36,7 @@ impl Scene {
             close: false,
             has_neighbours: true,
         };
-        Scene { gateway: Gateway::new(settings, 0), now: 0, descriptors_due: None, clock_lag: 0 }
+        Scene { gateway: Gateway::new(settings, 0), now: 0, descriptors_due: None, clock_lag: 0, burst: 1 }
     }
 
     fn active() -> Scene {
@@ -50,6 +52,7 @@ impl Scene {
             if self.now % REPORT == 0 {
                 let at = LeaderTime { epoch: time(0), time: now };
                 let reading = Reading { min_position: front, max_position: front, state: State::Set };
+                let front = front - front % position(self.burst);
                 self.gateway.handle_reply(
                     now,
                     now,
@@ -64,11 +67,15 @@ impl Scene {
 
     /// Antenna 0 sends the packet at `label` of a heap.
     fn send(&mut self, heap: Range<Tick>, label: Tick, byte: u8) -> &mut Scene {
+        self.send_from(0, heap, label, byte)
+    }
+
+    fn send_from(&mut self, antenna: usize, heap: Range<Tick>, label: Tick, byte: u8) -> &mut Scene {
         let piece = Piece {
-            sender: address(0),
+            sender: address(antenna),
             arrival: time(self.now),
             timestamp: Timestamp { value: position(heap.start), bits: 48, may_be_narrower: false },
-            corner: [0; 4],
+            corner: [antenna as _, 0, 0, 0],
             heap_bytes: position(heap.end - heap.start) as usize,
             descriptors_due: self.descriptors_due.map(time),
             offset: position(label - heap.start) as usize,
@@ -129,6 +136,34 @@ fn a_long_heap_whose_packets_leave_as_they_are_sampled_is_kept() {
         real.extend(scene.at(300).store());
         assert_eq!((real, scene.salvage()), (Vec::from_iter(heap), vec![]));
     }
+}
+
+#[test]
+fn a_long_heap_is_kept_in_any_order_although_the_one_before_was_doubted_for_a_moment() {
+    let orders: [fn(Tick) -> Tick; 4] =
+        [|it| it, |it| it + LONG_HEAP - 1, |it| LONG_HEAP - 1 - it, |it| it * 27];
+    for (order, is_overtaken_by_another) in orders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut scene = Scene { clock_lag: 2 * WAIT, burst: LONG_HEAP, ..Scene::active() };
+        (0..LONG_HEAP).for_each(|label| _ = scene.at(LONG_HEAP).send(0..LONG_HEAP, label, 1));
+        scene.clock_lag = 0;
+        let heap = LONG_HEAP..2 * LONG_HEAP;
+        if is_overtaken_by_another {
+            scene.at(heap.end).send_from(1, heap.clone(), heap.end - 1, 2);
+        }
+        for index in 0..LONG_HEAP {
+            scene.at(heap.end).send(heap.clone(), heap.start + order(index) % LONG_HEAP, 1);
+        }
+        assert_eq!((scene.at(300).store(), scene.salvage()), (Vec::from_iter(0..heap.end), vec![]));
+    }
+}
+
+#[test]
+fn a_clock_that_lags_is_not_believed_after_an_outage_within_a_long_heap() {
+    let (mut scene, heap) = (Scene { burst: LONG_HEAP, ..Scene::active() }, 0..LONG_HEAP);
+    for label in 2 * WAIT..LONG_HEAP {
+        scene.at(label + 1).send_from(1, heap.clone(), label, 2).send(heap.clone(), label - WAIT * 3 / 2, 1);
+    }
+    assert_eq!(scene.at(300).store(), []);
 }
 
 #[test]
