@@ -1,9 +1,5 @@
 # B90: One wrong clock costs the other antennas samples if heaps outlast `--wait`
 
-## Status
-
-Open. No fix was tried.
-
 ## Who found it
 
 An independent test of the clients at 95b1462e. d8f0b98b has it too.
@@ -13,9 +9,21 @@ An independent test of the clients at 95b1462e. d8f0b98b has it too.
 Four antennas sent heaps of 0.64 s, each in one burst. One then stamped its heaps 1.28 s ahead, and sent them 0.3 s after the others.
 The sound three lost 420 to 432 of their next 768 packets, in 3 of 3 runs. With the same timing and a right clock they lost none. That breaks P79 and P102.
 
-The cause was found by reading. Between bursts no majority is live, so `follow_majority` gives the furthest live vote as the front, and that is the wrong one.
-`Gateway::handle_time` cuts it to the coasting clock, so zeros run into the heap that the others have yet to send.
+The cause was found by reading. Between bursts no majority is live, so the controller gave the furthest live vote as the front, and that was the wrong one.
+`Gateway::handle_time` cut it to the coasting clock, so zeros ran into the heap that the others had yet to send.
+
+## Fix
+
+A vote that is ahead of a set clock no longer counts towards the front. That holds also where it would complete a majority, which made it the front too.
+
+The first version left such votes out altogether. But output must go on while any digitiser sends, even a wrong one. So such a vote still brings the front to 4 s behind the clock.
+That is under the 5 s of silence after which one slice may close a run.
 
 ## Tests
 
-[test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py)
+`a_clock_that_is_ahead_moves_the_front_only_to_where_the_others_were_long_ago` in [the array clock](../../crates/array-clock/src/lib.rs).
+It replaces the test on real processes, which passed 3 of 3 runs with the fix.
+
+## Cost
+
+If only clocks that are ahead are heard, zeros come 4 s later. Heaps of over 4 s are not protected. Speed was not measured.
