@@ -42,6 +42,5 @@ Suspected faults that were tried, and why they are none.
 - A `--mirror` whose syncs take 1.5 to 2.9 s slows every commit, and `status` does not name it. One switch took 29 s. To leave it behind sooner would leave commits on one disk.
 - Guests and joining nodes do not pass the gate of switches.
 - While gateways without `--origin` refuse their heaps, a slice whose digitisers were dead and then start from 0 shows that origin to them all (A81). By reading.
-- Beyond its usual seeds, the gateway's simulation breaks "nothing from the past" at 2010, 5657 and 5825, "complete" at 4273 and "nothing from the future" at 6169. All but 2010 did so before the fix of B90 too.
-  At 2010, a packet that has waited as early ends the doubt of a lagging clock in `Backlog::judge`, although overdue packets came after it.
+- Beyond its usual seeds, the gateway's simulation breaks "nothing from the past" at 5657 and 5825, "complete" at 4273 and "nothing from the future" at 6169. It did so before the fix of B90 too.
 - A report that falls inside the burst of a long heap whose clock is ahead may carry a vote that does not look ahead yet, and so move the front as in B90. By reading.

@@ -19,6 +19,9 @@ A vote that is ahead of a set clock no longer counts towards the front. That hol
 The first version left such votes out altogether. But output must go on while any digitiser sends, even a wrong one. So such a vote still brings the front to 4 s behind the clock.
 That is under the 5 s of silence after which one slice may close a run.
 
+With the new front, seed 2010 of the gateway's simulation met an older fault, and believed a clock that lagged. A packet that had waited as early ended the doubt of that clock, although overdue packets had come after it.
+Now only a packet that came after the last of those ends it. [backlog.rs](../../crates/gateway/src/backlog.rs) tests that.
+
 ## Tests
 
 `a_clock_that_is_ahead_moves_the_front_only_to_where_the_others_were_long_ago` in [the array clock](../../crates/array-clock/src/lib.rs).

@@ -53,7 +53,7 @@ struct Lane {
     fingerprints: VecDeque<u64>,
     /// From then on, until one comes in time, its packets are overdue even if the other antennas have not passed them.
     lags_from: Option<Duration>,
-    /// When the packet arrived that set `lags_from`.
+    /// When the last packet arrived that set `lags_from`, or that the array had passed.
     behind_since: Duration,
     /// Its clock is in doubt until then. The wait begins with the first packet after a sign of a wrong clock, since a
     /// silence clears nobody.
@@ -148,7 +148,7 @@ impl Backlog {
             lane.lags_from.take_if(|_| stamp.arrival >= lane.behind_since);
             return false;
         }
-        if lane.lags_from.is_none() {
+        if lane.lags_from.is_none() || has_passed {
             lane.behind_since = stamp.arrival;
         }
         if leaps && lane.heard.ranges().is_empty() {
@@ -252,7 +252,7 @@ mod tests {
 
     #[test]
     fn only_a_packet_that_arrives_afterwards_ends_the_doubt_of_a_clock_that_lags() {
-        let is_overdue = |timely_at| {
+        let is_overdue = |last_passed_at, timely_at| {
             let mut backlog = Backlog::new(1);
             let mut judge = |milliseconds, is_behind, has_passed| {
                 let arrival = Duration::from_millis(milliseconds);
@@ -272,10 +272,12 @@ mod tests {
                 )
             };
             judge(100, true, true);
+            judge(last_passed_at, true, true);
             judge(timely_at, false, false);
             judge(1000, true, false)
         };
-        assert_eq!([50, 150].map(is_overdue), [true, false]);
+        assert_eq!([50, 150].map(|it| is_overdue(100, it)), [true, false]);
+        assert_eq!([150, 250].map(|it| is_overdue(200, it)), [true, false]);
     }
 
     #[test]

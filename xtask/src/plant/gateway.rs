@@ -79,7 +79,7 @@ const BUGS: &[Bug] = &[
         name: "stand still without a majority",
         breaks: "live",
         file: "array-clock/src/lib.rs",
-        sound: "return live.iter().map(|it| it.position).fold(self.placed, u64::max);",
+        sound: "return positions.into_iter().fold(self.placed, u64::max);",
         broken: "return 0;",
     },
     Bug {
