@@ -1,8 +1,4 @@
-# C124: During an upgrade, a guest on packed input shuts out every process of d8f0b98b
-
-## Status
-
-Open. No fix was tried.
+# C124: During an upgrade, a guest on packed input shut out every process of d8f0b98b
 
 ## Who found it
 
@@ -15,8 +11,20 @@ Each feed, reader and gateway of d8f0b98b exited, the standby too, so nothing wa
 While the nodes were still old, the `add` waited for 75 s and was withdrawn, and the stream went on. That breaks P143. It showed in every run, and never with the axis named `lane`.
 
 d8f0b98b cannot build such a guest: "the independent axis `byte` has two lengths". 69430744 mended that by renaming the clock's axis in `graph/src/builder/guest.rs`.
-But no check in `model/view/cluster_version.rs` holds such a guest back until the upgrade is finished, as one does for `max_delay`.
+But no check in `model/view/cluster_version.rs` held such a guest back until the upgrade is finished, as one does for `max_delay`.
+
+## Fix
+
+Below cluster version 30, the controller refuses a guest or replacement that reads an axis `byte`, and names `retune upgrade --finish`. If that axis is as long as all input of one position, d8f0b98b can build the guest, so it is still accepted.
+
+The other changes to `graph` and `stages` since d8f0b98b were read for the same mistake. Three let the new release build what the old one cannot, or builds otherwise, and each had its check:
+short filter windows, `recover` of `whiten`, and the run's clock for a guest with `max_delay`.
 
 ## Tests
 
-[test_operating_byte_axis.py](../../checks/finds/operating/test_operating_byte_axis.py)
+`test_a_guest_that_the_old_release_cannot_build_waits_for_the_upgrade` and `test_a_guest_that_the_old_release_can_build_joins_at_once` in [test_stored_data.py](../../tests/upgrades/test_stored_data.py).
+[test_operating_byte_axis.py](../../checks/finds/operating/test_operating_byte_axis.py) shows it beside a build of d8f0b98b.
+
+## Cost
+
+A program on packed input cannot be added or replaced until the upgrade is finished. d8f0b98b could not do that either.

@@ -30,7 +30,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
 | [C119](C119-a-feed-refused-for-a-gap-ends-a-source.md) | A feed that is refused for a gap has ended the running source |  | [test_record_beyond_a_gap.py](../../checks/finds/record/test_record_beyond_a_gap.py) | No fix was tried |
-| [C124](C124-a-guest-on-packed-input-during-an-upgrade.md) | During an upgrade, a guest on packed input shuts out every process of d8f0b98b |  | [test_operating_byte_axis.py](../../checks/finds/operating/test_operating_byte_axis.py) | No fix was tried |
 | [E20](E20-replace-by-a-program-with-slow.md) | `replace` by a program with slow frames of unknown cost stalls output for 1 s |  | [test_replacement_stalls.py](../../tests/switches/test_replacement_stalls.py) | Fixed only where the cost model is about right |
 | [C25](C25-chain-starts-again.md) | In little memory, a chain of state starts again and again | 07c44adc, 420f1f9a, b2c5ebfa | [switches_do_not_stall_where_guests_have_filled_the_memory](../../crates/sim/tests/main/state.rs) | Nine causes of ten are mended, by pins, spills and announced snapshots. Wider pins did not help |
 | [C26](C26-crawl-behind-full-disks.md) | While some disks were full, output crawled | b50b5fe9 | [output_flows_while_all_the_candidates_of_some_frames_are_full](../../crates/sim/tests/main/dealing.rs) | Four causes are mended. More requests in flight, and passing over full nodes for longer, did not cure the rest |
@@ -43,7 +42,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C66](C66-lagging-source-after-many-losses.md) | On the smallest disks, a lagging source finds no room after many nodes are lost |  | [room.rs](../../crates/sim/tests/main/room.rs) | A larger reserve mended most of it, but left too much of the disks unused |
 | [C93](C93-a-small-second-host-joins.md) | A small node of a lost host that returns alone stops the stream |  | [test_small_host_losses.py](../../tests/storage/test_small_host_losses.py) | New nodes are kept out of service. One with blocks is not |
 | [C120](C120-a-small-third-host.md) | With a small third host, the loss of one other host stops the stream |  | [test_storage_small_third_host.py](../../checks/finds/storage/test_storage_small_third_host.py) | No fix was tried |
-| [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | No fix was tried |
+| [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | `up` itself needs no room now. A controller's own store still does |
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
 | [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | No fix was tried |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
@@ -166,6 +165,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C114](C114-an-offer-was-never-answered.md) | A node dropped a renewed source's offer, and input stopped | with its tests | [writers.rs](../../crates/protocol/src/node/storage/writers.rs) | None |
 | [C117](C117-a-monitor-took-the-place-of-a-mend.md) | A monitor became the main program in place of a mend | with its tests | [test_heirs.py](../../tests/guests/test_heirs.py) | A best-effort guest at the fault comes before an older one |
 | [C113](C113-an-old-fault-held-the-next-scan.md) | A side guest that had failed long ago held the floor at the next replacement | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
+| [C124](C124-a-guest-on-packed-input-during-an-upgrade.md) | During an upgrade, a guest on packed input shut out every process of d8f0b98b | with its tests | [test_stored_data.py](../../tests/upgrades/test_stored_data.py) | Such a guest waits until the upgrade is finished |
 | [F52](F52-two-failed-disks-stayed-in-doubt.md) | Two nodes whose disks failed together stayed in doubt after all their blocks were copied | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | One more commit after such a loss |
 | [C35](C35-restart-with-too-little-memory.md) | Nodes that restarted with too little memory went beyond it, and kept a large one from taking over | with its tests | [test_small_node.py](../../tests/memory/test_small_node.py) | Protocol and format |
 | [B66](B66-a-deleted-folder.md) | A node whose folder was deleted went on acknowledging input | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | Two calls of `stat` for each sync |

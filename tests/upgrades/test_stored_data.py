@@ -108,6 +108,31 @@ def test_an_argument_that_the_old_release_lacks_waits_for_the_upgrade(site):
     site.retune(f"submit {search}")
 
 
+def submit_a_copy_at_version_29(site, shape):
+    restore(site, "tracking/d8f0b98b.tar.xz")
+    site.up()
+    site.retune("stop --discard-unread")
+    program = f'frame = 4096\n[inputs]\nx = "{shape}"\n[stages.y]\nkind = "copy"\nfrom = "x"\n[outputs]\nout = "y"\n'
+    (site.folder / "copy.toml").write_text(program)
+    site.retune("submit copy.toml")
+
+
+def test_a_guest_that_the_old_release_cannot_build_waits_for_the_upgrade(site):
+    submit_a_copy_at_version_29(site, "u8[antenna=4, byte=5]")
+    for command in "add", "replace":
+        assert "run `retune upgrade --finish` first" in site.refusal(f"{command} copy.toml --name guest")
+    site.retune("upgrade --finish --force")
+    site.retune("add copy.toml --name guest")
+
+
+@pytest.mark.parametrize("shape", ["u8[antenna=4, lane=5]", "u8[antenna=1, byte=5]"])
+def test_a_guest_that_the_old_release_can_build_joins_at_once(site, shape):
+    """It can build one whose axis `byte` is as long as all input of one position."""
+    submit_a_copy_at_version_29(site, shape)
+    site.retune("add copy.toml --name guest")
+    assert site.status()["cluster_version"] == 29
+
+
 def test_an_old_run_gets_a_fingerprint_and_no_controller_leads_it_under_another(site):
     def store(value):
         etcd(cluster, "put", key=entry["key"], value=base64.b64encode(value).decode())

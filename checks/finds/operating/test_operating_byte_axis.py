@@ -3,7 +3,6 @@
 import os
 
 import numpy as np
-import pytest
 from operating_kit import NEW, Plant
 from testbed import require
 
@@ -34,7 +33,6 @@ def add_beside_old_clients(folder, axis):
         assert np.array_equal(plant.load("out.npy"), samples)
 
 
-@pytest.mark.open_bug("C124", shows="the old release is shut out")
 def test_a_guest_on_packed_input_leaves_old_clients_working(tmp_path):
     add_beside_old_clients(tmp_path, "byte")
 

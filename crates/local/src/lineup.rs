@@ -36,7 +36,7 @@ pub struct Lineup {
     saved: Saved,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Saved {
     version: u32,
@@ -61,7 +61,11 @@ impl Lineup {
         };
         lineup.check_cluster_file()?;
         let logs = dir.join("logs");
-        fs::create_dir_all(&logs).map_err(at(&logs))?;
+        match fs::create_dir_all(&logs) {
+            // A process with no log is better than none.
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {}
+            other => other.map_err(at(&logs))?,
+        }
         let saved = &mut lineup.saved;
         if wish.etcd && saved.etcd.is_empty() {
             return Err(Error::NotEtcd(dir.into()));
@@ -202,12 +206,15 @@ impl Lineup {
         Ok(())
     }
 
+    /// Writes only what has changed, so that a cluster can start again on a full file system.
     fn save(&self) -> Result<()> {
-        let (path, draft) = (self.dir.join("layout.toml"), self.dir.join("layout.draft"));
-        let text = toml::to_string(&self.saved).expect("a lineup is plain data");
-        let mut file = File::create(&draft).map_err(at(&draft))?;
-        file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&draft))?;
-        fs::rename(draft, &path).map_err(at(&path))?;
+        if !Lineup::open(&self.dir).is_ok_and(|stored| stored.saved == self.saved) {
+            let (path, draft) = (self.dir.join("layout.toml"), self.dir.join("layout.draft"));
+            let text = toml::to_string(&self.saved).expect("a lineup is plain data");
+            let mut file = File::create(&draft).map_err(at(&draft))?;
+            file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&draft))?;
+            fs::rename(draft, &path).map_err(at(&path))?;
+        }
         if !self.cluster_file().exists() {
             ClusterFile::named(self.controller_addresses()).write(&self.cluster_file())?;
         }

@@ -115,6 +115,10 @@ impl Lineup {
             } else if since.elapsed() > PATIENCE && late.iter_mut().any(|charge| charge.has_read_on()) {
                 since = Instant::now();
             } else if since.elapsed() > PATIENCE {
+                // The logs cannot say so, since they have no room either.
+                if rustix::fs::statvfs(self.dir()).is_ok_and(|disk| disk.f_blocks > 0 && disk.f_bavail == 0) {
+                    return Err(at(self.dir())(rustix::io::Errno::NOSPC.into()));
+                }
                 let mut names: Vec<_> =
                     late.iter().take(5).map(|charge| charge.process.name.clone()).collect();
                 names.extend((late.len() > 5).then(|| format!("{} more", late.len() - 5)));

@@ -6,11 +6,25 @@ use crate::{Axis, Diagnostic, Elem, Graph, ReadPort, Shape, StreamId, Stride};
 /// No program can spell this name, as that of an input or of an axis.
 const CLOCK: &str = "host:clock";
 
+impl Graph {
+    /// The length of the one axis of the input that stands for all of this host's.
+    fn clock_len(&self) -> usize {
+        (self.position_bytes() as usize).max(1)
+    }
+
+    /// Whether d8f0b98b fails to build this guest. It calls the clock's axis `byte`, and so refuses a guest whose input
+    /// has an axis of that name and another length.
+    pub fn clashes_with_old_clock(&self, guest: u64) -> bool {
+        let mut axes = self.taps(guest).flat_map(|(tap, ..)| &self[tap.writes[0].stream].shape.axes);
+        axes.any(|axis| axis.name == "byte" && axis.len != self.clock_len())
+    }
+}
+
 impl Builder {
     /// The graph has one input, which stands for all of the host's. Each input that was declared has become a stage
     /// that reads it, and writes at the rate of the host's stream in `taps`.
     pub(crate) fn finish_for(&self, host: &Graph, taps: &[StreamId]) -> Result<Graph, Diagnostic> {
-        let bytes = Axis { name: CLOCK.into(), len: (host.position_bytes() as usize).max(1) };
+        let bytes = Axis { name: CLOCK.into(), len: host.clock_len() };
         let mut builder = Builder { outputs: self.outputs.clone(), ..Builder::default() };
         builder.input(CLOCK, Shape { elem: Elem::U8, axes: vec![bytes] }).frame(host.frame);
         for ((name, shape, span), &tapped) in self.inputs.iter().zip(taps) {

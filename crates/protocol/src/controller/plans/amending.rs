@@ -88,6 +88,7 @@ impl Amending {
         };
         if let Amendment::Add(guest) = &amendment {
             planner.view.cluster_version.check_arguments(&graph)?;
+            planner.view.cluster_version.check_taps(&graph, guest.id)?;
             planner.view.cluster_version.check_clock(&graph, guest.id)?;
             check_disks(&planner.view, &graph, planner.run.longest_span())?;
         }

@@ -40,6 +40,18 @@ impl ClusterVersion {
         }
     }
 
+    /// Refuses a guest of this graph whose inputs some release of this version could not tap.
+    pub(crate) fn check_taps(self, graph: &Graph, guest: u64) -> Result<(), RequestError> {
+        if self < ClusterVersion::V30 && graph.clashes_with_old_clock(guest) {
+            return Err(format!(
+                "the previous release cannot add a program that reads an axis `byte`, as packed input has, \
+                 and the cluster is still at version {self}; run `retune upgrade --finish` first"
+            )
+            .into());
+        }
+        Ok(())
+    }
+
     /// Refuses a guest of this graph that needs the run's clock, while the cluster cannot give it that.
     pub fn check_clock(self, graph: &Graph, guest: u64) -> Result<(), RequestError> {
         if self < ClusterVersion::V30 && graph.needs_run_clock(guest) {
