@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No fix was tried.
+Open. No fix was built: a side guest that fails before a queued scan starts looks the same as a scan that fails while it overlaps the last one, with a monitor added after it. To free the input of the first would lose that of the second, which is B87.
 
 ## Who found it
 

@@ -23,7 +23,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source takes sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed where the other antennas can tell the two sources apart |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
-| [A116](A116-the-mend-of-one-output-displaces-a-scan.md) | The mend of one output takes over in place of the next scan |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` lets a blind majority set the gains | f999e307 | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed for bright sources. The same test for faint ones took the gains of sound antennas |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
@@ -102,6 +101,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A103](A103-only-streams-took-detours.md) | A gateway or a trigger that lost its way to the leader missed changes, or hung | with its tests | [test_cut_from_the_leader.py](../../tests/gateway/test_cut_from_the_leader.py) | on its page |
 | [A110](A110-two-senders-of-one-antenna.md) | A gateway takes back the wrong samples if two sockets send for one antenna | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Borrowed descriptors no longer spare the first wait of 2.5 s, which widens B89 |
 | [A109](A109-real-zeros-in-a-shared-heap.md) | A dead antenna that shares its heaps loses its flags when a gateway is killed | with its tests | [test_real_zeros.py](../../tests/gateway/test_real_zeros.py) | as for A89 |
+| [A116](A116-the-mend-of-one-output-displaces-a-scan.md) | The mend of one output takes over in place of the next scan | with its tests | [test_mend_and_next_scan.py](../../tests/guests/test_mend_and_next_scan.py) | None is known |
 | [A114](A114-padding-drops-the-packing-of-strays.md) | After a gap is padded, a replacement misreads the samples beyond it | with its tests | [test_beyond_a_gap.py](../../tests/ingest/test_beyond_a_gap.py) | None |
 | [A108](A108-a-replacement-misreads-strays.md) | A replacement misreads samples that lie beyond a gap | with its tests | [test_beyond_a_gap.py](../../tests/ingest/test_beyond_a_gap.py) | none |
 | [A107](A107-a-doubted-heap-is-split.md) | Jitter lets in the first packets of a long heap whose clock is ahead | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | not measured |

@@ -159,12 +159,18 @@ impl Graph {
                 self.is_replacement(waiting[heir].guest())
                     || mend.is_none_or(|(mend, failed_at)| mend == heir || Some(failed_at) < end)
             });
+            // If a removal ended them, a guest that starts after the fault did not run beside them: it is the next scan.
+            let yields_to_mend = |place: usize, next: Outputs| {
+                mend.is_some_and(|(mend, failed_at)| {
+                    mend != place && (Some(failed_at) >= end || next.from() <= failed_at)
+                })
+            };
             let takeover = |place: usize, next: Outputs| match end {
                 _ if heir == Some(place) => Some((next.from(), Claim::Heir)),
                 _ if self.is_replacement(next.guest()) && next.from() >= since => {
                     Some((next.from(), Claim::Replacement))
                 }
-                Some(end) if next.outlast(end) && mend.is_none_or(|(mend, _)| mend == place) => {
+                Some(end) if next.outlast(end) && !yields_to_mend(place, next) => {
                     let has_served = mains.iter().any(|main| main.guest == next.guest());
                     Some((next.from().max(end), if has_served { Claim::Again } else { Claim::Left }))
                 }
