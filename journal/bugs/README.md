@@ -23,6 +23,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source takes sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed where the other antennas can tell the two sources apart |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
+| [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan |  | [test_changes_overlap.py](../../checks/finds/changes/test_changes_overlap.py) | No fix was tried |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` lets a blind majority set the gains | f999e307 | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed for bright sources. The same test for faint ones took the gains of sound antennas |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
