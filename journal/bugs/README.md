@@ -25,6 +25,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
 | [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan |  | [test_changes_overlap.py](../../checks/finds/changes/test_changes_overlap.py) | No fix was tried |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
+| [A120](A120-elections-widen-the-clock.md) | Each change of leader widens the tolerance for a clock that is ahead |  | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | No fix was tried |
+| [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lags is believed while the other antennas' heaps look early |  | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | No fix was tried |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` lets a blind majority set the gains | f999e307 | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed for bright sources. The same test for faint ones took the gains of sound antennas |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |

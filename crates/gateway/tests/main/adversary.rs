@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::digitiser::*;
 use crate::layout::Layout;
+use crate::open_bug::open_bug;
 use crate::oracle::{Oracle, Tally};
 use crate::world::{Network, Setup, World};
 
@@ -212,6 +213,22 @@ fn no_seed_breaks_an_invariant_with_channel_major_heaps() {
 #[test]
 fn no_seed_breaks_an_invariant_with_frames_shorter_than_a_stretch() {
     run_seeds(true, Layout::Vdif);
+}
+
+#[test]
+fn elections_do_not_widen_the_tolerance_for_a_clock_that_is_ahead() {
+    let mut broken = run(6169, true, Layout::Plain).broken;
+    let believed = broken.remove("nothing from the future");
+    assert!(broken.is_empty(), "{broken:?}");
+    open_bug("A120", || assert_eq!(believed, None));
+}
+
+#[test]
+fn a_clock_that_lags_is_doubted_although_the_other_antennas_look_early() {
+    let mut broken = run(5657, true, Layout::Plain).broken;
+    let believed = broken.remove("nothing from the past");
+    assert!(broken.is_empty(), "{broken:?}");
+    open_bug("A121", || assert_eq!(believed, None));
 }
 
 fn run_seeds(has_delays: bool, layout: Layout) {

@@ -4,6 +4,8 @@ mod adversary;
 mod digitiser;
 mod evidence;
 mod layout;
+#[path = "../../../sim/src/open_bug.rs"]
+mod open_bug;
 mod oracle;
 mod pieces;
 mod process;
