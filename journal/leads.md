@@ -40,6 +40,7 @@ Suspected faults that were tried, and why they are none.
 ## Not yet followed
 
 - A `--mirror` whose syncs take 1.5 to 2.9 s slows every commit, and `status` does not name it. One switch took 29 s. To leave it behind sooner would leave commits on one disk.
+- Seed 7500338 of the simulator, one of 6,000 fresh ones at a0b3e875, waits for an operator, as at d8f0b98b. Two nodes lose their disks 1.4 s apart, and the source restarts twice between them. The first is forgotten, and `status` asks for `forget --accept-loss` of the second. It looks like C34.
 - Guests and joining nodes do not pass the gate of switches.
 - While gateways without `--origin` refuse their heaps, a slice whose digitisers were dead and then start from 0 shows that origin to them all (A81). By reading.
 - Beyond its usual seeds, the gateway's simulation fails at 6169 ([A120](bugs/A120-elections-widen-the-clock.md)) and 5657 ([A121](bugs/A121-a-lagging-clock-beside-early-heaps.md)). At two more, with heaps of one polarisation, its judge is stricter than the manual, and has not been changed:

@@ -34,6 +34,7 @@ Two thirds have a second source of 0.1 to 0.7 times that. A refusal counts as ze
 | mean loss of the beam's power against equal gains, in the 316 channels that changed | 6% | 43% | 7% |
 
 No channel's loss rose by more than 1%. With sources from 0.2 times the noise, on another seed, nothing got worse either.
+An independent test found a cost outside those cases. Two antennas that share interference stronger than the source now keep their gains, and the beam got over 10% worse in 64 of 381 such cases. Beside a second source, 87 of 368 blind antennas had a gain, where 80 had.
 
 ## What is open
 
