@@ -33,7 +33,9 @@ def feed_beside_a_failed_disk(bed, drains):
         source.close()
 
     Call(feed)
-    require(eventually(lambda: "the disk of n1" in str(cluster.status()["waiting_for"]), 30), "n1 to be named")
+    require(
+        eventually(lambda: "the disk of n1" in str(cluster.status()["waiting_for"]), 30), "n1 to be named"
+    )
     if drains:
         begin_a_drain_and_interrupt_it(bed)
     bed.assert_gets(reader, len(tokens), 60)
