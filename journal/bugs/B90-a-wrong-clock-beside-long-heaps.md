@@ -1,5 +1,7 @@
 # B90: One wrong clock costs the other antennas samples if heaps outlast `--wait`
 
+This bug is open: it is only partly fixed.
+
 ## Who found it
 
 An independent test of the clients at 95b1462e. d8f0b98b has it too.
@@ -22,11 +24,16 @@ That is under the 5 s of silence after which one slice may close a run.
 With the new front, seed 2010 of the gateway's simulation met an older fault, and believed a clock that lagged. A packet that had waited as early ended the doubt of that clock, although overdue packets had come after it.
 Now only a packet that came after the last of those ends it. [backlog.rs](../../crates/gateway/src/backlog.rs) tests that.
 
+## What remains
+
+An independent test of the gateway at a0b3e875 set one clock half a heap (0.32 s) ahead. With the packets in order or shuffled, each sound antenna still lost 30 to 79 of its 448 packets, in 5 of 5 runs. Before the fix it lost 141 to 188.
+With the packets reversed, one run lost none. The cause was not found, and no further fix was tried, for lack of time.
+
 ## Tests
 
 `a_clock_that_is_ahead_moves_the_front_only_to_where_the_others_were_long_ago` in [the array clock](../../crates/array-clock/src/lib.rs).
-It replaces the test on real processes, which passed 3 of 3 runs with the fix.
+In [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py), the first case passed 3 of 3 runs with the fix, on real processes. `test_a_clock_half_a_heap_ahead_costs_the_others_nothing` is marked, and shows what remains.
 
 ## Cost
 
-If only clocks that are ahead are heard, zeros come 4 s later. Heaps of over 4 s are not protected. Speed was not measured.
+If only clocks that are ahead are heard, zeros come 4 s later. Heaps of over 4 s are not protected. This fix or that of B91 made [B93](B93-repeated-packets-of-long-heaps.md) worse. Speed was not measured.

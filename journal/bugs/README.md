@@ -17,6 +17,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway is killed, real zeros are flagged as missing |  | [test_real_zeros_keep_their_flags_when_a_lone_gateway_is_killed](../../checks/finds/remainders/test_remainders_zeros.py) | No fix yet |
 | [B89](B89-a-kill-while-descriptors-are-awaited.md) | A lone gateway that is killed while it waits for descriptors loses up to 2.5 s |  | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Without the wait, wrong samples are flagged as real. A log for the successor did so too, and was undone |
+| [B93](B93-repeated-packets-of-long-heaps.md) | Repeated packets of heaps that outlast `--wait` cost timely ones |  | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | No fix was tried. The fix of B90 or B91 made it worse |
+| [B90](B90-a-wrong-clock-beside-long-heaps.md) | One wrong clock costs the other antennas samples if heaps outlast `--wait` | with its tests | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | Fixed for a clock two heaps ahead. Half a heap ahead costs less than it did |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
@@ -75,8 +77,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
-| [B90](B90-a-wrong-clock-beside-long-heaps.md) | One wrong clock cost the other antennas samples if heaps outlasted `--wait` | with its tests | [lib.rs](../../crates/array-clock/src/lib.rs) | Zeros come 4 s later if only wrong clocks are heard |
-| [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` missed the stream | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | None is known |
+| [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` missed the stream | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | This fix or B90's made B93 worse |
 | [C107](C107-killed-while-creating-the-store.md) | A controller that was killed while it created its store never started again | with its tests | [test_store_at_a_start.py](../../tests/control/test_store_at_a_start.py) | A few more syncs at the first start |
 | [A113](A113-weak-antennas-were-taken-for-blind.md) | `solve_gains` gave no gain to weak but sound antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | More blind antennas keep a gain in faint skies |
 | [A105](A105-a-wide-burst-gave-two-candidates.md) | The leading edge of a wide burst gave a second candidate | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A burst that lies on such an edge is taken for it |
