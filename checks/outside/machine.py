@@ -96,7 +96,8 @@ class Machine:
                 ],
             )
         for name in self.controllers:
-            store = ["--etcd", self.etcd] if etcd else ["--dir", self.data / name]
+            folders = ["--dir", self.data / name, "--mirror", self.data / f"mirror-of-{name}"]
+            store = ["--etcd", self.etcd] if etcd else folders
             self.start(
                 name,
                 [

@@ -22,6 +22,8 @@ RETUNE = os.environ.get("RETUNE", "retune")
 HERE = Path(__file__).parent
 HANG_SECONDS = 180
 """What is this much overdue is not late, but hangs."""
+# Tests harm a controller's only store on purpose. Unlike the flag, the variable also suits an earlier release.
+SERVER_SETTINGS = {"NO_COLOR": "1", "RETUNE_NO_MIRROR": "1"}
 _PORT_CLAIMS = []
 
 
@@ -202,7 +204,7 @@ class Testbed:
 
     def spawn(self, name, command, shim=None):
         self._commands[name] = (command, shim)
-        environment = os.environ | {"NO_COLOR": "1"} | (shim.environment if shim else {})
+        environment = os.environ | SERVER_SETTINGS | (shim.environment if shim else {})
         with open(self.folder / f"{name}.log", "a") as log:
             self.processes[name] = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=log, env=environment

@@ -1,8 +1,9 @@
 //! `retune controller`
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf, absolute};
 
+use clap::builder::BoolishValueParser;
 use miette::{IntoDiagnostic, Report, Result, bail};
 use retune_client::check_notes;
 use retune_client::{Client, ClusterFile};
@@ -26,9 +27,14 @@ pub struct Controller {
     /// Where the only controller of a cluster keeps its records, if not in etcd
     #[arg(long, required_unless_present = "etcd")]
     dir: Option<PathBuf>,
-    /// A second folder for those records, best on another disk. The run survives the loss of either
+    /// A second folder for those records, on another disk. The run survives the loss of either
     #[arg(long, value_name = "DIR", conflicts_with = "etcd")]
     mirror: Option<PathBuf>,
+    /// Run without a --mirror, although the loss of --dir then leaves all input unreadable
+    // Saves a second folder, and no time. Off because the records are the only key to the nodes' blocks. Turn it on
+    // where the input can be fed again, as in a test. See journal/bugs/B94-the-only-copy-of-a-run.md.
+    #[arg(long, env = "RETUNE_NO_MIRROR", value_parser = BoolishValueParser::new())]
+    no_mirror: bool,
     #[command(flatten)]
     etcd: EtcdArgs,
     /// Serve the dashboard, the API and the metrics here. Beyond loopback this needs credentials
@@ -55,6 +61,16 @@ impl Controller {
         if etcd.members.is_empty() && file.controllers.len() > 1 {
             bail!(help = "add --etcd URL,URL,URL", "several controllers need a store that they share");
         }
+        let dir = self.dir.filter(|_| etcd.members.is_empty());
+        match (&dir, &self.mirror) {
+            (Some(dir), Some(mirror)) => check_apart(dir, mirror)?,
+            (Some(dir), None) if !self.no_mirror => bail!(
+                help = "add --mirror DIR, with a folder on another disk; or --no-mirror, if the input can be fed again",
+                "{} would have the only copy of the run's records, without which no input can be read",
+                dir.display()
+            ),
+            _ => {}
+        }
         let security = Security::new(&file).into_diagnostic()?;
         let certificate = match self.http_tls.as_slice() {
             [chain, key] => Some(Certificate { chain: read(chain)?, key: read(key)? }),
@@ -68,7 +84,7 @@ impl Controller {
                 let http = retune_web::serve(http, file.clone(), certificate).into_diagnostic()?;
                 tracing::info!(url = retune_web::url(&file, known_as(http)), "serving the dashboard");
             }
-            let store = match self.dir.filter(|_| etcd.members.is_empty()) {
+            let store = match dir {
                 Some(dir) => Store::embedded(dir, self.mirror),
                 None => {
                     let name = self.name.unwrap_or_else(|| format!("{}/{address}", host_name()));
@@ -86,6 +102,20 @@ impl Controller {
             }
         })
     }
+}
+
+/// Refuses a mirror that would be deleted together with the folder that it mirrors.
+fn check_apart(dir: &Path, mirror: &Path) -> Result<()> {
+    let (first, second) = (absolute(dir).into_diagnostic()?, absolute(mirror).into_diagnostic()?);
+    if first.starts_with(&second) || second.starts_with(&first) {
+        bail!(
+            help = "give --mirror a folder on another disk",
+            "one of {} and {} holds the other, so both would be lost together",
+            dir.display(),
+            mirror.display()
+        );
+    }
+    Ok(())
 }
 
 /// Fills absent sources from a thread of its own, so that zeros never delay the controller.

@@ -77,7 +77,7 @@ fn each_right_does_its_own_job_and_every_other_credential_is_refused() {
 #[test]
 fn nothing_listens_beyond_loopback_without_credentials() {
     let local = Local::laid_out(2, false);
-    for command in ["node", "controller"] {
+    for command in ["node", "controller --no-mirror"] {
         assert!(
             local
                 .refusal(&format!("{command} --dir exposed --listen 0.0.0.0:0"))
