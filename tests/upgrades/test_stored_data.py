@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 import stored_tracking
-from array_site import ROOT, wait_for
+from array_site import wait_for
 from stored_run import PROGRAM, QUIET, etcd, second_half
 from testbed import RETUNE
 
@@ -85,52 +85,12 @@ def test_the_run_goes_on_where_it_was(site, archive):
     assert "damaged" not in logs and "unreadable" not in logs
 
 
-def test_an_old_tracking_guest_keeps_its_bits_and_a_new_one_waits_for_the_upgrade(site):
+def test_an_old_tracking_guest_keeps_its_bits_beside_a_new_one(site):
     restore(site, "tracking/d8f0b98b.tar.xz")
     site.up()
-    add = "add program.toml -D antennas=8 -D channels=64 -D beams=1 --best-effort --name"
-    assert "retune upgrade --finish" in site.refusal(f"{add} early")
-    site.retune("upgrade --finish --force")
-    site.retune(f"{add} late")
+    site.retune("add program.toml -D antennas=8 -D channels=64 -D beams=1 --best-effort --name late")
     stored_tracking.second_half(site)
     assert site.load("new.npy").tobytes() == site.load("after.npy").tobytes()
-
-
-def test_an_argument_that_the_old_release_lacks_waits_for_the_upgrade(site):
-    restore(site, "tracking/d8f0b98b.tar.xz")
-    site.up()
-    search = f"{ROOT}/programs/frb.toml -D antennas=8 -D channels=64 -D beams=1 -D integrate=4 -D trials=20"
-    refusal = "needs `retune upgrade --finish` first; until then, leave it out"
-    assert refusal in site.refusal(f"add {search} --best-effort --name early")
-    site.retune("stop --discard-unread")
-    assert refusal in site.refusal(f"submit {search}")
-    site.retune("upgrade --finish --force")
-    site.retune(f"submit {search}")
-
-
-def submit_a_copy_at_version_29(site, shape):
-    restore(site, "tracking/d8f0b98b.tar.xz")
-    site.up()
-    site.retune("stop --discard-unread")
-    program = f'frame = 4096\n[inputs]\nx = "{shape}"\n[stages.y]\nkind = "copy"\nfrom = "x"\n[outputs]\nout = "y"\n'
-    (site.folder / "copy.toml").write_text(program)
-    site.retune("submit copy.toml")
-
-
-def test_a_guest_that_the_old_release_cannot_build_waits_for_the_upgrade(site):
-    submit_a_copy_at_version_29(site, "u8[antenna=4, byte=5]")
-    for command in "add", "replace":
-        assert "run `retune upgrade --finish` first" in site.refusal(f"{command} copy.toml --name guest")
-    site.retune("upgrade --finish --force")
-    site.retune("add copy.toml --name guest")
-
-
-@pytest.mark.parametrize("shape", ["u8[antenna=4, lane=5]", "u8[antenna=1, byte=5]"])
-def test_a_guest_that_the_old_release_can_build_joins_at_once(site, shape):
-    """It can build one whose axis `byte` is as long as all input of one position."""
-    submit_a_copy_at_version_29(site, shape)
-    site.retune("add copy.toml --name guest")
-    assert site.status()["cluster_version"] == 29
 
 
 def test_an_old_run_gets_a_fingerprint_and_no_controller_leads_it_under_another(site):

@@ -24,7 +24,7 @@ use serde_json::Value;
 use crate::gateway::link::{Body, Envelope};
 
 /// The newest version of the last release. Set it as each release is made.
-const RELEASED: ClusterVersion = ClusterVersion(29);
+const RELEASED: ClusterVersion = ClusterVersion(30);
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/golden_wire.txt");
 
 /// No enum has more variants, and no tuple more fields.
@@ -141,7 +141,8 @@ fn the_wire_changes_only_with_the_cluster_version() {
     let newest = Versions::OURS.newest;
     if std::env::var_os("UPDATE_GOLDEN").is_some() {
         assert!(newest > RELEASED, "version {newest} has been released; raise `Versions::OURS` first");
-        golden.retain(|_, version| *version <= RELEASED);
+        // A release that is upgraded with a stop owes nothing to the wire of the last one.
+        golden.retain(|_, version| *version <= RELEASED && Versions::OURS.contains(RELEASED));
         present.iter().for_each(|line| _ = golden.entry(line).or_insert(newest));
         std::fs::write(
             FILE,

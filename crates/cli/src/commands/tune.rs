@@ -19,7 +19,6 @@ pub struct Tune {
 #[derive(clap::Subcommand)]
 enum Order {
     /// Keep the present plan. Input is still dealt by speed, and nodes that fail are still routed round
-    #[command(alias = "off")]
     Pause,
     /// Pause, and switch to exactly this plan
     Pin {
@@ -27,7 +26,6 @@ enum Order {
         plan: PathBuf,
     },
     /// Let the tuner decide again
-    #[command(alias = "on")]
     Release,
 }
 

@@ -53,7 +53,7 @@ fn a_drained_node_can_lose_its_disk_at_the_same_time_as_another() {
 fn a_plan_from_a_file_takes_over() {
     let (local, chain) = (Local::up("--nodes 4"), Chain::STANDARD);
     under_load(&local, chain, || {
-        local.retune("tune off");
+        local.retune("tune pause");
         local.retune(&format!("plan {} --nodes 4 --layout unfused --save plan.toml", chain.words()));
         local.retune("switch --plan plan.toml");
         await_progress(&local);

@@ -4,7 +4,7 @@ use crate::controller::Controller;
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
 use crate::controller::requests::Pending;
-use crate::model::view::{ClusterVersion, OtherVersion, Progress};
+use crate::model::view::{OtherVersion, Progress};
 use crate::wire::request::{Reply, Request, RequestError};
 use crate::{Identity, Link, Message, Right, StateMachine, Time, ViewVersion};
 
@@ -110,9 +110,10 @@ impl Controller {
 
     pub(in crate::controller) fn hello(&mut self, link: Link, identity: Identity) {
         // A version that is only in the draft may never be committed. If it is, the caller is shut out then.
+        // An empty or older store is raised by the term's first commit.
         let version = *self.log.committed.cluster_version;
         match identity.versions.check(version) {
-            Err(why) if version != ClusterVersion::UNSET => self.shut_out(link, why),
+            Err(why) if self.releases.own_versions().contains(version) => self.shut_out(link, why),
             _ => self.releases.hear(link, self.callers.right_of(link), identity),
         }
     }

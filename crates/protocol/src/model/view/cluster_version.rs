@@ -80,7 +80,7 @@ pub struct Versions {
 
 impl Versions {
     /// "Change the wire" in CONTRIBUTING.md says when and how to raise them.
-    pub const OURS: Versions = Versions::new(29, 30);
+    pub const OURS: Versions = Versions::new(31, 31);
 
     pub const fn new(oldest: u16, newest: u16) -> Versions {
         Versions { oldest: ClusterVersion(oldest), newest: ClusterVersion(newest) }
