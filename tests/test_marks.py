@@ -41,7 +41,7 @@ def test_any_kind(): assert False
 
 
 def test_a_mark_excuses_nothing_else(tmp_path):
-    for name in ["conftest.py", "witness.py"]:
+    for name in ["conftest.py", "cores.py", "witness.py"]:
         shutil.copy(TESTS / name, tmp_path)
     (tmp_path / "test_suite.py").write_text(SUITE)
     environment = {key: value for key, value in os.environ.items() if not key.startswith("PYTEST_")}

@@ -2,19 +2,22 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
-from witness import Shortfall, excuse, measure_slowness, seconds_of_family
+from cores import own_cores
+from witness import Account, Shortfall, excuse, measure_slowness, seconds_of_family
 
 PAUSE = Shortfall(10, 10.2, "a pause")
 
 SUITE = """
-import os, signal, time
+import os, signal, subprocess, time
 import pytest
-from witness import assert_in_time
+from witness import assert_in_time, seconds_of_family
 
 pytestmark = pytest.mark.timed
 
@@ -39,6 +42,14 @@ def test_late_on_one_core():
 @pytest.mark.timed(anywhere=True)
 def test_wrong_on_one_core():
     assert False
+
+def test_a_daemon_is_part_of_the_test():
+    daemon = int(subprocess.check_output("setsid sleep 60 >/dev/null & echo $!", shell=True))
+    family = seconds_of_family(os.getppid())
+    os.kill(daemon, signal.SIGKILL)
+    assert daemon in family
+    while os.path.exists(f"/proc/{daemon}"):
+        time.sleep(0.01)
 
 def test_wrong_in_a_pause():
     pause_the_witness()
@@ -65,16 +76,50 @@ def test_a_disk_that_is_evenly_slow_counts_as_slowness(tmp_path, monkeypatch):
 
 def test_what_a_test_has_started_does_not_count_as_other_work():
     spin = "import time\nwhile time.process_time() < 0.3: pass\nprint(flush=True)\ninput()"
-    before = seconds_of_family(os.getpid())
+    before = sum(seconds_of_family(os.getpid()).values())
     with subprocess.Popen([sys.executable, "-c", spin], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
         child.stdout.readline()
-        seconds = seconds_of_family(os.getpid()) - before
+        seconds = sum(seconds_of_family(os.getpid()).values()) - before
         child.stdin.write(b"\n")
     assert seconds > 0.25
 
 
+def test_time_that_is_lost_with_a_process_is_not_taken_for_other_work():
+    spin = "import time\nwhile time.process_time() < 1: pass\nprint(flush=True)\ninput()"
+    # The system then drops the time of each child that ends, as it does for all processes of a namespace that ends.
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    with subprocess.Popen([sys.executable, "-c", spin], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+        child.stdout.readline()
+        before = Account.of([])
+        child.communicate(b"\n")
+    while (after := Account.of([])).family.get(child.pid):
+        time.sleep(0.01)
+    assert sum(before.family.values()) - sum(after.family.values()) > 0.5, "no time was lost"
+    assert after.others_since(before) == 0
+
+
+def test_other_work_is_what_the_test_has_not_had():
+    assert Account(1, [], 13, {7: 3, 8: 1}).others_since(Account(0, [], 10, {7: 2})) == 1
+
+
+def test_no_two_tests_have_one_core(tmp_path):
+    usable, later = sorted(os.sched_getaffinity(0)), []
+
+    def take_all():
+        with own_cores(len(usable) + 1, tmp_path) as cores:
+            later.extend(cores)
+
+    with own_cores(1, tmp_path) as first:
+        waiter = threading.Thread(target=take_all)
+        waiter.start()
+        waiter.join(0.5)
+        assert first == usable[:1] and not later
+    waiter.join()
+    assert later == usable
+
+
 def test_only_lateness_that_the_machine_accounts_for_has_no_verdict(tmp_path):
-    for name in ["conftest.py", "witness.py"]:
+    for name in ["conftest.py", "cores.py", "witness.py"]:
         shutil.copy(Path(__file__).with_name(name), tmp_path)
     (tmp_path / "test_suite.py").write_text(SUITE)
     environment = {key: value for key, value in os.environ.items() if not key.startswith("PYTEST_")}
@@ -86,3 +131,4 @@ def test_only_lateness_that_the_machine_accounts_for_has_no_verdict(tmp_path):
     assert "test_late_in_a_pause NO VERDICT" in said and "But the machine fell short" in said, said
     assert "test_late_at_another_time_too FAILED" in said and "test_wrong_in_a_pause FAILED" in said, said
     assert "test_late_on_one_core NO VERDICT" in said and "test_wrong_on_one_core FAILED" in said, said
+    assert "test_a_daemon_is_part_of_the_test PASSED" in said, said

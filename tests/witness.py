@@ -6,6 +6,7 @@ Nothing else is ever excused, least of all a wrong or lost output.
 """
 
 import contextlib
+import ctypes
 import hashlib
 import mmap
 import os
@@ -34,6 +35,7 @@ USUAL_SYNC_SECONDS = 0.002
 NAP_SECONDS, ACCOUNT_SECONDS = 0.02, 0.5
 TRIFLE = bytes(32 << 10)
 TICK_SECONDS = 1 / os.sysconf("SC_CLK_TCK")
+PR_SET_CHILD_SUBREAPER = 36
 
 
 class TimingFailure(Exception):
@@ -190,7 +192,7 @@ class Witness:
             now = Account.of(self.cores)
             elapsed = now.at - last.at
             stolen = max(after - before for before, after in zip(last.stolen, now.stolen)) / elapsed
-            others = (now.others - last.others) / elapsed
+            others = now.others_since(last) / elapsed
             if stolen > MAX_STOLEN_SHARE_OF_A_CORE:
                 self.shortfalls.append(Shortfall(last.at, now.at, f"the host took {stolen:.0%} of a core"))
             if others > MAX_CORES_FOR_OTHERS:
@@ -200,26 +202,45 @@ class Witness:
 
 @dataclass
 class Account:
-    """Seconds so far that the host has stolen from each core, and that others than the test have had of them all."""
+    """Seconds so far that the host has stolen from each core, that they have all been busy, and that each process of the test has had."""
 
     at: float
     stolen: list
-    others: float
+    busy: float
+    family: dict
 
     @staticmethod
     def of(cores):
         rows = {name: ticks for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines())}
         times = [[int(ticks) * TICK_SECONDS for ticks in rows[f"cpu{core}"]] for core in cores]
         busy = sum(user + nice + system for user, nice, system, *_ in times)
-        return Account(time.monotonic(), [row[7] for row in times], busy - seconds_of_family(os.getpid()))
+        return Account(time.monotonic(), [row[7] for row in times], busy, seconds_of_family(os.getpid()))
+
+    def others_since(self, earlier):
+        """The seconds that are known to have gone to others than the test.
+
+        None are if one of its processes has ended. That one's time passes to its parent only if the parent waits for it,
+        which nobody does where a whole namespace ends, so it could pass for that of others.
+        """
+        if earlier.family.keys() - self.family.keys():
+            return 0
+        return self.busy - earlier.busy - (sum(self.family.values()) - sum(earlier.family.values()))
 
 
 def seconds_of_family(process):
-    """The processor time of a process and all its descendants, living or dead."""
-    folder, seconds = Path(f"/proc/{process}"), 0
+    """The processor time of a process and of each living descendant, with that of the children which it has waited for."""
+    folder, seconds = Path(f"/proc/{process}"), {}
     with contextlib.suppress(OSError):
-        seconds = sum(map(int, (folder / "stat").read_text().rpartition(")")[2].split()[11:15])) * TICK_SECONDS
         for thread in os.listdir(folder / "task"):
             with contextlib.suppress(OSError):
-                seconds += sum(map(seconds_of_family, (folder / f"task/{thread}/children").read_text().split()))
+                for child in (folder / f"task/{thread}/children").read_text().split():
+                    seconds |= seconds_of_family(int(child))
+        # Last, so that a child which ends meanwhile is not missed in both places.
+        seconds[process] = sum(map(int, (folder / "stat").read_text().rpartition(")")[2].split()[11:15])) * TICK_SECONDS
     return seconds
+
+
+def adopt_orphans(adopts):
+    """Whether descendants stay in this process's family when their parents end, as daemons' do. It must then wait for them."""
+    if ctypes.CDLL(None, use_errno=True).prctl(PR_SET_CHILD_SUBREAPER, int(adopts), 0, 0, 0):
+        raise OSError(ctypes.get_errno(), "cannot adopt orphans")
