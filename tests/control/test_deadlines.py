@@ -90,16 +90,34 @@ def test_a_run_that_cannot_start_is_withdrawn(bed):
     cluster.submit(gain(bed))
 
 
-def test_set_is_not_refused_while_its_upload_advances(bed):
-    lanes, path = 1 << 20, bed.folder / "wide.toml"
+WIDE_LANES = 1 << 20
+
+
+def wide_gain_behind_a_slow_link(bed):
+    """Only this process's link is slow, and it takes 70 s for the table."""
     slow_down_clients(bed, inwards=60e3)
-    cluster = bed.start(2)
+    bed.start(2)
+    path = bed.folder / "wide.toml"
     path.write_text(
-        f'frame = 1\n[inputs]\nx = "f32[lane={lanes}]"\n[tables]\ngains = 1.0\n'
+        f'frame = 1\n[inputs]\nx = "f32[lane={WIDE_LANES}]"\n[tables]\ngains = 1.0\n'
         '[stages.gain]\nfrom = "x"\n[outputs]\nout = "gain"\n'
     )
-    cluster.submit(retune.Program.load(path))
+    return path
+
+
+def assert_outlasts_its_limit(*request):
     began = time.monotonic()
-    call = Call(cluster.set_table, "gains", noise(1, lanes)[0])
+    call = Call(*request)
     assert call.ends_within(150) and not call.error, call.error
     require(time.monotonic() - began > 50, "the upload to outlast the limit for its size")
+
+
+def test_submit_is_not_refused_while_its_upload_advances(bed):
+    program = retune.Program.load(wide_gain_behind_a_slow_link(bed))
+    assert_outlasts_its_limit(bed.cluster.submit, program)
+
+
+def test_set_is_not_refused_while_its_upload_advances(bed):
+    submitted = bed.run("submit", wide_gain_behind_a_slow_link(bed), seconds=120)
+    assert submitted.returncode == 0, submitted.stderr
+    assert_outlasts_its_limit(bed.cluster.set_table, "gains", noise(1, WIDE_LANES)[0])

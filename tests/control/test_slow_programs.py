@@ -6,6 +6,7 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
 from control_plane import ThreeControllers
 from testbed import eventually
 
@@ -21,8 +22,13 @@ def s(x: Read(f32[...]), y: Write(f32[...])):
 CHAIN = "".join(f'[stages.s{index + 1}]\nkind = "stages.py"\nfrom = "s{index}"\n' for index in range(30))
 
 
-def processor_seconds(process):
-    """Without the checkers of the dashboard and the filler, for which an election does not wait."""
+def seconds_of_all_threads(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1]
+    return sum(map(int, fields.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+
+
+def seconds_without_checkers(process):
+    """Those of the dashboard and the filler begin once it leads, and a crowded machine may let them run before the test looks."""
     ticks = 0
     for thread in Path(f"/proc/{process.pid}/task").iterdir():
         with contextlib.suppress(OSError):
@@ -31,7 +37,11 @@ def processor_seconds(process):
     return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def test_a_standby_has_checked_the_program_before_it_is_elected(bed):
+@pytest.mark.parametrize(
+    "processor_seconds",
+    [seconds_without_checkers, pytest.param(seconds_of_all_threads, marks=pytest.mark.timed)],
+)
+def test_a_standby_has_checked_the_program_before_it_is_elected(bed, processor_seconds):
     controllers = ThreeControllers(bed, nodes=2)
     (bed.folder / "stages.py").write_text(STAGES)
     (bed.folder / "slow.toml").write_text(f'[inputs]\ns0 = "f32[lane=16]"\n{CHAIN}[outputs]\nout = "s30"\n')
