@@ -11,7 +11,7 @@ use crate::world::{Event, World};
 
 /// Long enough for the leader to change, or for the next run to begin.
 const MAX_DELAY: Duration = ms(20_000);
-/// Copies arrive on a link numbered from here by their sender, which no connection's number reaches.
+/// Copies arrive on a link numbered from here by their author, which no connection's number reaches.
 const FIRST_LINK: u64 = 1 << 40;
 /// Set in the number of a request that was abandoned, so that it is not taken for a copy of the real one.
 const ABANDONED: u64 = 1 << 62;
@@ -46,5 +46,7 @@ pub fn replay(world: &mut World, sender: Pid, message: Message) {
     let running = world.control.records.view.run_id();
     world.tally.replays += 1;
     world.tally.replays_in_a_later_run += u64::from(origin.run.is_some() && running > origin.run);
-    world.post(leader, Input::Replay(Link::Caller(FIRST_LINK + sender as u64), message));
+    // A node may have carried it for a client, and its answer is judged as that client's.
+    let author = world.observer.author(origin.client).unwrap_or(sender);
+    world.post(leader, Input::Replay(Link::Caller(FIRST_LINK + author as u64), message));
 }

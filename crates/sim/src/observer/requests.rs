@@ -26,6 +26,11 @@ impl Observer {
         author
     }
 
+    /// The process of a client whose requests have been seen.
+    pub fn author(&self, client: u64) -> Option<Pid> {
+        self.answers.authors.get(&client).copied()
+    }
+
     /// A request that acted twice has two answers: another epoch or incarnation, or success after a refusal.
     pub fn answered(&mut self, sender: Pid, id: u64, reply: &Result<Reply, RequestError>) {
         let Some(first) = self.answers.first.get_mut(&(sender, id)) else { return };
