@@ -41,7 +41,7 @@ def starve_the_controller(victim):
         victim.bed.spawn(f"loop{index}", ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
 
 
-@pytest.mark.timed(anywhere=True)
+@pytest.mark.timed(anywhere=True, cores=6)
 def test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output(victim):
     victim.start(f"{MEMORY_MIB}MiB")
     measure(victim, [("read", shapes.many_names)], 10)
@@ -54,7 +54,7 @@ def test_a_flood_at_a_starved_controller_holds_up_neither_orders_nor_output(vict
         assert attacked[wait] <= calm[wait] + SLACK_SECONDS, wait
 
 
-@pytest.mark.timed(anywhere=True)
+@pytest.mark.timed(anywhere=True, cores=6)
 @pytest.mark.open_bug("D23", shows="a new caller was kept out", timing=True)
 def test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out(victim):
     def seconds_for_a_new_callers_order():

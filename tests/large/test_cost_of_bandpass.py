@@ -9,7 +9,7 @@ from test_held_tokens import MAX_FRAMES_A_SECOND, SWITCHES, run_bandpass
 from witness import assert_in_time
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 @pytest.mark.parametrize("first, targets", [("unfused", SWITCHES), ("unfused", []), ("corner-turn", [])])
 def test_the_cores_could_take_the_full_load(bed, first, targets):
     cost = run_bandpass(bed, first, targets)

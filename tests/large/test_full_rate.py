@@ -12,7 +12,7 @@ SCENARIO = Path(__file__).parents[2] / "bench/machines/telescope.toml"
 ARRAY_BYTES_A_SECOND = 40e9
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 @pytest.mark.open_bug("F10", shows=r"\S+ GB/s came through", timing=True)
 def test_the_standard_chain_keeps_up_with_the_whole_array(tmp_path):
     """It has all the antennas, channels and beams, on two nodes in place of 200. The sources send as fast as output comes."""

@@ -17,7 +17,7 @@ def enter_a_session_of_its_own():
     os.setsid()
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 @pytest.mark.open_bug("G13", shows="output stalled for", timing=True)
 def test_switches_do_not_stall_on_starved_cores(bed):
     enter_a_session_of_its_own()

@@ -17,7 +17,7 @@ from edge_tools import ANTENNAS, Digitisers, Gateway, chain, mark
 from testbed import RETUNE
 from witness import assert_in_time
 
-pytestmark = pytest.mark.timed
+pytestmark = pytest.mark.timed(cores=6)
 
 ROOT = Path(__file__).parents[2]
 SWITCH_STALL_PROMISE = 3

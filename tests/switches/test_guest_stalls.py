@@ -21,14 +21,14 @@ def host_and_guest(bed, seconds, stage):
 
 
 @pytest.mark.parametrize("stage", ["grind", "search"], ids=["known cost", "unknown cost"])
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_adding_a_guest_does_not_stall_the_host(bed, stage):
     """A frame of the guest takes one core 1.6 s."""
     stream, join = host_and_guest(bed, 1.6, stage)
     stream.through(join)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_a_light_guest_is_added(bed):
     stream, join = host_and_guest(bed, 0.1, "grind")
     stream.make(join)

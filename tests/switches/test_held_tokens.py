@@ -42,16 +42,16 @@ def run_bandpass(bed, first, targets):
     return sum(processor_seconds(bed) - seconds) / (beams.tokens - frames)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_switches_do_not_stall_a_program_with_held_tokens(bed):
     run_bandpass(bed, "unfused", SWITCHES)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_held_tokens_flow_when_unfused(bed):
     run_bandpass(bed, "unfused", [])
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_held_tokens_flow_under_the_corner_turn(bed):
     run_bandpass(bed, "corner-turn", [])

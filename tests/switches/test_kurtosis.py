@@ -33,7 +33,7 @@ def longest_gap(trial, start, end):
     return zero + first, zero + last
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 @pytest.mark.open_bug("G8", shows="a switch stalled|`unfused` was too slow", timing=True)
 def test_forced_switches_of_kurtosis_do_not_stall(tmp_path):
     scenario = Path(__file__).with_name("kurtosis.toml")

@@ -42,13 +42,13 @@ def run_search(bed, layouts):
     assert_no_stall(bed, readers, targets, every=2.5, seconds=35, warm_up=1)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 @pytest.mark.open_bug("E11", shows=r"`\w+` stalled for", timing=True)
 def test_switches_do_not_stall_large_state_in_tight_memory(bed):
     """scenarios/switches/large-state-layouts.toml at a quarter of its size, near the limit of its slower plans."""
     run_search(bed, ["corner-turn", "unfused", "dealt"])
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_large_state_flows_in_tight_memory(bed):
     run_search(bed, [])

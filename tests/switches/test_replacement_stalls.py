@@ -8,7 +8,7 @@ from testbed import Call
 from witness import assert_in_time
 
 PERIOD = 0.5
-pytestmark = pytest.mark.timed
+pytestmark = pytest.mark.timed(cores=6)
 
 
 def replace(bed, seconds, stage):
