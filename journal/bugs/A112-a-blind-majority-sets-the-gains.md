@@ -2,7 +2,7 @@
 
 ## Status
 
-It is fixed for bright sources. It is open if the source stands out less than about ten times from the noise of an antenna's summed spectra.
+It is fixed, by [one test with a known rate of error](../knowing-the-gains.md). The fix below was that of c374c22e, which failed if the source stood out less than about ten times from the noise of an antenna's summed spectra.
 
 ## Who found it
 
@@ -15,7 +15,7 @@ Of 128 antennas, 44 saw a bright source. They got a median gain of 0.017, and 67
 [A72](A72-calibrate-gives-a-gain-of-10.md)'s test of an antenna took the noise of its baselines to be independent. But each correlates its noise with the same source, so their sum is far larger.
 Blind antennas thus passed, and as the majority they were the usual ones, by which the others were judged and scaled.
 
-## Fix
+## The earlier fix
 
 With 12 antennas or more, each is also compared with the beam of the others, whose power is known. Those that fail have no say in what strength is usual, so they get 0 by the rule of a fifth.
 That test is left out if the median antenna that passes it does so by less than twice, since sound antennas would then fail it too.
@@ -38,7 +38,7 @@ Nothing else was tried. With 64 spectra, 90 sound antennas of 256 and a source o
 
 ## Tests
 
-[test_calibration.py](../../tests/python/test_calibration.py) has `test_a_blind_majority_of_a_large_array_gets_no_gain` for what is fixed, and `test_a_blind_majority_does_not_set_the_scale_with_few_spectra` for what is open.
+[test_calibration.py](../../tests/python/test_calibration.py) has `test_a_blind_majority_of_a_large_array_gets_no_gain` for bright sources, and `test_a_blind_majority_does_not_set_the_scale_with_few_spectra` for faint ones.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-It is fixed in part, and the case that first showed it passes. It is open if the second source reaches all the other antennas in nearly one phase, which is most often so with three.
+It is fixed, by [a solver that uses the whole band, and refuses what it cannot tell](../knowing-the-gains.md). The fix below was that of c374c22e, which failed if the second source reached all the other antennas in nearly one phase.
 
 ## Who found it
 
@@ -17,7 +17,7 @@ None was 0 without the second source. The solver of d8f0b98b gave all 256 a modu
 
 With `solve_gains` on 64 random channels, it showed with 3 to 5 antennas and a source of 5 or 20 times the noise, in up to 30% of the channels. At most 1% of the gains were 0 with 6 antennas or more, or with a source of twice the noise.
 
-## Fix
+## The earlier fix
 
 An antenna's own noise is at most the power that the others cannot predict. With up to five antennas, one that the rule of a fifth would leave out keeps its gain if that is under half of what the fit left it,
 and if by that measure it has a fifth of the best antenna's strength. The half is lowered for what few spectra predict by chance. No gain is taken away by this, and the refusals are the same.
@@ -36,7 +36,7 @@ Two thirds have a second source of 0.1 to 0.7 times that. A refusal counts as ze
 No channel's loss rose by more than 1%. With sources from 0.2 times the noise, on another seed, nothing got worse either.
 An independent test found a cost outside those cases. Two antennas that share interference stronger than the source now keep their gains, and the beam got over 10% worse in 64 of 381 such cases. Beside a second source, 87 of 368 blind antennas had a gain, where 80 had.
 
-## What is open
+## What that left open
 
 If the second source reaches all but one of the antennas in the same phase, the visibilities are exactly those of one source and one noisy antenna. A single channel cannot tell the two apart, and a noisy antenna must get 0.
 Neighbouring channels could, which was not tried. With 6 to 11 antennas, a second source with half of the first's power still takes a few gains away.
@@ -50,5 +50,5 @@ Neighbouring channels could, which was not tried. With 6 to 11 antennas, a secon
 
 ## Tests
 
-[test_remainders_calibration.py](../../checks/finds/remainders/test_remainders_calibration.py) is the first case.
-[test_calibration.py](../../tests/python/test_calibration.py) has `test_a_second_source_is_not_taken_for_the_noise_of_one_of_a_few_antennas` for what is fixed, and `test_nor_is_one_that_reaches_all_the_other_antennas_alike` for what is open.
+[test_calibrating_few_antennas.py](../../tests/python/test_calibrating_few_antennas.py) is the first case.
+[test_calibration.py](../../tests/python/test_calibration.py) has `test_a_second_source_is_not_taken_for_the_noise_of_one_of_a_few_antennas`, `test_a_second_source_whose_phase_turns_across_the_band_takes_no_gain_away` and `test_a_second_source_that_is_just_like_a_noisy_antenna_is_refused`.

@@ -22,14 +22,12 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A95](A95-unheard-descriptors.md) | A gateway misreads senders whose descriptors it has not heard or has forgotten |  | [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py) | No fix yet |
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
-| [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source takes sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed where the other antennas can tell the two sources apart |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
 | [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan |  | [test_changes_overlap.py](../../checks/finds/changes/test_changes_overlap.py) | No fix was tried |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
 | [A120](A120-elections-widen-the-clock.md) | Each change of leader widens the tolerance for a clock that is ahead |  | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | No fix was tried |
 | [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lags is believed while the other antennas' heaps look early |  | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | No fix was tried |
-| [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` lets a blind majority set the gains | f999e307 | [test_calibration.py](../../tests/python/test_calibration.py) | Fixed for bright sources. The same test for faint ones took the gains of sound antennas |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -77,6 +75,9 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A125](A125-calibrate-without-the-delays.md) | `calibrate` set useless gains on a tracking run if it was not given the delays | with its tests | [test_calibrating_while_tracking.py](../../tests/python/test_calibrating_while_tracking.py) | It waits for delays that were just set |
+| [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source took sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A noisy antenna among three takes `leave_out` |
+| [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` let a blind majority set the gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Solving takes 3 to 7 times as long with 512 antennas |
 | [B94](B94-the-only-copy-of-a-run.md) | A controller that was given `--dir` alone had the only copy of its run | with its tests | [test_only_copy.py](../../tests/control/test_only_copy.py) | It needs `--mirror` or `--no-mirror` |
 | [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` missed the stream | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | This fix or B90's made B93 worse |
 | [C107](C107-killed-while-creating-the-store.md) | A controller that was killed while it created its store never started again | with its tests | [test_store_at_a_start.py](../../tests/control/test_store_at_a_start.py) | A few more syncs at the first start |

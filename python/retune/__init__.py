@@ -5,7 +5,7 @@ own are functions marked with `stage`; `retune.language` has what they may use.
 """
 
 from retune.band import Band
-from retune.calibration import calibrate, solve_gains
+from retune.calibration import Calibration, calibrate
 from retune.cluster import Cluster, Guest, LocalCluster
 from retune.errors import (
     Blocked,
@@ -17,6 +17,7 @@ from retune.errors import (
     StageFault,
     Unreachable,
 )
+from retune.gains import Solution, fit_gains, solve_gains
 from retune.labels import Labels
 from retune.language import stage
 from retune.program import Program, Stream
@@ -29,6 +30,7 @@ __all__ = [
     "Band",
     "Blocked",
     "Burst",
+    "Calibration",
     "Cluster",
     "ClusterError",
     "Consumer",
@@ -41,6 +43,7 @@ __all__ = [
     "Program",
     "ProgramError",
     "Sky",
+    "Solution",
     "Source",
     "Stage",
     "StageFault",
@@ -48,6 +51,7 @@ __all__ = [
     "Token",
     "Unreachable",
     "calibrate",
+    "fit_gains",
     "solve_gains",
     "stage",
 ]

@@ -12,8 +12,9 @@ use retune_client::{
     AddOptions, Added, ConsumerOptions, NodeSelection, SourceOptions, SubmitOptions, Switch, Target,
 };
 use retune_graph::{Position, Slice};
+use retune_stages::chain::{NoCommonDelays, tracking_before};
 
-use crate::arrays::{Lent, Token};
+use crate::arrays::{Lent, Owned, Token};
 use crate::consumer::Consumer;
 use crate::labels::{Labels, labels};
 use crate::program::{Loaded, table_tokens};
@@ -124,6 +125,32 @@ impl Client {
     /// With a client for the run that they belong to.
     fn tables(&self, py: Python<'_>) -> PyResult<(Client, Vec<(String, Token)>)> {
         wait(py, self.0.run()).map(|(run, graph)| (Client(self.0.for_run(run)), table_tokens(&graph)))
+    }
+
+    /// How the spectra to which a table of gains is applied follow the sky: the name of their table of delays, their
+    /// `max_delay`, and the positions from one to the next.
+    fn tracking(&self, py: Python<'_>, gains: &str) -> PyResult<Option<(String, usize, f64)>> {
+        let graph = wait(py, self.0.graph())?;
+        let tracked = graph.table(gains).map_or(Ok(None), |table| tracking_before(&graph, table));
+        let tracked = tracked.map_err(|NoCommonDelays| {
+            let problem = "have no one table of delays on the run's clock; give `max_delay` and `delays`";
+            PyValueError::new_err(format!("the spectra to which `{gains}` is applied {problem}"))
+        })?;
+        Ok(tracked.map(|it| (graph[it.delays].name.clone(), it.max_delay, it.positions_per_spectrum)))
+    }
+
+    /// The horizon, and the position and hash of each version of a table, in order.
+    fn versions(&self, py: Python<'_>, table: &str) -> PyResult<(u64, Vec<(u64, String)>)> {
+        let history = wait(py, self.0.history())?;
+        let versions = history.versions.into_iter().filter(|it| it.table == table);
+        Ok((history.horizon.map_or(u64::MAX, |it| it.0), versions.map(|it| (it.from.0, it.blake3)).collect()))
+    }
+
+    /// The contents of the version with this hash, unless the nodes have let them go.
+    fn contents(&self, py: Python<'_>, hash: &str) -> PyResult<Option<Owned>> {
+        let hash = blake3::Hash::from_hex(hash).map_err(|error| PyValueError::new_err(error.to_string()))?;
+        let bytes = wait(py, async { self.0.retriever().await?.table(hash.into()).await })?;
+        Ok(bytes.map(|it| Owned::copy_of(&it)))
     }
 
     fn labels(&self, py: Python<'_>, output: &str, start: Option<&str>) -> PyResult<Labels> {

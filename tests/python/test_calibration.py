@@ -147,7 +147,6 @@ def test_a_blind_majority_of_a_large_array_gets_no_gain(antennas, sound, star, i
     np.testing.assert_allclose(np.abs(gains[sees]), 1, atol=0.15)
 
 
-@pytest.mark.open_bug("A112", shows="blind antennas set the scale")
 def test_a_blind_majority_does_not_set_the_scale_with_few_spectra():
     rng = np.random.default_rng(7)
     sees = np.arange(256) < 90
@@ -256,6 +255,57 @@ def test_a_second_source_is_not_taken_for_the_noise_of_one_of_a_few_antennas(pha
     np.testing.assert_allclose(gains_beside_a_second_source(phases), 1, atol=0.25)
 
 
-@pytest.mark.open_bug("A115", shows="sound antennas got 0")
-def test_nor_is_one_that_reaches_all_the_other_antennas_alike():
-    assert gains_beside_a_second_source([0, 0, 180]).all(), "sound antennas got 0"
+def sums_of(*matrices):
+    return pairs(1e4 * np.array(matrices)[:, *np.tril_indices(len(matrices[0]))], np.int32)
+
+
+def two_sources(degrees):
+    """Three sound antennas. The second source reaches two of them alike, and the third at another phase."""
+    second = 6 * np.exp(1j * np.radians([0, 0, degrees]))
+    return 20**2 + np.outer(second, second.conj()) + np.eye(3)
+
+
+def noisy_third():
+    """One source, and a third antenna with 133 times the noise power of the others."""
+    seen = np.array([436, 436, 364]) / 436**0.5
+    return np.outer(seen, seen) + np.diag(437 - seen**2)
+
+
+@pytest.mark.parametrize("channels", [1, 36])
+@pytest.mark.parametrize("matrix", [two_sources(180), noisy_third()], ids=["second source", "noisy antenna"])
+def test_a_second_source_that_is_just_like_a_noisy_antenna_is_refused(matrix, channels):
+    """One sky needs three gains, and the other a 0. No answer is right for both, since their visibilities are equal."""
+    assert np.array_equal(sums_of(two_sources(180)), sums_of(noisy_third()))
+    with pytest.raises(ValueError, match=r"cannot tell a second source from noise .* `leave_out=\[2\]`"):
+        retune.solve_gains(sums_of(*[matrix] * channels), integrate=4096)
+
+
+def test_a_second_source_whose_phase_turns_across_the_band_takes_no_gain_away():
+    gains = retune.solve_gains(sums_of(*map(two_sources, range(0, 360, 10))), integrate=4096)
+    np.testing.assert_allclose(gains, 1, atol=0.25)
+
+
+def test_a_noisy_antenna_that_is_left_out_gets_0_and_the_others_their_gains():
+    gains = retune.solve_gains(sums_of(noisy_third()), integrate=4096, leave_out=[2])
+    np.testing.assert_allclose(gains[:, 0], [1, 1, 0], atol=1e-4)
+
+
+@pytest.mark.parametrize("leave_out", [[3], [-1], [0.5], [False, False, True], [0, 1]])
+def test_leave_out_must_number_antennas_and_leave_two(leave_out):
+    with pytest.raises(ValueError, match="`leave_out` must"):
+        retune.solve_gains(sums_of(noisy_third()), integrate=4096, leave_out=leave_out)
+
+
+@pytest.mark.parametrize("antennas", [16, 128])
+def test_the_significance_has_the_law_of_noise_if_blind_and_is_the_sources_snr_if_not(antennas):
+    rng, sees = np.random.default_rng(3), np.arange(antennas) < antennas // 2
+    voltages = 8 * (noise(rng, 32, 1024, 1) * sees + noise(rng, 32, 1024, antennas))
+    sums = (voltages.transpose(0, 2, 1) @ voltages.conj())[:, *np.tril_indices(antennas)]
+
+    gains, significance = retune.fit_gains(pairs(sums, np.int64), integrate=1024)
+
+    assert gains[sees].all() and not gains[~sees].any()
+    assert np.mean(significance[~sees] ** 2) == pytest.approx(1, rel=0.2)
+    # The beam of the n others that see the source has 1/n of its power as noise.
+    others = antennas * 7 // 16
+    assert np.median(significance[sees]) == pytest.approx((1024 * others / (others + 2)) ** 0.5, rel=0.05)

@@ -17,6 +17,7 @@ mod feeds;
 mod frame;
 mod kernels;
 mod peak;
+mod tracked;
 mod tracking;
 mod unpack;
 
@@ -31,6 +32,7 @@ pub use detect::detect;
 pub(crate) use frame::frame_for_weights;
 pub use kernels::{KernelCosts, Variant};
 pub use peak::peak;
+pub use tracked::{NoCommonDelays, Tracked, tracking_before};
 pub use unpack::unpack;
 pub(crate) use unpack::unpacking;
 
