@@ -22,9 +22,8 @@ short filter windows, `recover` of `whiten`, and the run's clock for a guest wit
 
 ## Tests
 
-`test_a_guest_that_the_old_release_cannot_build_waits_for_the_upgrade` and `test_a_guest_that_the_old_release_can_build_joins_at_once` in [test_stored_data.py](../../tests/upgrades/test_stored_data.py).
-[test_operating_byte_axis.py](../../checks/finds/operating/test_operating_byte_axis.py) shows it beside a build of d8f0b98b.
+Its refusal and its tests went with cluster version 29, which no cluster now runs at.
 
 ## Cost
 
-A program on packed input cannot be added or replaced until the upgrade is finished. d8f0b98b could not do that either.
+A program on packed input could not be added or replaced until the upgrade was finished. d8f0b98b could not do that either.

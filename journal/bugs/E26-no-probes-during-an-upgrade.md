@@ -2,7 +2,8 @@
 
 ## Status
 
-Open. No fix was tried.
+Closed without a fix, since the case is gone. A controller now raises an older store to version 31 before it does anything else, and always has links probed.
+c374c22e still has the bug at version 29. The test that remains is the former control.
 
 ## Who found it
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It bears on P143. Nothing is lost, since the newer release goes on with the file.
+Closed without a fix, since the case is gone. A reader of d8f0b98b cannot reach a cluster at version 31, so there is no going back to promise. c374c22e still has the bug. Nothing is lost, since the newer release goes on with the file.
 
 ## Who found it
 
@@ -18,4 +18,4 @@ None. To lengthen `.levels` with a hole was rejected: for dead beams it would gr
 
 ## Tests
 
-[test_remainders_levels.py](../../checks/finds/remainders/test_remainders_levels.py) shows the short file. It does not run the old release.
+A test showed the short file, without running the old release. It went with the promise.

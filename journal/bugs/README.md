@@ -58,10 +58,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
 | [E24](E24-a-drain-fills-slow-links.md) | The copies of a drain fill slow links, and stall output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
 | [E25](E25-probes-on-very-slow-links.md) | On very slow links, probes still hold up a frame |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
-| [E26](E26-no-probes-during-an-upgrade.md) | Until an upgrade is finished, a switch onto slow links that were unused stalls output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
-| [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader cannot go back to d8f0b98b while its file ends in zeros |  | [test_remainders_levels.py](../../checks/finds/remainders/test_remainders_levels.py) | To lengthen `.levels` would undo a part of C89's fix |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
@@ -79,6 +77,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source took sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A noisy antenna among three takes `leave_out` |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` let a blind majority set the gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Solving takes 3 to 7 times as long with 512 antennas |
 | [B94](B94-the-only-copy-of-a-run.md) | A controller that was given `--dir` alone had the only copy of its run | with its tests | [test_only_copy.py](../../tests/control/test_only_copy.py) | It needs `--mirror` or `--no-mirror` |
+| [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
+| [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |
 | [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` missed the stream | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | This fix or B90's made B93 worse |
 | [C107](C107-killed-while-creating-the-store.md) | A controller that was killed while it created its store never started again | with its tests | [test_store_at_a_start.py](../../tests/control/test_store_at_a_start.py) | A few more syncs at the first start |
 | [A113](A113-weak-antennas-were-taken-for-blind.md) | `solve_gains` gave no gain to weak but sound antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | More blind antennas keep a gain in faint skies |
@@ -171,7 +171,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C114](C114-an-offer-was-never-answered.md) | A node dropped a renewed source's offer, and input stopped | with its tests | [writers.rs](../../crates/protocol/src/node/storage/writers.rs) | None |
 | [C117](C117-a-monitor-took-the-place-of-a-mend.md) | A monitor became the main program in place of a mend | with its tests | [test_heirs.py](../../tests/guests/test_heirs.py) | A best-effort guest at the fault comes before an older one |
 | [C113](C113-an-old-fault-held-the-next-scan.md) | A side guest that had failed long ago held the floor at the next replacement | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | None is known |
-| [C124](C124-a-guest-on-packed-input-during-an-upgrade.md) | During an upgrade, a guest on packed input shut out every process of d8f0b98b | with its tests | [test_stored_data.py](../../tests/upgrades/test_stored_data.py) | Such a guest waits until the upgrade is finished |
+| [C124](C124-a-guest-on-packed-input-during-an-upgrade.md) | During an upgrade, a guest on packed input shut out every process of d8f0b98b | with its tests | none since version 29 was dropped | Such a guest waited until the upgrade is finished |
 | [F52](F52-two-failed-disks-stayed-in-doubt.md) | Two nodes whose disks failed together stayed in doubt after all their blocks were copied | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | One more commit after such a loss |
 | [C35](C35-restart-with-too-little-memory.md) | Nodes that restarted with too little memory went beyond it, and kept a large one from taking over | with its tests | [test_small_node.py](../../tests/memory/test_small_node.py) | Protocol and format |
 | [B66](B66-a-deleted-folder.md) | A node whose folder was deleted went on acknowledging input | with its tests | [test_deleted_folder.py](../../tests/storage/test_deleted_folder.py) | Two calls of `stat` for each sync |

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use retune_formats::Stated;
 use retune_graph::{Diagnostic, Graph, Guest, Position, input_tap, is_input_tap};
-use retune_protocol::Failure;
 use retune_protocol::request::{Addition, Reply, Request};
 use retune_protocol::view::RunId;
 use retune_stages::Loaded;
@@ -97,9 +96,6 @@ impl Client {
         };
         // The controller would find the same mistakes, but only after the upload, and could not show their lines.
         let joined = join(at.unwrap_or(host.last_arrival()))?;
-        // A leader of the previous release would not check this.
-        let version = self.operator.look(|operator| *operator.resolved().view.cluster_version);
-        version.check_clock(&joined, id).map_err(Failure::Rejected)?;
         retune_stages::check_bands(&joined, &stated, Some(id)).map_err(Box::new)?;
         let frequencies = own.frequency.zip(read.frequency).filter(|(own, read)| own != read);
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;

@@ -36,6 +36,11 @@ pub enum Error {
     OtherFormat(#[from] OtherFormat),
     #[error("cannot lead: {0}")]
     OtherBuild(ViewRefusal),
+    #[error(
+        "an earlier release is leading this cluster, and cannot share it with this one; stop all its processes first, \
+         as the changelog says"
+    )]
+    OlderLeader,
 }
 
 /// Runs until the store fails. `address` is how people should know this controller, which is one of `controllers`.

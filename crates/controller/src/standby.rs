@@ -4,18 +4,19 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use retune_compiler::NodeId;
+use retune_protocol::view::Versions;
 use retune_protocol::{Forwarder, Link, Message, Net, Right, StateMachine, Time};
 use retune_shell::Links;
 
-use crate::store::{Records, Store, StoreError, StoreEvent};
-use crate::{checked_programs, roll_call};
+use crate::store::{Records, Store, StoreEvent};
+use crate::{Error, checked_programs, roll_call};
 
 /// Returns once this one of so many `controllers` is elected, with no link open.
-pub async fn stand_by(
-    links: &mut Links,
-    store: &mut Store,
-    controllers: usize,
-) -> Result<Records, StoreError> {
+///
+/// It fails beside a leader of a release that it cannot share a cluster with. If it ever took over from that one, it
+/// would stop the stream with no way back.
+pub async fn stand_by(links: &mut Links, store: &mut Store, controllers: usize) -> Result<Records, Error> {
+    let mut first_older_commit = None;
     let mut standby =
         Standby { forwarder: Forwarder::new(controllers), unheard: BTreeMap::new(), refused: Vec::new() };
     loop {
@@ -33,7 +34,15 @@ pub async fn stand_by(
                     roll_call::confirm(links, &view, doubt).await?;
                     let _ = confirmation.send(());
                 }
-                StoreEvent::Preview(view) => checked_programs::prepare(*view),
+                StoreEvent::Preview(view) => {
+                    // A leader of this release would have raised the version with its first commit.
+                    if *view.cluster_version < Versions::OURS.oldest
+                        && *first_older_commit.get_or_insert(view.version()) < view.version()
+                    {
+                        return Err(Error::OlderLeader);
+                    }
+                    checked_programs::prepare(*view);
+                }
                 StoreEvent::Committed | StoreEvent::Deposed => {}
             },
             event = links.next(standby.next_tick()) => links.deliver(event, &mut standby),

@@ -38,11 +38,6 @@ pub trait Op: Any + Debug + Send + Sync {
         false
     }
 
-    /// An argument that it was given and the previous release would refuse.
-    fn new_argument(&self) -> Option<&'static str> {
-        None
-    }
-
     /// A faster way to the same bits for `chain`, whose first stage is this one. It may cover any prefix.
     fn recipe(&self, _chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
         None

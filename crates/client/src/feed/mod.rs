@@ -27,7 +27,6 @@ use bytes::Bytes;
 use retune_formats::Observation;
 use retune_graph::overlap;
 use retune_protocol::Source as StateMachine;
-use retune_protocol::view::ClusterVersion;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -110,8 +109,7 @@ impl Feed {
         loop {
             let survey = Survey::of(&client, &graph, &slice, asks_nodes).await?;
             // If nothing is at work on the slices, opening them does no harm, and settles any doubt.
-            let (mut is_exact, mut is_in_use, version) =
-                (survey.is_exact, survey.is_in_use, survey.held.version);
+            let (mut is_exact, mut is_in_use) = (survey.is_exact, survey.is_in_use);
             let known_extent = survey.held.extent;
             let placed;
             (placer, placed) = place(placer, survey.held).await;
@@ -121,9 +119,7 @@ impl Feed {
             if let (Some(earlier), Ok(placement)) = (&earlier_flags, &placed) {
                 earlier.check(placement.tokens.end.max(known_extent), &earlier.survey().await?)?;
             }
-            let mut verdict = placed.and_then(|Placement { log, tokens, .. }| {
-                Record { log, ..slice.record(&client.view()) }.note(version).map(|_| tokens.start)
-            });
+            let mut verdict = placed.map(|placement| placement.tokens.start);
             if let Some(flags) = &flags {
                 let flag_slice = options.of_flags(input, &flags.grid)?.slice_id(&graph, &flags.input)?;
                 slice.check_flags(&flag_slice, &client.view(), &graph)?;
@@ -267,7 +263,7 @@ impl Feed {
     ) -> Result<()> {
         let (view, extent) = (self.source.view(), self.source.extent());
         let room = self.source.slice().room(&view, self.source.graph()) / PENDING_FLAGS_DIVISOR;
-        let is_logged = *view.cluster_version >= ClusterVersion::V30 && extent < self.placement.tokens.end;
+        let is_logged = extent < self.placement.tokens.end;
         let mut batch_end = is_logged.then_some(extent);
         while let Some(end) = batch_end {
             if self.source.position() < end || !flags.has_reached(end) {

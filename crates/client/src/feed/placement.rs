@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use retune_formats::{Counter, Observation};
 use retune_graph::overlap;
-use retune_protocol::view::ClusterVersion;
 
 use super::FeedPosition;
 use super::digests::Digests;
@@ -18,7 +17,6 @@ const TIME_SLACK: f64 = 1e-6;
 /// What a slice holds.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Holdings {
-    pub version: ClusterVersion,
     /// How many tokens it has, and which of those are zeros.
     pub extent: u64,
     pub filled: Vec<Range<u64>>,
@@ -98,7 +96,7 @@ impl Placer {
             }
             let start = at.unwrap_or(sent_before);
             log.cut_scans(sent_before);
-            self.enter(&mut log, start, held.version)?;
+            self.enter(&mut log, start)?;
             start
         };
         let tokens = start..self.samples.tokens().map_or(u64::MAX, |count| start.saturating_add(count));
@@ -140,7 +138,7 @@ impl Placer {
         self.counters().into_iter().flatten().find_map(|it| log.judge(&it, start))
     }
 
-    /// The files' own counter, and that of their observation's tokens. Cluster version 29 records only the second.
+    /// The files' own counter, and that of their observation's tokens. A log of cluster version 29 has only the second.
     fn counters(&self) -> [Option<Counter>; 2] {
         let Some(contents) = self.samples.contents().filter(|it| it.tokens > 0) else { return [None, None] };
         let of_tokens =
@@ -208,17 +206,10 @@ impl Placer {
     }
 
     /// Enters the files in the log, as begun at `start`.
-    fn enter(&mut self, log: &mut FeedLog, start: u64, version: ClusterVersion) -> Result<()> {
+    fn enter(&mut self, log: &mut FeedLog, start: u64) -> Result<()> {
         let (count, [own, of_tokens]) = (self.samples.tokens().unwrap_or(0), self.counters());
-        let (hashing, counter) = if version >= ClusterVersion::V30 {
-            (Hashing::Whole, own.or(of_tokens))
-        } else {
-            (Hashing::Sampled, of_tokens)
-        };
-        log.begin(self.digests.of_first(&self.samples, count, hashing)?, start);
-        if version >= ClusterVersion::V30 {
-            log.set_threads(&self.samples.threads());
-        }
+        log.begin(self.digests.of_first(&self.samples, count, Hashing::Whole)?, start);
+        log.set_threads(&self.samples.threads());
         // A short file may not show its own time, but one that continues its observation continues that scan.
         let (end, fits) = (start.saturating_add(count), self.judge(log, start) == Some(Place::Fits));
         let continued = log.scans().last().filter(|it| fits && it.tokens.end == start && it.rate.is_some());
@@ -226,7 +217,7 @@ impl Placer {
         if let Some(scan) = continued.or_else(|| self.samples.scan(start..end)) {
             log.add_scan(scan);
         }
-        if let Some(counter) = counter {
+        if let Some(counter) = own.or(of_tokens) {
             log.place(&counter, start);
         }
         Ok(())

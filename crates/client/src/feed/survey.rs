@@ -117,7 +117,6 @@ impl Holdings {
             log: record.log,
             shares_band: band(range) == band(&slice.range),
         });
-        let (version, log) = (*view.cluster_version, slice.record(view).log);
-        Holdings { version, log, neighbours: neighbours.collect(), ..Holdings::default() }
+        Holdings { log: slice.record(view).log, neighbours: neighbours.collect(), ..Holdings::default() }
     }
 }

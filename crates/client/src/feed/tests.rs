@@ -6,7 +6,6 @@ use rand::{Rng, SeedableRng};
 use retune_formats::Expected;
 use retune_formats::npy::Writer;
 use retune_graph::{Elem, Shape, Slice};
-use retune_protocol::view::ClusterVersion;
 
 use super::FeedPosition;
 use super::digests::Digests;
@@ -14,8 +13,6 @@ use super::placement::{Holdings, Neighbour, Placer};
 use crate::record::{Hashing, Record, Senders};
 use crate::{Error, Samples};
 
-const V29: ClusterVersion = ClusterVersion(29);
-const V30: ClusterVersion = ClusterVersion::V30;
 /// Each scan of the model has so many files, of so many tokens.
 const PARTS: u64 = 2;
 const TOKENS: u64 = 10;
@@ -43,16 +40,20 @@ fn small_files_of_a_slice_of_a_large_token_are_told_apart() {
 }
 
 #[test]
-fn the_notes_of_version_29_are_read_whole_and_written_as_they_were() {
-    for note in [
+fn the_notes_of_version_29_are_read_whole() {
+    let notes = [
         "files 0..20@1709294400000000000 0123456789ab@-7 10:00000000000a 10:ba9876543210 at 10",
         "files 10:00000000000a to 10",
         "spead from timestamp 640, with flags in input 1",
         "spead from timestamp 0, with flags in input 3, in steps of 2, ids 77",
-    ] {
-        let upgraded = Record::parse(note).note(V30).unwrap();
-        assert_eq!(Record::parse(&upgraded).note(V29).unwrap(), note);
-    }
+    ];
+    let upgraded = [
+        "1:AQoAAgAAAAAACrqYdlQyEAAKAQEjRWeJqwANAAEAFICAhInrjNG4LwAAAAAAAAA",
+        "1:AQoAAQAAAAAACgEKAAAAAAAA",
+        "1:AAIAAAAAAYAFAQAAAAABAQ",
+        "1:AAIAAAAAAQACTQAAAAED",
+    ];
+    assert_eq!(notes.map(|note| Record::parse(note).note()), upgraded);
     let sixteen = |end| Record::parse(&format!("files {}to {end}", "10:00000000000a ".repeat(16)));
     assert_eq!([160, 170].map(|end| sixteen(end).log.may_have_forgotten(None)), [false, true]);
 }
@@ -76,7 +77,7 @@ fn file_of_model(dir: &Path, number: u64, is_timed: bool) -> Arc<Samples> {
 fn the_note_of_version_30_keeps_its_bytes() {
     let dir = tempfile::tempdir().unwrap();
     let mut placer = Placer::new(file_of_model(dir.path(), 3, true), FeedPosition::Append);
-    let log = placer.place(&Holdings { version: V30, ..Holdings::default() }).unwrap().log;
+    let log = placer.place(&Holdings::default()).unwrap().log;
     let gateway = Senders {
         origin: 640,
         step: 2,
@@ -87,7 +88,7 @@ fn the_note_of_version_30_keeps_its_bytes() {
     };
     let record = Record { log, gateway: Some(gateway), flags: Some(1), ..Record::default() };
     let note = "1:AQoBAZB9YRXpvAAAAXKZgc2nwAATAAEACqD8/cySqI6nLwEAAAAAgIQuQQGc5KZOAAAAAAEAAAABgAUCAwEEAAEBAQ";
-    assert_eq!(record.note(V30).unwrap(), note);
+    assert_eq!(record.note(), note);
     assert_eq!(Record::parse(note), record);
 }
 
@@ -110,7 +111,7 @@ fn no_seed_puts_a_file_out_of_its_place() {
             if chance.random_bool(0.05) {
                 gateways[ours] = Some(Senders { origin: chance.random(), ..Senders::default() });
                 record.gateway = gateways[ours];
-                notes[ours] = record.fit(V30, room).unwrap();
+                notes[ours] = record.fit(room);
             }
             // A file that is skipped shows only within its scan, or beside the other slice.
             let due = extent / TOKENS;
@@ -118,7 +119,7 @@ fn no_seed_puts_a_file_out_of_its_place() {
             let any = chance.random_range(0..if sees_skips { FILES } else { FILES.min(due + 1) });
             let number = if due < FILES && chance.random_bool(0.6) { due } else { any };
             let neighbours = vec![Neighbour { log: Record::parse(&notes[1 - ours]).log, shares_band: true }];
-            let held = Holdings { version: V30, extent, filled: Vec::new(), log: record.log, neighbours };
+            let held = Holdings { extent, filled: Vec::new(), log: record.log, neighbours };
             let place = |position| {
                 Placer::new(all[usize::from(is_timed)][number as usize].clone(), position).place(&held)
             };
@@ -143,7 +144,7 @@ fn no_seed_puts_a_file_out_of_its_place() {
             } else {
                 record.log.finish();
             }
-            notes[ours] = record.fit(V30, room).unwrap();
+            notes[ours] = record.fit(room);
         }
     }
     assert!(forgotten_files > 0 && forgotten_scans > 0 && resumed > 0);

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use retune_formats::Stated;
 use retune_gateway::Anchor;
-use retune_protocol::view::ClusterVersion;
 
 use super::GatewayOptions;
 use super::post::Post;
@@ -79,8 +78,7 @@ impl<'a> AnchorKeeper<'a> {
         let Some(age) = self.shared.lock().machine.stream_age(self.shared.now()) else { return Ok(()) };
         let anchor = unix_now() - age;
         self.due = Instant::now() + CHECK_INTERVAL;
-        if *self.post.client.view().cluster_version >= ClusterVersion::V30
-            && *flags.record() == Record::default()
+        if *flags.record() == Record::default()
             && noted(self.post).is_none_or(|it| (it - anchor).abs() > MAX_DRIFT)
         {
             flags.mark(&format!("{PREFIX}{anchor:.3}")).await?;

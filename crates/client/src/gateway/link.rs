@@ -14,7 +14,6 @@ use retune_gateway::{Gateway as Machine, Summary, Supply};
 use retune_net::{Event, Limits, Listener, Right, Switchboard};
 use retune_protocol::block::checksum;
 use retune_protocol::gateway::{Contact, Peer};
-use retune_protocol::view::ClusterVersion;
 use retune_protocol::view::Versions;
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
@@ -40,9 +39,8 @@ const MAX_CALLERS: usize = 64;
 pub(super) struct Links {
     board: Switchboard<Link, Envelope>,
     contact: Contact,
-    client: Client,
-    /// Checksums of the whole layout, which cluster version 29 compares, and of what places this slice's bytes.
-    layouts: [u32; 2],
+    /// A checksum of what places this slice's bytes.
+    layout: u32,
     /// How many heaps cover the slice.
     lanes: usize,
     /// Both are by the other gateway's id.
@@ -153,12 +151,10 @@ impl Links {
         let ids = coverage.ids_code(&options.layout, layout, coverage.rectangles()[0].first());
         let ours = (&layout.heap, &layout.order, layout.step, options.layout.placement(), ids);
         let ours = postcard::to_stdvec(&ours).expect("it is plain data");
-        let layouts = [checksum(format!("{layout:?}").as_bytes()), checksum(&ours)];
         Ok(Links {
             board,
             contact,
-            client: client.clone(),
-            layouts,
+            layout: checksum(&ours),
             lanes,
             calls: BTreeMap::new(),
             callers: BTreeMap::new(),
@@ -254,7 +250,7 @@ impl Links {
                 self.send(
                     Link::Dialled(id),
                     id,
-                    &Body { summary, verdicts: self.verdicts(shared), ..Body::default() },
+                    &Body { summary, verdicts: shared.verdicts(), ..Body::default() },
                 );
             }
         }
@@ -262,7 +258,7 @@ impl Links {
 
     fn is_expected(&self, link: Link, envelope: &Envelope) -> bool {
         envelope.to == self.contact.id
-            && self.layouts.contains(&envelope.layout)
+            && envelope.layout == self.layout
             && match link {
                 Link::Dialled(id) => envelope.from == id,
                 Link::Caller(_) => {
@@ -274,7 +270,7 @@ impl Links {
     fn heard(&mut self, link: Link, from: u64, body: Body, shared: &Shared) {
         let (now, was_supplied) = (Instant::now(), !body.supplies.is_empty());
         shared.learn(&body.verdicts);
-        let verdicts = self.verdicts(shared);
+        let verdicts = shared.verdicts();
         let answer = shared.change(|machine, _| body.answer(machine, verdicts));
         if let Some(call) = self.calls.get_mut(&from) {
             (call.heard_at, call.has_warned) = (now, false);
@@ -293,26 +289,12 @@ impl Links {
         }
     }
 
-    /// The verdicts for a message. Until the cluster is upgraded, too many for one are spread over several.
-    fn verdicts(&self, shared: &Shared) -> Vec<Verdict> {
-        let mut verdicts = shared.verdicts();
-        if verdicts.len() > Verdict::MAX_COUNT_V29
-            && *self.client.view().cluster_version < ClusterVersion::V30
-        {
-            let first = rand::random_range(0..verdicts.len());
-            verdicts.rotate_left(first);
-            verdicts.truncate(Verdict::MAX_COUNT_V29);
-        }
-        verdicts
-    }
-
     fn send(&mut self, link: Link, to: u64, body: &Body) {
         if let (Link::Dialled(_), Some(call)) = (link, self.calls.get_mut(&to)) {
             (call.due, call.is_awaited) = (Instant::now() + LINK_TIMEOUT, true);
         }
         let body = postcard::to_stdvec(body).expect("it is plain data");
-        let is_upgraded = *self.client.view().cluster_version >= ClusterVersion::V30;
-        let (from, layout) = (self.contact.id, self.layouts[usize::from(is_upgraded)]);
+        let (from, layout) = (self.contact.id, self.layout);
         self.board.send(link, &Envelope { from, to, layout, checksum: checksum(&body) }, body.into());
     }
 

@@ -57,7 +57,6 @@ impl Post {
         self.placement
             .check_after(self.senders, binding(record.gateway, self.senders.origin, self.is_alone))?;
         samples.check_flags(&flags, &view, &self.graph)?;
-        self.entered_in(&record).note(*view.cluster_version)?;
         Ok(record.gateway.is_some())
     }
 
@@ -79,8 +78,8 @@ impl Post {
         let (earlier, [samples, flags]) = (source.record().clone(), self.coverage.slice_ids());
         let noted = binding(earlier.gateway, self.senders.origin, self.is_alone);
         self.placement.check_after(self.senders, noted)?;
-        let (record, version) = (self.entered_in(&earlier), *source.view().cluster_version);
-        if record.note(version)? != earlier.note(version)? {
+        let record = self.entered_in(&earlier);
+        if record.note() != earlier.note() {
             source.keep(record).await?;
         }
         let view = source.view();

@@ -15,7 +15,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD_NO_PAD as BASE64;
 use retune_graph::{Graph, Rectangle};
 use retune_protocol::limits::{MAX_SOURCES_BYTES, MAX_TEXT_BYTES};
-use retune_protocol::view::{ClusterVersion, SourceEntry, View};
+use retune_protocol::view::{SourceEntry, View};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::log::{Digest, FeedLog, File, Hashing, Place, digest};
@@ -34,7 +34,7 @@ pub(crate) struct Record {
     pub gateway: Option<Senders>,
     /// The index of the input that takes the flags of these samples.
     pub flags: Option<usize>,
-    /// These two follow the rest, unless both are empty. Cluster version 29 records neither.
+    /// These two follow the rest, unless both are empty.
     #[serde(skip)]
     pub pending_flags: Option<PendingFlags>,
     #[serde(skip)]
@@ -71,33 +71,25 @@ impl Record {
         self.packed.cut(token, strays);
     }
 
-    /// The note, in the form that all clients of a cluster at `version` read.
-    pub fn note(&self, version: ClusterVersion) -> Result<String> {
+    pub fn note(&self) -> String {
         if *self == Record::default() {
-            Ok(String::new())
-        } else if version >= ClusterVersion::V30 {
+            String::new()
+        } else {
             let bytes = if self.pending_flags.is_none() && self.packed == PackedSamples::default() {
                 postcard::to_stdvec(self)
             } else {
                 postcard::to_stdvec(&(self, &self.pending_flags, &self.packed))
             };
-            Ok(format!("{PREFIX}{}", BASE64.encode(bytes.expect("a record always encodes"))))
-        } else {
-            text::write(self).ok_or_else(|| {
-                Error::Invalid(format!(
-                    "at cluster version {version}, a slice cannot remember both its files and its gateway; \
-                     run `retune upgrade --finish` first"
-                ))
-            })
+            format!("{PREFIX}{}", BASE64.encode(bytes.expect("a record always encodes")))
         }
     }
 
     /// The same, after dropping entries until the note has at most `room` bytes, or no more may go.
-    pub fn fit(&mut self, version: ClusterVersion, room: usize) -> Result<String> {
+    pub fn fit(&mut self, room: usize) -> String {
         loop {
-            let note = self.note(version)?;
+            let note = self.note();
             if note.len() <= room || !self.log.forget_one() {
-                return Ok(note);
+                return note;
             }
         }
     }

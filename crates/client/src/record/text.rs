@@ -1,4 +1,4 @@
-//! The notes of cluster version 29. One has either a slice's files or its gateway, and lacks some fields of each.
+//! Reads the notes that cluster version 29 stored. One has either a slice's files or its gateway, and lacks some fields of each.
 
 use super::log::{Forgotten, MIN_FILES, MIN_OBSERVATIONS, MIN_SCANS, Newest, Observation};
 use super::{Digest, FeedLog, File, Hashing, Record, Scan, Senders, Tuning};
@@ -16,14 +16,6 @@ pub fn parse(note: &str) -> Record {
         Some(list) => Record { log: parse_log(list), ..Record::default() },
         None => parse_gateway(note).unwrap_or_default(),
     }
-}
-
-/// `None` if the record has both parts.
-pub fn write(Record { log, gateway, flags, .. }: &Record) -> Option<String> {
-    let Some(Senders { origin, step, ids, .. }) = *gateway else { return Some(write_log(log)) };
-    let step = if step == 1 { String::new() } else { format!("{STEP}{step}") };
-    let ids = if ids == 0 { String::new() } else { format!("{IDS}{ids}") };
-    flags.filter(|_| log.files.is_empty()).map(|flags| format!("{GATEWAY}{origin}{FLAGS}{flags}{step}{ids}"))
 }
 
 fn parse_gateway(note: &str) -> Option<Record> {
@@ -91,17 +83,4 @@ fn parse_scan(word: &str) -> Option<Scan> {
 
 fn parse_digest(hex: &str) -> Option<Digest> {
     u64::from_str_radix(hex, 16).ok()?.to_be_bytes().last_chunk().copied()
-}
-
-fn write_log(log: &FeedLog) -> String {
-    let hex = |digest: Digest| digest.map(|byte| format!("{byte:02x}")).concat();
-    let scans = log.scans.iter().map(|it| format!("{:?}@{}", it.tokens, it.time));
-    let observations = log.observations.iter().map(|it| format!("{}@{}", hex(it.name), it.token));
-    let files = log.files.iter().map(|it| format!("{}:{}", it.tokens, hex(it.digest)));
-    let newest = match log.newest {
-        Newest::Unfinished { start } => Some(format!("at {start}")),
-        Newest::Finished { end } => Some(format!("to {end}")),
-        Newest::Unknown => None,
-    };
-    format!("{FILES}{}", Vec::from_iter(scans.chain(observations).chain(files).chain(newest)).join(" "))
 }

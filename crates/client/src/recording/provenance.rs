@@ -16,7 +16,7 @@ use super::failed;
 use crate::Result;
 
 const MAX_FINGERPRINT_BYTES: usize = 1 << 20;
-/// Before the digest of files whose levels differ, it makes release d8f0b98b refuse them. That would change their levels.
+/// Release c374c22e wrote this before the digest of files whose levels differ.
 const OWN_LEVELS: &str = "own-levels:";
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -98,13 +98,7 @@ impl Provenance {
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
-        let mut marked = self.clone();
-        if let Some(Synced { first_spectra: Some(digest), levels, .. }) = &mut marked.synced
-            && levels.windows(2).any(|pair| pair[0] != pair[1])
-        {
-            digest.insert_str(0, OWN_LEVELS);
-        }
-        let (path, text) = (provenance_path(path), toml::to_string(&marked).expect("it is plain data"));
+        let (path, text) = (provenance_path(path), toml::to_string(self).expect("it is plain data"));
         let draft = path.with_added_extension("draft");
         replace_through(&draft, &path, |draft| std::fs::write(draft, text)).map_err(failed(&path))
     }
@@ -115,21 +109,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn files_with_levels_of_their_own_lack_what_the_earlier_release_needs() {
+    fn the_mark_of_an_earlier_release_is_no_part_of_a_digest() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("beam0.fil");
-        for ends in [[256, 256], [256, 356]] {
-            let levels = ends
-                .map(|end| toml::from_str(&format!("start = 0\nend = {end}\nis_fixed = true")).unwrap())
-                .to_vec();
-            let synced = Some(Synced { levels, first_spectra: Some("digest".into()), ..Synced::default() });
-            let (run, output, slice) = (String::new(), String::new(), Slice::default());
-            let provenance =
-                Provenance { run, output, first: 0, slice, fingerprint: None, synced, filled: Vec::new() };
-            provenance.write(&path).unwrap();
-            let text = std::fs::read_to_string(provenance_path(&path)).unwrap();
-            assert_eq!(text.contains(r#"first_spectra = "digest""#), ends[0] == ends[1]);
-            assert!(Provenance::read(&path).unwrap().unwrap().synced == provenance.synced);
-        }
+        let text = "run = 'a'\noutput = 'b'\nfirst = 0\n[slice]\n[synced]\ntokens = 1\nfirst_spectra = 'own-levels:digest'";
+        std::fs::write(provenance_path(&path), text).unwrap();
+        let synced = Provenance::read(&path).unwrap().unwrap().synced.unwrap();
+        assert_eq!(synced.first_spectra.unwrap(), "digest");
     }
 }

@@ -46,8 +46,6 @@ struct Entry {
 impl Verdict {
     /// The most that a decoder keeps, which is more than two senders for each of 512 antennas.
     pub const MAX_COUNT: usize = 1280;
-    /// The most that a gateway of cluster version 29 takes in one message.
-    pub const MAX_COUNT_V29: usize = 256;
 
     /// Whether a decoder could have made it.
     pub fn is_bounded(&self) -> bool {

@@ -11,13 +11,6 @@ impl Graph {
     fn clock_len(&self) -> usize {
         (self.position_bytes() as usize).max(1)
     }
-
-    /// Whether d8f0b98b fails to build this guest. It calls the clock's axis `byte`, and so refuses a guest whose input
-    /// has an axis of that name and another length.
-    pub fn clashes_with_old_clock(&self, guest: u64) -> bool {
-        let mut axes = self.taps(guest).flat_map(|(tap, ..)| &self[tap.writes[0].stream].shape.axes);
-        axes.any(|axis| axis.name == "byte" && axis.len != self.clock_len())
-    }
 }
 
 impl Builder {

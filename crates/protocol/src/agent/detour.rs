@@ -10,7 +10,6 @@ use retune_compiler::NodeId;
 use super::Agent;
 use super::keep_alive::any_neighbour;
 use crate::machine::ms;
-use crate::model::view::ClusterVersion;
 use crate::{Message, ViewVersion};
 
 /// How long the leader must have been silent before a node is asked.
@@ -32,7 +31,7 @@ impl Agent {
     /// For another machine of this process.
     pub fn carriers(&self) -> Carriers {
         let view = self.view();
-        let nodes = view.roster.alive().filter(|_| *view.cluster_version >= ClusterVersion::V30);
+        let nodes = view.roster.alive();
         Carriers {
             addresses: nodes.map(|node| (node, view.roster[node].profile.address.clone())).collect(),
             is_cut_off: self.controller.is_by_node || self.controller_silence() >= NODE_AFTER,
@@ -47,7 +46,7 @@ impl Agent {
         if self.carriers.as_mut().is_some_and(|it| std::mem::take(&mut it.is_cut_off)) && !has_view {
             return self.any_carrier(has_view).map(|node| Message::Detour { via: Some(node) });
         }
-        if failed_dials == 0 || (has_view && *self.view().cluster_version < ClusterVersion::V30) {
+        if failed_dials == 0 {
             return None;
         }
         let silence = self.controller_silence();

@@ -10,7 +10,7 @@ use retune_graph::Position;
 use crate::controller::ingest::Ingest;
 use crate::controller::ingest::endings::end_of_finished;
 use crate::controller::observed::Observed;
-use crate::model::view::{ClusterVersion, Fence};
+use crate::model::view::Fence;
 use crate::wire::request::RequestError;
 use crate::{Time, ViewVersion};
 
@@ -59,8 +59,8 @@ impl EndChecks {
         self.0.retain(|_, check| std::mem::take(&mut check.is_wanted));
     }
 
-    pub fn fence(&self, seen: Observed) -> Fence {
-        self.0.values().filter(|_| can_fence(seen)).flat_map(|check| check.fence.counts()).collect()
+    pub fn fence(&self) -> Fence {
+        self.0.values().flat_map(|check| check.fence.counts()).collect()
     }
 }
 
@@ -82,7 +82,7 @@ impl Check {
 
     fn judge(&mut self, seen: Observed, ingest: &mut Ingest, ends: &Ends) -> Result<Verdict, RequestError> {
         let knows = |node| seen.report(node).is_some_and(|report| report.version >= self.version);
-        if !can_fence(seen) || seen.view().roster.alive().all(knows) {
+        if seen.view().roster.alive().all(knows) {
             self.known_since.get_or_insert(seen.now);
         }
         let Some(stored) = self.known_since.and_then(|since| ingest.stored_since(seen, since)) else {
@@ -91,8 +91,4 @@ impl Check {
         let is_clear = ends.iter().all(|(&at, outputs)| end_of_finished(seen, outputs, &stored) <= at);
         Ok(if is_clear { Verdict::Clear } else { Verdict::Overtaken })
     }
-}
-
-fn can_fence(seen: Observed) -> bool {
-    *seen.view().cluster_version >= ClusterVersion::V30
 }

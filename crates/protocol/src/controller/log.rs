@@ -106,7 +106,7 @@ impl Log {
         let mut entries = view.update_since(expect).entries();
         // The view's sections may fill a commit by themselves.
         if entries.iter().map(|(_, value)| value.len()).sum::<usize>() < MAX_COMMIT_BYTES / 4 * 3 {
-            entries.extend(self.bookmarks.take_entry(*view.cluster_version));
+            entries.extend(self.bookmarks.take_entry());
         }
         Some(Effect::Commit { expect, version: view.version(), entries })
     }

@@ -40,9 +40,7 @@ impl Accepted {
         nodes: Result<Vec<NodeId>, RequestError>,
     ) -> Result<Accepted, RequestError> {
         let Submission { run, tables, subscriptions, first_plan, .. } = submission;
-        view.cluster_version.check_program(&run.program)?;
         let graph = build(&run.program).map_err(ProgramError::Invalid)?;
-        view.cluster_version.check_arguments(&graph)?;
         let axes = graph.streams.iter().map(|stream| stream.shape.axes.len()).max();
         check_axes(axes.unwrap_or(0))?;
         let sizes = graph.tables.iter().enumerate().map(|(index, table)| (index, table.shape.bytes()));

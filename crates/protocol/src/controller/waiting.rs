@@ -250,7 +250,6 @@ fn waiting_for_room(seen: Observed, run: &ResolvedRun) -> Option<String> {
                 graph.outputs[*output].name
             )
         }
-        _ if run.awaits_any_subscriber(view) => "a first subscription".into(),
         _ => "the floor to rise".into(),
     };
     Some(format!("{whom}: the disks are full, so ingress is held"))

@@ -17,9 +17,7 @@ use crate::model::frames::{
 use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
 use crate::model::succession::Succession;
-use crate::model::view::{
-    Amendment, ClusterVersion, Fingerprint, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View,
-};
+use crate::model::view::{Amendment, Fingerprint, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View};
 use crate::wire::status::{Filled, OtherAxes};
 use crate::{Epoch, Nodes};
 
@@ -391,12 +389,6 @@ impl ResolvedRun {
     /// Whether anybody subscribes, to an output that is still planned.
     pub(crate) fn has_subscribers(&self, view: &View) -> bool {
         view.subscriptions.iter().any(|it| !self.graph.outputs[it.output].life.is_retired())
-    }
-
-    /// Before cluster version 30 there is no [`FIRST_READER`](crate::model::view::FIRST_READER), and all output is held
-    /// while nobody subscribes.
-    pub(crate) fn awaits_any_subscriber(&self, view: &View) -> bool {
-        *view.cluster_version < ClusterVersion::V30 && !self.has_subscribers(view)
     }
 
     /// Whether every input's end is known.

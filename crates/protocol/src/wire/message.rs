@@ -353,17 +353,17 @@ pub enum Message {
         sent: Time,
     },
 
-    /// From version 30. A client opens with this to have its link carried to the leader: by that node, or else by
+    /// A client opens with this to have its link carried to the leader: by that node, or else by
     /// the controller that it has dialled. The leader itself ignores it.
     Detour {
         via: Option<NodeId>,
     },
-    /// From version 30. All that follows on this link comes from a caller with this right.
+    /// All that follows on this link comes from a caller with this right.
     OnBehalf {
         right: Right,
     },
 
-    /// The controller asks whether a node's link has the bytes a second that a proposed plan wants. From version 30 on.
+    /// The controller asks whether a node's link has the bytes a second that a proposed plan wants.
     ProbeLink {
         epoch: Epoch,
         wanted: u64,

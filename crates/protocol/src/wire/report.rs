@@ -36,8 +36,6 @@ pub struct NodeReport {
     /// Every block that it had before it learned of this roster version has a second copy under that roster.
     /// It is zero while the node serves and some of its own copies are not known to be sound.
     pub repaired: ViewVersion,
-    /// Only builds of cluster version 29 set this. It is ignored.
-    pub needs_waiver: bool,
     pub blocks: u64,
     /// The last frame of which it holds any input.
     pub newest_frame: u64,
@@ -216,8 +214,6 @@ pub struct SourceReport {
     pub is_busy: bool,
     /// The first frame that it has not begun to send.
     pub next_frame: u64,
-    /// Only builds of cluster version 29 set this. It is ignored.
-    pub needs_waiver_for: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -431,7 +431,6 @@ impl Client for Source {
             acknowledged: self.writer().map_or(0, |writer| writer.replicated),
             is_busy: self.is_busy(),
             next_frame: self.writer().map_or(0, |writer| writer.copies.next_frame()),
-            needs_waiver_for: None,
         };
         if std::mem::replace(&mut self.reported, report.acknowledged) == report.acknowledged && report.is_busy
         {

@@ -42,8 +42,7 @@ impl Ingest {
     /// or input that is kept for a guest.
     pub fn check_stop(&mut self, seen: Observed, pending: &mut Pending) -> Outcome<()> {
         let (view, Some(run)) = (seen.view(), &seen.log.draft.run) else { return Ok(()) };
-        let holds_no_output =
-            !run.awaits_any_subscriber(view) && view.holding_subscriptions().next().is_none();
+        let holds_no_output = view.holding_subscriptions().next().is_none();
         if holds_no_output && run.graph.last_removal().is_none() && KeptInput::of(view, &run.graph).is_none()
         {
             return Ok(());
@@ -191,13 +190,10 @@ pub fn end_of_finished(seen: Observed, outputs: &[usize], stored: &[u64]) -> Pos
 /// Refuses if output that `stored` finishes has yet to be confirmed, however long its reader has waited for it.
 fn check_all_is_read(seen: Observed, stored: &[u64]) -> Result<(), RequestError> {
     let (view, run, finished) = (seen.view(), seen.running(), finished_tokens(seen, stored));
-    let held = view.holding_subscriptions().map(|it| (it.output, it.confirmed, Some(&it.name)));
-    // With no subscription, all output above the floor is held for the first.
-    let unclaimed = run.graph.outputs.numbers().filter(|_| run.awaits_any_subscriber(view));
-    let unclaimed = unclaimed.map(|output| (output, run.graph.output_before(&run.floor, output), None));
-    for (output, read, subscription) in held.chain(unclaimed) {
-        if let tokens @ 1.. = finished(output).saturating_sub(read) {
-            let reader = subscription.map_or("any subscription".into(), |it| format!("subscription `{it}`"));
+    for subscription in view.holding_subscriptions() {
+        let output = subscription.output;
+        if let tokens @ 1.. = finished(output).saturating_sub(subscription.confirmed) {
+            let reader = format!("subscription `{}`", subscription.name);
             let how = if run.has_ended() { "read them" } else { "close the input and read them" };
             return Err(format!(
                 "{tokens} tokens of `{}` have not been read by {reader}; {how} first, or discard them with \

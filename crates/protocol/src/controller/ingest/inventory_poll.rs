@@ -21,7 +21,7 @@ use crate::model::block::SourceId;
 use crate::model::coverage::Coverage;
 use crate::model::frames::{input_shape, is_region_covered};
 use crate::model::resolved_view::ResolvedRun;
-use crate::model::view::{Adopted, ClusterVersion, View};
+use crate::model::view::{Adopted, View};
 use crate::settings::{RETRY_INTERVAL, heartbeat_interval};
 use crate::wire::inventory_poll::{Answer, Question};
 use crate::wire::request::{Reply, RequestError};
@@ -232,10 +232,9 @@ impl Ingest {
         let region = range.region(input_shape(&run.graph, input));
         let is_covered = is_region_covered(&run.graph, &seen.view().sources, input, &region);
         // What a slice has beyond the end of a shorter one can still be dumped.
-        let counts_beyond_end = *seen.view().cluster_version >= ClusterVersion::V30;
         let extents = sources.filter(|(_, it)| it.range.overlaps(range)).map(|(source, entry)| {
             let known = seen.acknowledged(run, source);
-            let end = if counts_beyond_end { entry.end.unwrap_or(u64::MAX) } else { run.bounds.ends[input] };
+            let end = entry.end.unwrap_or(u64::MAX);
             inventory_poll.map_or(known, |inventory_poll| inventory_poll.extent(source, known)).min(end)
         });
         let tokens = extents.min().filter(|_| is_covered).unwrap_or(0);

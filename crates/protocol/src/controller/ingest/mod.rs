@@ -92,6 +92,7 @@ mod tests {
     use crate::controller::requests::Pending;
     use crate::fixture;
     use crate::machine::ms;
+    use crate::model::view::Subscription;
     use crate::wire::inventory_poll::Answer;
     use crate::wire::request::{Origin, Request, RequestError};
 
@@ -105,7 +106,8 @@ mod tests {
     impl Stop {
         /// The nodes have said once that they hold nothing.
         fn after_first_poll() -> Stop {
-            let view = View { roster: fixture::view().roster, ..fixture::view_with_sources(1, 100) };
+            let mut view = View { roster: fixture::view().roster, ..fixture::view_with_sources(1, 100) };
+            view.subscriptions.edit(view.version()).push(Subscription::of_first_reader(0, 0));
             let origin = Origin { client: 1, version: view.version(), run: view.run_id() };
             let pending =
                 Pending::new(Time::ZERO, Link::Caller(9), 1, origin, Request::Stop { discard_unread: false });

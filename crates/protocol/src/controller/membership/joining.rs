@@ -5,7 +5,7 @@ use retune_compiler::NodeId;
 use super::doubts::new_doubt;
 use crate::controller::ingest::disks::would_stop_the_run;
 use crate::controller::observed::Observed;
-use crate::model::view::{ClusterVersion, Member, Profile, Standing, State};
+use crate::model::view::{Member, Profile, Standing, State};
 use crate::{Link, ViewVersion};
 
 /// A node that may join.
@@ -63,9 +63,8 @@ pub fn judge_join(
     };
     let doubt = old.as_ref().filter(may_have_lost_blocks).and_then(|_| new_doubt(seen, true));
     // One that may hold blocks always serves, and input waits for its host.
-    let awaits_room = *seen.view().cluster_version >= ClusterVersion::V30
-        && !old.as_ref().is_some_and(Member::is_relied_on)
-        && would_stop_the_run(seen, [&profile].into_iter());
+    let awaits_room =
+        !old.as_ref().is_some_and(Member::is_relied_on) && would_stop_the_run(seen, [&profile].into_iter());
     let state = if awaits_room { State::Drained } else { State::Up };
     let shrunk = match old {
         Some(old) if profile.memory_bytes < old.profile.memory_bytes => seen.log.next(),

@@ -86,10 +86,7 @@ impl Amending {
             Amendment::Add(guest) => format!("`{}` joins at position {}", guest.name, guest.from.0),
             _ => "what was removed has finished, and is left out".into(),
         };
-        if let Amendment::Add(guest) = &amendment {
-            planner.view.cluster_version.check_arguments(&graph)?;
-            planner.view.cluster_version.check_taps(&graph, guest.id)?;
-            planner.view.cluster_version.check_clock(&graph, guest.id)?;
+        if matches!(amendment, Amendment::Add(_)) {
             check_disks(&planner.view, &graph, planner.run.longest_span())?;
         }
         let before = std::mem::replace(&mut planner.run.graph, graph);
@@ -132,7 +129,6 @@ impl Switcher {
                 format!("the name `{}` has been used in this run; choose another", addition.name).into()
             );
         }
-        seen.view().cluster_version.check_program(&addition.program)?;
         if addition.replaces && addition.is_best_effort {
             return Err("a replacement cannot be best-effort, since no other output would be left".into());
         }
@@ -188,7 +184,7 @@ impl Switcher {
         let planner = self.planner(seen, seen.view().plans.basis.clone());
         let (request, build) = ((pending.link, pending.id), seen.log.draft.build);
         jobs.prepare(request, &seen.log.draft.view, move || {
-            let program = PackedProgram::of_guest(program, *planner.view.cluster_version);
+            let program = PackedProgram::of_guest(program);
             let guest = GuestEntry { id, name, program, taps, from };
             let amending =
                 Amending::new(Amendment::Add(guest), planner, build, force, replaces, Overlap::Required);

@@ -33,7 +33,7 @@ pub(in crate::controller) struct Gate {
     /// How much more work, and how many more bytes, an output waits for than under the present plan.
     added_seconds: f64,
     added_bytes: f64,
-    /// `None` unless probes have been asked for, which needs cluster version 30.
+    /// `None` unless probes have been asked for.
     next_ask: Option<Time>,
     /// Since when a verdict has waited for them.
     awaited_since: Option<Time>,

@@ -102,9 +102,6 @@ fn next_position(run: &ResolvedRun, subscription: &Subscription) -> Position {
 /// How far the floor could rise, but for best-effort consumers and shadows.
 pub fn held_from(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Position {
     let view = seen.view();
-    if run.awaits_any_subscriber(view) {
-        return Position(0);
-    }
     // A guest's fault can leave no output at all. The input from there on is kept for another guest.
     let kept = KeptInput::of(view, &run.graph).map(|kept| kept.from);
     let usable = kept.into_iter().chain(run.graph.last_removal()).fold(marks.ingested, Position::min);

@@ -113,7 +113,7 @@ impl Controller {
     }
 
     fn publish_fence(&mut self) {
-        let fence = self.end_checks.fence(self.observed());
+        let fence = self.end_checks.fence();
         if self.view().amendments.fence != fence {
             edit!(self, amendments).fence = fence;
         }

@@ -522,7 +522,6 @@ mod tests {
     fn the_rule_of_two_hosts_is_waived_exactly_while_no_other_host_is_in_service() {
         let (mut cluster, other) = (on_hosts("aab"), NodeId(2));
         cluster.report_all();
-        cluster.0.heartbeat(N0, None, NodeReport { needs_waiver: true, ..NodeReport::default() });
         cluster.0.lost(Time::ZERO, Link::Caller(2));
         cluster.0.review_hosts();
         assert!(!cluster.0.view().may_pair(N0, N1));

@@ -54,9 +54,6 @@ impl Controller {
 
     fn record_leading_sources(&mut self) {
         let draft = &self.log.draft;
-        if *draft.view.cluster_version < ClusterVersion::V30 {
-            return;
-        }
         for (source, tokens) in self.progress.leading_sources(self.now, |source| draft.acknowledged(source)) {
             // Only the source itself may say that it has reached the end.
             if tokens < self.view().input_end(self.view().sources[source].input) {
@@ -124,18 +121,17 @@ impl Controller {
     /// Holds each of these outputs for its first subscription.
     pub(super) fn await_first_readers(&mut self, outputs: Vec<usize>) {
         let run = self.observed().running();
-        if *self.view().cluster_version >= ClusterVersion::V30 {
-            let outputs = outputs.into_iter().filter(|&output| !run.graph.outputs[output].life.is_retired());
-            let held =
-                outputs.map(|it| Subscription::of_first_reader(it, run.graph.output_before(&run.floor, it)));
-            let held = Vec::from_iter(held);
-            edit!(self, subscriptions).extend(held);
-        }
+        let outputs = outputs.into_iter().filter(|&output| !run.graph.outputs[output].life.is_retired());
+        let held =
+            outputs.map(|it| Subscription::of_first_reader(it, run.graph.output_before(&run.floor, it)));
+        let held = Vec::from_iter(held);
+        edit!(self, subscriptions).extend(held);
     }
 
-    /// Output that the old version held for want of any subscription stays held.
+    /// Before version 30, all output was held while nobody subscribed. Such output stays held.
     pub(in crate::controller) fn raise_cluster_version(&mut self, to: ClusterVersion) {
-        let run = self.log.draft.run.as_ref().filter(|run| run.awaits_any_subscriber(self.view()));
+        let is_older = *self.view().cluster_version < ClusterVersion::V30;
+        let run = self.log.draft.run.as_ref().filter(|run| is_older && !run.has_subscribers(self.view()));
         let held = run.map(|run| run.graph.outputs.numbers().collect());
         *edit!(self, cluster_version) = to;
         held.into_iter().for_each(|outputs| self.await_first_readers(outputs));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use retune_compiler::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterVersion, RunId, Standing, View};
+use super::{RunId, Standing, View};
 use crate::ViewVersion;
 use crate::wire::report::ClientReport;
 
@@ -85,8 +85,8 @@ impl Bookmarks {
     }
 
     /// What to add to the next commit.
-    pub(crate) fn take_entry(&mut self, version: ClusterVersion) -> Option<(String, Vec<u8>)> {
-        let is_due = version >= ClusterVersion::V30 && std::mem::take(&mut self.is_unsaved);
+    pub(crate) fn take_entry(&mut self) -> Option<(String, Vec<u8>)> {
+        let is_due = std::mem::take(&mut self.is_unsaved);
         is_due.then(|| (KEY.into(), postcard::to_stdvec(self).expect("bookmarks always encode")))
     }
 }

@@ -6,10 +6,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use retune_graph::{Graph, Program};
 use serde::{Deserialize, Serialize};
-
-use crate::wire::request::RequestError;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -18,51 +15,8 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// That of an empty view, and of a control store in format 9. The next leader commits its newest version.
     pub const UNSET: ClusterVersion = ClusterVersion(0);
-    /// The first after release d8f0b98b. Forms and meanings that it lacks are used only from this version on.
+    /// The first whose stores list a [`FIRST_READER`](super::FIRST_READER) for each output that awaits a subscription.
     pub const V30: ClusterVersion = ClusterVersion(30);
-
-    /// Refuses a program whose graph some release of this version could not build.
-    pub(crate) fn check_program(self, program: &Program) -> Result<(), RequestError> {
-        if self < ClusterVersion::V30 && program.defines.contains_key(Program::SHORT_WINDOWS) {
-            return Err("a filter with fewer taps than its step needs `retune upgrade --finish` first".into());
-        }
-        Ok(())
-    }
-
-    /// Refuses a graph with an argument that some release of this version does not know.
-    pub(crate) fn check_arguments(self, graph: &Graph) -> Result<(), RequestError> {
-        match graph.stages.iter().find_map(|stage| Some((&stage.name, stage.op.new_argument()?))) {
-            Some((stage, argument)) if self < ClusterVersion::V30 => Err(format!(
-                "`{argument}` of `{stage}` needs `retune upgrade --finish` first; until then, leave it out"
-            )
-            .into()),
-            _ => Ok(()),
-        }
-    }
-
-    /// Refuses a guest of this graph whose inputs some release of this version could not tap.
-    pub(crate) fn check_taps(self, graph: &Graph, guest: u64) -> Result<(), RequestError> {
-        if self < ClusterVersion::V30 && graph.clashes_with_old_clock(guest) {
-            return Err(format!(
-                "the previous release cannot add a program that reads an axis `byte`, as packed input has, \
-                 and the cluster is still at version {self}; run `retune upgrade --finish` first"
-            )
-            .into());
-        }
-        Ok(())
-    }
-
-    /// Refuses a guest of this graph that needs the run's clock, while the cluster cannot give it that.
-    pub fn check_clock(self, graph: &Graph, guest: u64) -> Result<(), RequestError> {
-        if self < ClusterVersion::V30 && graph.needs_run_clock(guest) {
-            return Err(format!(
-                "a guest with `max_delay` would lose its source while the cluster is at version {self}; \
-                 run `retune upgrade --finish` first"
-            )
-            .into());
-        }
-        Ok(())
-    }
 }
 
 impl fmt::Display for ClusterVersion {

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use retune_graph::Program;
 use serde::{Deserialize, Serialize};
 
-use super::ClusterVersion;
 use super::deflated::{deflate, inflate};
 use crate::limits::MAX_PROGRAM_BYTES;
 
@@ -26,11 +25,9 @@ impl PackedProgram {
     }
 
     /// A guest that joined before version 30 counts time from its own start. It goes on doing so, to keep its bits.
-    pub(crate) fn of_guest(program: Program, version: ClusterVersion) -> PackedProgram {
+    pub(crate) fn of_guest(program: Program) -> PackedProgram {
         let mut packed = PackedProgram::new(program);
-        if version >= ClusterVersion::V30 {
-            packed.defines.insert(Program::RUN_CLOCK.into(), String::new());
-        }
+        packed.defines.insert(Program::RUN_CLOCK.into(), String::new());
         packed
     }
 

@@ -144,7 +144,7 @@ pub struct SourceEntry {
     pub note: String,
     /// The number of this incarnation's last request for a mark.
     pub last_mark: u64,
-    /// As of its last mark. From cluster version 30, the leader also raises it for a source that stays ahead of others.
+    /// As of its last mark. The leader also raises it for a source that stays ahead of others.
     pub acknowledged: u64,
     pub end: Option<u64>,
     /// Whether a filler is to write zeros for it. It stays absent until a real source opens it again.

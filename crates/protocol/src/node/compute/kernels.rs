@@ -12,7 +12,7 @@ use crate::agent::Agent;
 use crate::machine::ms;
 use crate::model::block::Hash;
 use crate::model::kernels::kernels_on;
-use crate::model::view::{ClusterVersion, RunId, View};
+use crate::model::view::{RunId, View};
 use crate::node::{Effect, TableIndex};
 use crate::{Epoch, Time};
 
@@ -82,10 +82,6 @@ impl Kernels {
         let (view, Some(me), Some(run)) = (agent.view(), agent.me, &agent.resolved.run) else {
             return Vec::new();
         };
-        // An older controller would wait for us to finish such a plan before it began a smaller one.
-        if *view.cluster_version < ClusterVersion::V30 {
-            return Vec::new();
-        }
         let too_large = run.plans.iter().filter(|&(&epoch, plan)| {
             let check = || fits(plan, me, view.roster[me].profile.memory_bytes);
             view.may_be_too_small(me, epoch)

@@ -116,10 +116,6 @@ impl Op for Whiten {
         downcast::<Dedisperse>(reader).is_some()
     }
 
-    fn new_argument(&self) -> Option<&'static str> {
-        self.recover.map(|_| "recover")
-    }
-
     fn recipe(&self, chain: &Chain<'_>) -> Option<Box<dyn Recipe>> {
         Variant::in_use().recipe(chain)
     }
