@@ -5,13 +5,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::Bytes;
 use retune_protocol::view::{ClusterVersion, Versions};
-use retune_protocol::{Identity, Link, Message};
+use retune_protocol::{Identity, Message};
 
 use super::Target;
 use crate::observer::Promise;
-use crate::process::{Habit, Input, Pid, Seat};
+use crate::process::{Habit, Pid, Seat};
 use crate::world::{Host, World};
 
 /// The version that an upgrade ends with.
@@ -58,12 +57,9 @@ pub fn identity(world: &World, pid: Pid) -> Identity {
     Identity { versions, ..Identity::new(pid as u64, String::new(), pid as u32) }
 }
 
-/// Gives a controller what a real caller's shell sends first on each link.
-pub fn introduce(world: &mut World, caller: Pid, controller: Pid, link: Link) {
-    if world.scenario.starts_old {
-        let hello = Message::Hello(Box::new(identity(world, caller)));
-        world.post(controller, Input::Message(link, hello, Bytes::new()));
-    }
+/// What a real caller's shell sends on each link to a controller, if the scenario has several releases.
+pub fn hello(world: &World, caller: Pid) -> Option<Message> {
+    world.scenario.starts_old.then(|| Message::Hello(Box::new(identity(world, caller))))
 }
 
 /// Installs a release where the target runs, and restarts it if it is running.

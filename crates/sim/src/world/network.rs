@@ -11,7 +11,7 @@ use super::digest::encodable;
 use super::trace::Brief;
 use super::{Event, World};
 use crate::chance::ms;
-use crate::faults::upgrade::introduce;
+use crate::faults::upgrade::hello;
 use crate::faults::{falsify, garble, replay_later, replayed_sender};
 use crate::observer::Promise;
 use crate::process::{Abuse, Input, Pid, Seat};
@@ -69,7 +69,6 @@ pub struct Network {
 }
 
 struct End {
-    dialler: Pid,
     host: Host,
     right: Right,
     /// `None` before it is accepted and after it is closed.
@@ -149,6 +148,8 @@ impl World {
         self.watch_freshness(pid, link, &message);
         replay_later(self, pid, &message);
         let message = falsify(self, pid, message);
+        let is_opening = link == Link::Controller && !self.processes[pid].links.contains_key(&link);
+        let hello = is_opening.then(|| hello(self, pid)).flatten();
         let process = &mut self.processes[pid];
         let end = match (process.links.get(&link), link) {
             (Some(&end), _) => end,
@@ -207,7 +208,12 @@ impl World {
             self.trace(pid, format_args!("   and garbled {}", Brief(&garbled)));
             self.transmit(end ^ 1, Packet::Message(garbled, body.clone()));
         }
-        self.transmit(end ^ 1, Packet::Message(message, body));
+        // As in the shell, only a request for a detour comes before the greeting.
+        let is_detour = matches!(message, Message::Detour { .. });
+        let mut packets =
+            [hello.map(|it| Packet::Message(it, Bytes::new())), Some(Packet::Message(message, body))];
+        packets.rotate_left(usize::from(is_detour));
+        packets.into_iter().flatten().for_each(|packet| self.transmit(end ^ 1, packet));
     }
 
     /// Shows the observer each request and each reply, even one that will be lost.
@@ -310,7 +316,6 @@ impl World {
         }
         self.network.ends.extend([
             End {
-                dialler: pid,
                 host: process.host,
                 right: process.right,
                 owner: Some((pid, link)),
@@ -319,7 +324,6 @@ impl World {
                 unread: Vec::new(),
             },
             End {
-                dialler: pid,
                 host,
                 right: Right::Member,
                 owner: None,
@@ -401,8 +405,6 @@ impl World {
                 self.processes[pid].links.insert(link, to);
                 if let Host::Node(_) = host {
                     self.post(pid, Input::Accepted(link, right));
-                } else {
-                    introduce(self, self.network.ends[to].dialler, pid, link);
                 }
             }
             match (packet, self.network.ends[to].owner) {
