@@ -115,7 +115,7 @@ def etcd(folder, call, **arguments):
     return response.json()
 
 
-def make(archive, options, folder):
+def make(archive, options, folder, first_half, second_half):
     site, cluster = Site(folder / "run"), folder / "run/cluster"
     site.folder.mkdir()
     try:
@@ -136,7 +136,13 @@ def make(archive, options, folder):
         tar.add(site.folder / "out", "after")
 
 
-if __name__ == "__main__":
+def make_both(subfolder, first_half, second_half):
+    """Makes an archive for each kind of control store, named after the script's argument."""
     for store, options in ("embedded", ""), ("etcd", "--etcd"):
+        archive = Path(__file__).parent / subfolder / f"{sys.argv[1]}-{store}.tar.xz"
         with tempfile.TemporaryDirectory(prefix="retune-") as folder:
-            make(Path(__file__).parent / f"{sys.argv[1]}-{store}.tar.xz", options, Path(folder))
+            make(archive, options, Path(folder), first_half, second_half)
+
+
+if __name__ == "__main__":
+    make_both(".", first_half, second_half)

@@ -13,14 +13,24 @@ import tarfile
 import tomllib
 from pathlib import Path
 
+import numpy as np
 import pytest
+import stored_gateway
+import stored_scans
 import stored_tracking
+import stored_trigger
 from array_site import wait_for
 from stored_run import PROGRAM, QUIET, etcd, second_half
 from testbed import RETUNE
 
 ARCHIVES = sorted(path.name for path in Path(__file__).parent.glob("*.tar.xz"))
 OLDEST = "bccd3e95-embedded.tar.xz"
+
+
+def archives_in(folder):
+    paths = sorted(Path(__file__).parent.glob(f"{folder}/*.tar.xz"))
+    assert paths
+    return pytest.mark.parametrize("archive", [f"{folder}/{path.name}" for path in paths])
 
 
 def restore(site, archive):
@@ -83,6 +93,50 @@ def test_the_run_goes_on_where_it_was(site, archive):
     assert site.load("replay.npy").tobytes() == site.load("after/peaks.npy").tobytes()
     logs = "".join(path.read_text() for path in site.folder.glob("cluster/logs/node*"))
     assert "damaged" not in logs and "unreadable" not in logs
+
+
+@archives_in("scans")
+def test_each_old_scan_keeps_its_samples_and_a_failed_one_can_be_mended(site, archive):
+    restore(site, archive)
+    site.up()
+    stored_scans.second_half(site)
+    samples, start = site.load("x.npy")[:, 0], stored_scans.SCANS * stored_scans.SCAN
+    handover = stored_scans.FED + stored_scans.SCAN
+    parts = dict(
+        monitor=(start + stored_scans.FRAME, handover),
+        mend=(stored_scans.FAULT, handover),
+        last=(handover, None),
+    )
+    for guest, part in parts.items():
+        assert np.array_equal(site.load(f"out/{guest}.out.npy"), samples[slice(*part)]), guest
+    # Between a fault and its mend, no main program is promised.
+    for name, end in ("frequencies-before-the-mend", stored_scans.FAULT), ("frequencies", len(samples)):
+        old, new = (site.load(f"{it}/{name}.npy")[: end // stored_scans.FRAME] for it in ("after", "out"))
+        submitted = 1400 + np.arange(len(old)) * stored_scans.FRAME // stored_scans.SCAN
+        assert ((new == old) | (old == 0) & (new == submitted)).all(), new
+
+
+@archives_in("gateway")
+def test_a_gateways_slice_keeps_its_flags_its_origin_and_its_salvage(site, archive):
+    restore(site, archive)
+    site.up()
+    stored_gateway.second_half(site)
+    assert not np.array_equal(site.load("after/stored.npy"), site.load("after/salvaged.npy"))
+    for name in "stored", "salvaged", "flags", "beams", "real":
+        assert site.load(f"out/{name}.npy").tobytes() == site.load(f"after/{name}.npy").tobytes(), name
+
+
+@archives_in("trigger")
+def test_a_trigger_that_was_killed_during_a_sweep_misses_no_burst(site, archive):
+    restore(site, archive)
+    assert any(site.folder.glob("checkpoints/*.json"))
+    site.up()
+    stored_trigger.second_half(site)
+    lines = "".join(
+        (site.folder / f"out/{half}.json").read_text() for half in ("first", "second")
+    ).splitlines()
+    found = sorted({(it["beam"], it["time"]) for it in map(json.loads, lines)})
+    assert found == [(2, pytest.approx(end, abs=stored_trigger.STEP)) for end in stored_trigger.ENDS]
 
 
 def test_an_old_tracking_guest_keeps_its_bits_beside_a_new_one(site):
