@@ -147,7 +147,7 @@ def payloads(payload_bytes: int) -> Array:
 def gateway(bed: Bed, payload_bytes: int, size: int) -> float:
     voltages = payloads(payload_bytes)
     with bed.running(LISTENING) as folder:
-        words = ["gateway", "x", "--listen=127.0.0.1:0", "--close", "--report=1000"]
+        words = ["gateway", "x", "--listen=127.0.0.1:0", "--layout=plain", "--close", "--report=1000"]
         with bed.start(*words, stdout=subprocess.PIPE, cwd=folder) as process:
             try:
                 assert process.stdout

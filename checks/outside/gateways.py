@@ -59,7 +59,7 @@ class ArrayTrial(Trial):
             for name in pair:
                 flags = f"--listen {self.machine.address(name)}:{PORT} --slice antenna={4 * half}..{4 * half + 4} --wait {self.settings.wait}"
                 flags += f" --link {self.machine.address(name)}:{PORT}"  # Where a cut can find it.
-                flags += f" --origin 0 --senders 0.0.0.0/0 --salvage {self.folder / 'salvage'} {options}"
+                flags += f" --layout plain --origin 0 --senders 0.0.0.0/0 --salvage {self.folder / 'salvage'} {options}"
                 if self.settings.homes:  # The first of each pair share a machine, and so do the second.
                     flags += f" --host {self.host_beside(self.nodes[pair.index(name)])}"
                 self.machine.start(name, [*feeder, "gateway", "antennas", *flags.split(), "--report", "1"])

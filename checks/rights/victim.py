@@ -95,7 +95,7 @@ class Victim:
             self.ports.append(f"127.0.0.1:{free_port()}")
             options = ["--listen", self.ports[-1], "--link", self.links[-1], "--senders", "127.0.1.0/24"]
             options += ["--salvage-limit", "64MiB", "--origin", "0"]
-            command = self.bed.command("gateway", "x", "--buffer", "16MiB", "--salvage", self.bed.folder, *options)
+            command = self.bed.command("gateway", "x", "--layout=plain", "--buffer", "16MiB", "--salvage", self.bed.folder, *options)
             self.bed.spawn(name, [command[0], "-c", self.bed.folder / "feed.toml", *command[3:]])
             time.sleep(3)
 

@@ -2,7 +2,7 @@
 
 ## Status
 
-The forgotten refusals are fixed, and so are steady senders whose own descriptors come within 2.5 s. It is open for later ones, and where the wait ends early.
+Fixed. [The layout is now stated](../stated-layout.md), by a socket's own descriptors or by the operator, and nothing waits. The rest of this page is about the earlier fix, which left late descriptors open.
 
 ## Who found it
 
@@ -20,7 +20,7 @@ It breaks P106, and takes senders with another layout than the input's. `--requi
 A gateway keeps 1,280 verdicts, and with a full table refuses every sender that it has no descriptors for. The full table is saved and passed on, so that needs no new form.
 Until cluster version 30, each message has 256 of them, from a random place.
 
-For the first case, no frame is closed from a new sender's first sample on, until its descriptors come or 2.5 s have passed: [probation.rs](../../crates/gateway/src/probation.rs).
+For the first case, no frame is closed from a new sender's first sample on, until its descriptors come or 2.5 s have passed: `probation.rs`.
 If they contradict the input, its samples are taken out of the frames and salvaged. The packets are placed at once, since a longer hold in the decoder would also stop the gateway's time and its votes for the array clock.
 The wait ends early when the gateway stops, or when a quarter of the buffer is full, since an overflow would cost the other antennas their samples.
 A first version broke three existing tests, so it also ends in two more cases, and spares a third:
@@ -35,7 +35,8 @@ A standby also supplies such samples at once to an active gateway that does not 
 
 ## Tests
 
-[test_beliefs.py](../../tests/gateway/test_beliefs.py), [test_new_senders.py](../../tests/gateway/test_new_senders.py) and [scripted.rs](../../crates/gateway/tests/main/scripted.rs). The open part has [test_gateway_beliefs.py](../../checks/finds/gateway/test_gateway_beliefs.py).
+[test_beliefs.py](../../tests/gateway/test_beliefs.py), [test_new_senders.py](../../tests/gateway/test_new_senders.py) and [scripted.rs](../../crates/gateway/tests/main/scripted.rs).
+The marked test demanded a refusal of input that is also a sound sender's. `test_samples_before_the_first_descriptors_are_real_only_if_the_layout_is_stated` replaces it, and runs both senders with and without `--layout`.
 
 ## Cost
 

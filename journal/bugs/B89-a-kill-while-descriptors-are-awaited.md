@@ -2,7 +2,7 @@
 
 ## Status
 
-Open.
+Fixed. [The layout is now stated](../stated-layout.md), and nothing waits. Samples go into the stream at once, or else into the salvage file.
 
 ## Who found it
 
@@ -35,4 +35,4 @@ The first is the flaw of the design: nothing that a successor hears proves what 
 
 ## Tests
 
-`test_a_kill_during_the_wait_loses_only_the_last_moments` in [test_new_senders.py](../../tests/gateway/test_new_senders.py)
+`test_a_kill_loses_only_the_last_moments_of_senders_that_another_socket_describes`, with and without `--layout`, in [test_new_senders.py](../../tests/gateway/test_new_senders.py)

@@ -2,7 +2,7 @@
 
 ## Status
 
-Closed as [a limit](../../docs/gateway.md#limits) that no receiver can avoid. The senders are still refused, and their packets salvaged. The message now names the socket whose descriptors are at fault.
+Fixed. Since [the layout is stated](../stated-layout.md), descriptors bind only their own socket, and the stray is named. The rest of this page is about the time before that.
 
 ## How it showed
 

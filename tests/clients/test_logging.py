@@ -51,7 +51,7 @@ def test_a_gateway_outlives_the_file_that_takes_its_counts(bed):
     """Its standard output is a file that can grow no further after a second."""
     bed.start(2).submit(chain(bed, live=True))
     counts = bed.folder / "counts.json"
-    words = ["gateway", "antennas", "--listen", "127.0.0.1:0", "--report", 0.2]
+    words = ["gateway", "antennas", "--layout=plain", "--listen", "127.0.0.1:0", "--report", 0.2]
     ignore = lambda: signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
     gateway = launch(bed, "gateway", *words, stdout=counts.open("w"), preexec_fn=ignore)
     require(eventually(lambda: "packets" in counts.read_text(), 10), "the gateway to report")

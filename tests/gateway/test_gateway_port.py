@@ -16,7 +16,7 @@ def start_gateway(bed, *options, credentials=False):
     """Returns it with its first line, which is empty if it has exited."""
     (bed.folder / "program.toml").write_text(PROGRAM)
     bed.start(2, credentials=credentials).submit(retune.Program.load(bed.folder / "program.toml"))
-    command = bed.command("gateway", "x", "--buffer", "16MiB", *options)
+    command = bed.command("gateway", "x", "--layout=plain", "--buffer", "16MiB", *options)
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     gateway = bed.processes["gateway"] = subprocess.Popen(command, cwd=bed.folder, **pipes)
     return gateway, gateway.stdout.readline()

@@ -60,8 +60,8 @@ class Senders:
         self._await_arrival(gateways)
 
 
-def start(bed, name):
-    return Gateway(bed, name, "--wait", 1)
+def start(bed, name, **more):
+    return Gateway(bed, name, "--wait", 1, **more)
 
 
 def stop_and_check(bed, *gateways):
@@ -178,31 +178,33 @@ def test_either_cure_ends_a_saved_refusal_of_a_sender_on_a_new_port(bed, cure):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_stray_descriptor_is_named_and_sound_ones_from_another_socket_end_the_refusal(bed, is_restarted):
-    """No receiver can tell the stray from a digitiser that announces a new layout, so the samples must be salvaged."""
+@pytest.mark.parametrize("has_changed", [False, True])
+def test_wrong_descriptors_from_another_socket_are_named_and_bind_no_other(bed, has_changed, is_restarted):
+    """A stray cannot be told from a digitiser that announces a new layout from a socket of its own.
 
-    def describe_from_other_sockets(is_sound):
-        other = Senders()
-        other.counts, other.is_mended = senders.counts, is_sound
-        other.describe(gateway)
-        time.sleep(1)
-        return other
-
-    senders, gateway = Senders(), start(bed, "gateway")
-    senders.is_mended, first = True, gateway
+    If that can happen, the layout is not stated, and then no sample is believed. If it is stated, a stray costs none.
+    """
+    senders, stray = Senders(), Senders()
+    first = gateway = start(bed, "gateway", states_layout=not has_changed)
+    senders.is_mended, stray.counts = True, senders.counts
     senders.send_burst(gateway)
-    stray = describe_from_other_sockets(is_sound=False)
+    stray.describe(gateway)
+    senders.is_mended = not has_changed
     senders.send_burst(gateway)
     if is_restarted:
-        stop_and_check(bed, gateway)
-        gateway = start(bed, "gateway")
-    senders.send_burst(gateway)
-    describe_from_other_sockets(is_sound=True)
+        gateway.process.terminate()
+        gateway.last_counts()
+        gateway = start(bed, "gateway", states_layout=not has_changed)
     senders.send_burst(gateway)
 
-    is_real = stop_and_check(bed, gateway)
-    assert is_real.reshape(4, -1).mean(axis=1).tolist() == [1, 0, 0, 1]
-    salvaged = b"".join(salvaged_packets(bed.folder / "salvage"))
-    for position in range(BURST, 3 * BURST, HEAP):
-        assert all(SAMPLES[position : position + HEAP, it].tobytes() in salvaged for it in range(2))
-    assert f"described by 127.0.0.1:{stray.sockets[1, False].getsockname()[1]}" in first.last_words
+    if has_changed:
+        gateway.process.terminate()
+        assert gateway.last_counts()["real_samples"] == 0
+        salvaged = b"".join(salvaged_packets(bed.folder / "salvage"))
+        for position in range(0, 3 * BURST, HEAP):
+            sent = [SAMPLES[:, 0], (SAMPLES if position < BURST else OFFSET_BINARY)[:, 1]]
+            assert all(it[position : position + HEAP].tobytes() in salvaged for it in sent)
+    else:
+        assert stop_and_check(bed, gateway).sum(axis=0).tolist() == [3 * BURST] * 2
+    port = stray.sockets[1, False].getsockname()[1]
+    assert f"127.0.0.1:{port}: its descriptor of the samples says" in first.last_words

@@ -62,7 +62,10 @@ def two_networks(bed, groups, is_scoped):
                 machines.ip("head", f"-6 route replace multicast {group}/128 dev to-{machine} table local")
             listen = f"[{group}%{index}]:7148" if is_scoped else f"[{group}]:7148"
             where = ["--listen", listen, "--salvage", bed.folder]
-            bed.spawn(input, command("gateway", input, "--flags", flags, "--buffer", "16MiB", *where))
+            bed.spawn(
+                input,
+                command("gateway", input, "--flags", flags, "--layout=plain", "--buffer", "16MiB", *where),
+            )
             require(shows('"active": true', value), "a gateway")
             sender = machines.on(machine, sys.executable, "-c", DIGITISER, group, value)
             senders.append(subprocess.Popen(sender, stdin=subprocess.PIPE, stdout=subprocess.PIPE))

@@ -79,7 +79,10 @@ def two_networks(bed, other_group):
         senders = []
         for machine, input, flags, group, subnet, value in arrays:
             where = ["--listen", f"{group}:7148", "--interface", f"{subnet}.1", "--salvage", bed.folder]
-            bed.spawn(input, command("gateway", input, "--flags", flags, "--buffer", "16MiB", *where))
+            bed.spawn(
+                input,
+                command("gateway", input, "--flags", flags, "--layout=plain", "--buffer", "16MiB", *where),
+            )
             sender = machines.on(machine, sys.executable, "-c", DIGITISER, group, f"{subnet}.2", value)
             senders.append(subprocess.Popen(sender, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         require(

@@ -194,7 +194,7 @@ def test_a_gateway_takes_what_retune_itself_sends(running, sender):
         packets.append(sender.recv(1 << 16))
     running.cluster.stop(discard_unread=True)
     submit(running, stretch=1)
-    gateway = Gateway(running, "gateway", "--heap-antennas", ANTENNAS, "--require-descriptors")
+    gateway = Gateway(running, "gateway", "--heap-antennas", ANTENNAS, states_layout=False)
 
     send(sender, gateway, packets)
 

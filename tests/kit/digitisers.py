@@ -12,6 +12,7 @@ import numpy as np
 import spead2
 import spead2.send
 from array_site import ANTENNAS, PATIENCE, noise, wait_for
+from edge_tools import plain_layout
 
 HEAP = 2048
 """Samples in a heap."""
@@ -54,6 +55,7 @@ def digitisers_for(hearers, packet):
 
 class Gateway:
     def __init__(self, site, options="", port=0, host="127.0.0.1"):
+        options = " ".join([options, *plain_layout(options)])
         self.site, self.process = site, site.start(f"gateway antennas --listen {host}:{port} {options}")
         line = self.process.stdout.readline()
         assert line, self.process.stderr.read()

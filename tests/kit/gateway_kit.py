@@ -171,8 +171,8 @@ def to(*gateways):
     return lambda position, lane: gateways
 
 
-def start(bed, name, telescope, *options):
-    return Gateway(bed, name, *telescope.options, *options)
+def start(bed, name, telescope, *options, **more):
+    return Gateway(bed, name, *telescope.options, *options, **more)
 
 
 def start_or_refusal(bed, name, telescope, *options, **more):

@@ -149,7 +149,7 @@ def test_privileged_an_antenna_whose_samples_do_not_arrive_is_named(site, visit)
         outputs = { samples = "copy", real = "mean" }
     """)
     site.run("submit", "live.toml")
-    gateway = site.start("gateway", "antennas", "--listen", "127.0.0.1:0", "--wait", 2, "--trust-clocks", stdout=subprocess.PIPE)
+    gateway = site.start("gateway", "antennas", "--layout=plain", "--listen", "127.0.0.1:0", "--wait", 2, "--trust-clocks", stdout=subprocess.PIPE)
     port, page = int(json.loads(gateway.stdout.readline())["listening"].split(":")[1]), visit("watch")
     numbers = iter(range(10**6))
     with socket.socket(type=socket.SOCK_DGRAM) as sender:

@@ -9,8 +9,9 @@ use retune_graph::Shape;
 #[derive(clap::Args)]
 pub struct LayoutArgs {
     /// How packets hold their samples: plain, meerkat-digitiser, meerkat-fengine, vdif, or a layout's file
-    #[arg(long, value_name = "PRESET|FILE", default_value = "plain")]
-    layout: String,
+    /// [default: plain, but only from senders whose own descriptors say so]
+    #[arg(long, value_name = "PRESET|FILE")]
+    layout: Option<String>,
     /// How many antennas each heap has, side by side in every sample [default: 1]
     #[arg(long, value_name = "N")]
     heap_antennas: Option<NonZeroU32>,
@@ -32,8 +33,12 @@ pub struct LayoutArgs {
 }
 
 impl LayoutArgs {
+    pub fn is_stated(&self) -> bool {
+        self.layout.is_some()
+    }
+
     pub fn layout(self, token: &Shape) -> Result<Layout> {
-        let mut layout = Layout::load(&self.layout).into_diagnostic()?;
+        let mut layout = Layout::load(self.layout.as_deref().unwrap_or("plain")).into_diagnostic()?;
         let mut lengths = self.heap;
         lengths.extend(token.axes.first().map(|it| it.name.clone()).zip(self.heap_antennas));
         while let Some((axis, len)) = lengths.pop() {

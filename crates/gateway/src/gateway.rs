@@ -13,7 +13,6 @@ use crate::ending::Ending;
 use crate::mark::Mark;
 use crate::origin::UnknownOrigin;
 use crate::piece::Span;
-use crate::probation::Probation;
 use crate::takeover::{Observation, Takeover};
 use crate::window::Window;
 use crate::wraps::{Anchor, Wraps};
@@ -66,7 +65,6 @@ pub struct Gateway {
     /// For each lane, who sent the last piece that could get in, unless that has been taken back.
     last_senders: Vec<Option<SocketAddr>>,
     wraps: Wraps,
-    probation: Probation,
     unknown_origin: Option<UnknownOrigin>,
     /// The position that the array has passed. Holes become zeros when it is due.
     mark: Mark,
@@ -98,7 +96,6 @@ impl Gateway {
             last_early: vec![None; settings.lanes()],
             last_senders: vec![None; settings.lanes()],
             wraps: Wraps::new(settings.clone()),
-            probation: Probation::default(),
             unknown_origin: None,
             mark: Mark::new(settings.wait, first),
             stored: Mark::new(2 * settings.tolerance(), first),
@@ -157,27 +154,21 @@ impl Gateway {
                 span.range().end.saturating_sub((offset + piece.bytes.len()) as u64) / settings.cell_bytes();
             let stamp =
                 Stamp { arrival, end, heap_start, heap_end, is_last_of_heap, is_behind, was_early: false };
-            let last_sender = &mut self.last_senders[span.lane];
-            let is_excluded = last_sender.is_some_and(|it| it != piece.sender) && self.window.excludes(span);
-            if !is_excluded {
-                *last_sender = Some(piece.sender);
-            }
-            match piece.descriptors_due {
-                Some(_) if is_excluded || end <= self.window.first_open() => {}
-                Some(due) => self.probation.hold(
-                    span.lane,
-                    piece.sender,
-                    span.start / settings.cell_bytes(),
-                    arrival..due,
-                ),
-                None => self.probation.pass(span.lane, piece.sender),
-            }
             // A sender that is this far behind belongs to another observation, and may not end ours.
             if self.window.placed().max(self.window.floor()).saturating_sub(end) <= settings.longest_gap {
                 self.ending.hear_samples(arrival, piece.sender);
             }
             self.clock.vote(span.lane, stamp);
-            self.admit(stamp, span);
+            if piece.is_layout_known {
+                let last_sender = &mut self.last_senders[span.lane];
+                if last_sender.is_none_or(|it| it == piece.sender) || !self.window.excludes(span) {
+                    *last_sender = Some(piece.sender);
+                }
+                self.admit(stamp, span);
+            } else {
+                let is_on_time = !is_behind && self.clock.judge(self.now, stamp) == Verdict::Place;
+                self.window.salvage_span(Cause::Undescribed { is_on_time }, span);
+            }
         }
         Ok(span.lane)
     }
@@ -251,22 +242,15 @@ impl Gateway {
         Some(self.clock.position(now) as f64 / self.settings.sample_rate?)
     }
 
-    /// The senders whose samples a lane may hold: the last, and any others whose descriptors are awaited.
-    pub fn senders_of(&self, lane: usize) -> impl Iterator<Item = SocketAddr> {
-        self.last_senders[lane].into_iter().chain(self.probation.senders_of(lane))
+    /// The last sender whose samples a lane may hold.
+    pub fn sender_of(&self, lane: usize) -> Option<SocketAddr> {
+        self.last_senders[lane]
     }
 
     /// Takes back the pieces of a lane, as far as they have not been sent on.
     pub fn handle_misread(&mut self, lane: usize) {
         self.last_senders[lane] = None;
         self.window.salvage_misread(lane);
-        self.probation.give_up(|it, _| it == lane);
-    }
-
-    /// Whether samples are held back for their sender's descriptors. If so, report any that are
-    /// [misread](Self::handle_misread) before time passes.
-    pub fn awaits_descriptors(&self) -> bool {
-        self.probation.first().is_some()
     }
 
     /// Notes that a sender has said that its stream stops.
@@ -289,11 +273,6 @@ impl Gateway {
     pub fn handle_time(&mut self, now: Duration) {
         self.now = self.now.max(now);
         self.expire_unplaced(self.now);
-        self.probation.expire(self.now, 2 * self.settings.tolerance());
-        // The rest of the buffer is for what arrives while the cluster catches up.
-        if !self.is_listening() || self.window.memory_bytes() > self.settings.buffer_bytes / 4 {
-            self.probation.give_up(|_, _| true);
-        }
         let needs_origin = self.needs_origin();
         let Gateway { now, ref clock, ref mut window, .. } = *self;
         self.stored.advance(now);
@@ -370,8 +349,7 @@ impl Gateway {
             > acknowledged
             || flagged < acknowledged
             || self.ending.would_close_stream(self.now);
-        // The active gateway is not to blame for what it holds back as we do.
-        let has_real_samples = self.window.has_real_samples(acknowledged) && !self.awaits_descriptors();
+        let has_real_samples = self.window.has_real_samples(acknowledged);
         let seen = Observation { progress, is_active_deaf, has_work, has_real_samples };
         !has_ended && self.takeover.should_take_over(now, seen)
     }
@@ -403,10 +381,6 @@ impl Gateway {
     /// `wanted` begins at the source's position. It ends where a predecessor's samples begin again, or at `u64::MAX`.
     pub fn poll_closed(&mut self, wanted: Range<u64>) -> Option<Closed> {
         let Role::Active { next } = &mut self.role else { return None };
-        if self.probation.first().is_some_and(|it| it < self.settings.frame_end(wanted.start).min(wanted.end))
-        {
-            return None;
-        }
         self.window.close(wanted, &self.mark).inspect(|closed| *next = closed.positions.end.max(*next))
     }
 
@@ -426,10 +400,6 @@ impl Gateway {
     /// Notes that the caller has made the calls that were due on its links. While it `has_peers`, time in which it
     /// does not, as in a pause, does not count towards their wait.
     pub fn handle_links_served(&mut self, now: Duration, has_peers: bool) {
-        if has_peers && self.asked.is_none() {
-            // A new standby lacks what is held back, so a kill would lose that.
-            self.probation.give_up(|_, _| true);
-        }
         let new = || Asked::new(self.settings.wait, now, self.mark.position());
         self.asked = has_peers.then(|| self.asked.take().unwrap_or_else(new));
         self.asked.iter_mut().for_each(|it| it.note_turn(now, self.mark.position()));
@@ -447,10 +417,6 @@ impl Gateway {
                 self.handle_origin_shown();
             }
             self.window.handle_summary(summary);
-            // The active gateway has already waited for the senders whose samples it stores.
-            let real_end =
-                |lane: usize| summary.real.get(lane).and_then(|it| it.last()).map_or(0, |it| it.end);
-            self.probation.give_up(|lane, first| first < real_end(lane) / self.settings.cell_bytes());
         }
     }
 

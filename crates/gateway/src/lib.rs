@@ -36,7 +36,6 @@ mod long_heaps;
 mod mark;
 mod origin;
 mod piece;
-mod probation;
 mod ranges;
 mod salvage;
 mod settings;

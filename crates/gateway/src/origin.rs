@@ -59,9 +59,9 @@ impl UnknownOrigin {
             self.refused_at = Some(piece.arrival);
             return Err(Misfit::NoOrigin { timestamp: piece.timestamp.value });
         }
-        let Piece { sender, arrival, timestamp, corner, heap_bytes, offset, descriptors_due, bytes } = piece;
+        let Piece { sender, arrival, timestamp, corner, heap_bytes, offset, is_layout_known, bytes } = piece;
         self.held.push((
-            Piece { sender, arrival, timestamp, corner, heap_bytes, offset, descriptors_due, bytes: &[] },
+            Piece { sender, arrival, timestamp, corner, heap_bytes, offset, is_layout_known, bytes: &[] },
             bytes.into(),
         ));
         self.memory_bytes = memory_bytes;

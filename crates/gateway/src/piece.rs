@@ -21,8 +21,8 @@ pub struct Piece<'a> {
     pub offset: usize,
     /// A part of the heap's array. It may begin and end within a sample.
     pub bytes: &'a [u8],
-    /// Until when its sender's first descriptors are waited for, unless they have come or that time has passed.
-    pub descriptors_due: Option<Duration>,
+    /// Whether its sender is known to have the layout. If not, it votes for the clock, and is salvaged at once.
+    pub is_layout_known: bool,
 }
 
 /// A count that was sent in a limited number of bits, and so may have wrapped.

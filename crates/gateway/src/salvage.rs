@@ -30,12 +30,28 @@ pub enum Cause {
     Stopped,
     /// Their sender turned out to have another layout, or its origin is not known. They count only among `salvaged_samples`.
     Misread,
+    /// Nothing shows their sender's layout, so they may fill a dump only if the operator states it.
+    Undescribed {
+        /// Whether their timestamp agreed with the array clock.
+        is_on_time: bool,
+    },
 }
 
 impl Cause {
+    pub fn is_undescribed(self) -> bool {
+        matches!(self, Cause::Undescribed { .. })
+    }
+
     /// Whether the samples' timestamp or layout may be wrong, so that they must not fill the holes of a dump.
     pub fn is_doubted(self) -> bool {
-        matches!(self, Cause::Early | Cause::Behind | Cause::Conflicting | Cause::Misread)
+        matches!(
+            self,
+            Cause::Early
+                | Cause::Behind
+                | Cause::Conflicting
+                | Cause::Misread
+                | Cause::Undescribed { is_on_time: false }
+        )
     }
 }
 
@@ -77,6 +93,7 @@ pub struct Counts {
     pub overflowed: u64,
     pub unconfirmed: u64,
     pub stopped: u64,
+    pub undescribed: u64,
 }
 
 /// The queue of salvaged samples, which the caller empties after each event.
@@ -115,6 +132,7 @@ impl Salvage {
             Cause::Overflowed => &mut counts.overflowed,
             Cause::Unconfirmed => &mut counts.unconfirmed,
             Cause::Stopped => &mut counts.stopped,
+            Cause::Undescribed { .. } => &mut counts.undescribed,
             Cause::Misread => return,
         } += 1;
     }

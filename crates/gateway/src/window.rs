@@ -147,6 +147,10 @@ impl Window {
         self.salvage.push(salvaged);
     }
 
+    pub fn salvage_span(&mut self, cause: Cause, span: Span) {
+        self.salvage.save(cause, span);
+    }
+
     pub fn poll_salvage(&mut self) -> Option<Salvaged> {
         self.salvage.pop()
     }

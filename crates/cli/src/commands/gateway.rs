@@ -106,12 +106,6 @@ pub struct Gateway {
     // be changed, and that stays silent for --wait when it restarts. See journal/gateway-decoding.md.
     #[arg(long)]
     join_heaps: bool,
-    /// Salvage a sender's heaps until its descriptors have confirmed the type of its samples
-    // Keeps a sender of another type from being misread before its first descriptors. Off because descriptors
-    // are optional, and a restarted gateway would stream nothing until they are repeated. Turn it on if all
-    // senders repeat theirs, and their type can change. See journal/gateway-decoding.md.
-    #[arg(long)]
-    require_descriptors: bool,
     /// The --host of the node on this machine, which keeps the first copy of each block [default: the machine's name]
     #[arg(long)]
     host: Option<String>,
@@ -141,6 +135,7 @@ impl Gateway {
             let options = GatewayOptions {
                 flags: self.flags,
                 slice: self.slice.slice()?,
+                is_layout_stated: self.layout.is_stated(),
                 layout: self.layout.layout(shape)?,
                 host: self.host,
                 origin: self.origin,
@@ -159,7 +154,6 @@ impl Gateway {
                 salvage: self.salvage,
                 max_salvage_bytes: self.salvage_limit.map(|it| it as u64),
                 joins_heaps: self.join_heaps,
-                requires_descriptors: self.require_descriptors,
             };
             let socket = gateway::bind(&client, self.listen, self.interface).into_diagnostic()?;
             let address = socket.local_addr().into_diagnostic()?;

@@ -53,7 +53,6 @@ impl Counts {
                 &mut self.unknown
             }
             Refusal::Misdescribed(_)
-            | Refusal::MisdescribedBy(..)
             | Refusal::KnownMisdescribed(_)
             | Refusal::TooManyRefusals
             | Refusal::Undescribed => &mut self.misdescribed,

@@ -37,6 +37,10 @@ pub struct SalvageMerge {
     merged_bytes: u64,
     /// The packets that are not merged because the gateway doubted their timestamps or layout.
     pub doubted_packets: u64,
+    /// Whether the operator has stated that senders without descriptors had the plain layout.
+    is_layout_stated: bool,
+    /// The packets of such senders that are not merged for want of that.
+    pub undescribed_packets: u64,
     /// The packets that the gateway could not decode, whatever their time.
     pub undecoded_packets: u64,
     /// The packets that are of another run or input.
@@ -66,6 +70,7 @@ impl SalvageMerge {
         retriever: &Retriever,
         (input, tokens, region): (usize, Range<u64>, &Region),
         files: Vec<PathBuf>,
+        is_layout_stated: bool,
     ) -> Result<SalvageMerge> {
         let (graph, stream) = (retriever.graph(), stream_tag(client.run().await?.0.0, input));
         let sources = client.view().sources;
@@ -98,6 +103,8 @@ impl SalvageMerge {
             position: tokens.start,
             merged_bytes: 0,
             doubted_packets: 0,
+            is_layout_stated,
+            undescribed_packets: 0,
             undecoded_packets: 0,
             foreign_packets: 0,
             unflagged_tokens: 0,
@@ -154,7 +161,9 @@ impl SalvageMerge {
         if position.saturating_add(length) <= tokens.start || tokens.end <= position {
             return;
         }
-        if fragment.is_doubted {
+        if fragment.is_undescribed && !self.is_layout_stated {
+            self.undescribed_packets += 1;
+        } else if fragment.is_doubted {
             self.doubted_packets += 1;
         } else {
             let patch = Patch { axes, skipped_bytes: skipped_bytes as usize, bytes: bytes.into() };

@@ -13,6 +13,7 @@ mod anchor;
 mod counts;
 mod coverage;
 mod decoder;
+mod fitting;
 pub(crate) mod link;
 mod listener;
 mod mend;
@@ -163,6 +164,7 @@ impl Gateway {
         let shared =
             Arc::new(Shared::new(post.settings.clone(), first, decoder, salvager, shared_token, epoch));
         programs::tell_programs(&post, &shared);
+        fitting::tell_sockets(&post, &shared);
         let anchor = anchor::anchor(&post, &stated, &options, first, unix_epoch);
         shared.change(|machine, _| machine.handle_anchor(anchor));
         if post.senders.is_origin_guessed {
@@ -201,6 +203,7 @@ impl Gateway {
             outcome = follow_phases(&post, &shared, &reporter, inlets, changed) => outcome,
             error = reporter.keep_reporting(&shared) => Err(error),
             Err(error) = programs::follow_programs(&post, &shared) => Err(error),
+            Err(error) = fitting::follow_sockets(&post, &shared) => Err(error),
             error = listener.failure() => Err(error),
             () = shared.abandoned.notified() => Err(Error::Abandoned),
             never = links.run(&shared, &reporter) => match never {},

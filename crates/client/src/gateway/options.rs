@@ -23,6 +23,8 @@ pub struct GatewayOptions {
     pub flags: String,
     pub slice: Slice,
     pub layout: Layout,
+    /// Whether the operator has stated it. If not, a sender's samples are used only if its own descriptors fit.
+    pub is_layout_stated: bool,
     /// See [`SourceOptions::host`].
     pub host: Option<String>,
     /// The timestamp of sample zero. If not given, what an earlier gateway of this slice had. Failing that it is
@@ -59,8 +61,6 @@ pub struct GatewayOptions {
     pub max_salvage_bytes: Option<u64>,
     /// Whether packets are joined by their heap's number, at the risk of wrong samples.
     pub joins_heaps: bool,
-    /// Whether a sender is refused until it has described its samples.
-    pub requires_descriptors: bool,
 }
 
 impl GatewayOptions {
@@ -97,12 +97,11 @@ impl GatewayOptions {
                     wait: self.wait,
                     buffer_bytes: self.queue_bytes(),
                     joins_heaps: self.joins_heaps,
-                    requires_descriptors: self.requires_descriptors,
+                    is_layout_stated: self.is_layout_stated,
                 };
                 Ok(Decoder::Spead(spead::Decoder::with_epoch(options, epoch).into()))
             }
             Packets::Vdif(_) if self.close => refuse("--close", "SPEAD, since VDIF has no end of stream"),
-            Packets::Vdif(_) if self.requires_descriptors => refuse("--require-descriptors", "SPEAD"),
             Packets::Vdif(decoder) if !self.joins_heaps => Ok(Decoder::Vdif(decoder.into())),
             _ => refuse("--join-heaps", "the plain layout"),
         }

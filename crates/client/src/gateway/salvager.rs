@@ -158,6 +158,7 @@ impl Salvager {
                 order: order.clone(),
                 stream: self.file.options.stream,
                 is_doubted: salvaged.cause.is_doubted(),
+                is_undescribed: salvaged.cause.is_undescribed(),
                 bytes,
             };
             self.fragments += 1;

@@ -122,7 +122,7 @@ impl Shared {
         let (mut decoder, mut state, now) = (self.decoder(), self.lock(), self.now());
         let Some(decoder) = decoder.spead() else { return };
         decoder.handle_verdicts(now, verdicts);
-        state.take_back_misread(decoder, |_| false);
+        state.take_back_misread(decoder);
         state.save_salvage(now);
     }
 
@@ -172,10 +172,13 @@ impl State {
     }
 
     /// Salvages the open samples of senders that have turned out to have another layout.
-    pub fn take_back_misread(&mut self, decoder: &spead::Decoder, is_spared: impl Fn(SocketAddr) -> bool) {
+    fn take_back_misread(&mut self, decoder: &spead::Decoder) {
         for (index, lane) in self.lanes.iter().enumerate() {
-            let is_misread = |it| !is_spared(it) && decoder.may_have_misread(it, lane.antenna as u64);
-            if self.machine.senders_of(index).any(is_misread) {
+            if self
+                .machine
+                .sender_of(index)
+                .is_some_and(|it| decoder.may_have_misread(it, lane.antenna as u64))
+            {
                 self.machine.handle_misread(index);
             }
         }
@@ -183,8 +186,14 @@ impl State {
 
     /// Passes what the machine has salvaged on to the file.
     pub fn save_salvage(&mut self, time: Duration) {
+        self.save_salvage_of(None, time);
+    }
+
+    /// An `undescribed` sender does not count as that of its lane.
+    fn save_salvage_of(&mut self, undescribed: Option<SocketAddr>, time: Duration) {
         while let Some(salvaged) = self.machine.poll_salvage() {
             let Lane { sender, antenna, .. } = self.lanes[salvaged.lane];
+            let sender = undescribed.filter(|_| salvaged.cause.is_undescribed()).unwrap_or(sender);
             self.unusable.note_salvage(Arrival { sender, time }, salvaged.cause, antenna);
             self.salvager.save_samples(
                 Arrival { sender, time },
@@ -219,11 +228,15 @@ impl Handler for State {
             heap_bytes,
             offset,
             bytes,
-            descriptors_due: piece.descriptors_due,
+            is_layout_known: piece.is_layout_known,
         };
         let is_within =
             |token: &Shape| token.axes.iter().zip(corner).all(|(axis, start)| start < axis.len as u64);
         match self.machine.handle_piece(piece) {
+            Ok(_) if !piece.is_layout_known => {
+                self.unusable.note_undescribed(Arrival { sender, time });
+                self.save_salvage_of(Some(sender), time);
+            }
             Ok(index) => {
                 let lane = &mut self.lanes[index];
                 (lane.sender, lane.heard_at) = (sender, time);

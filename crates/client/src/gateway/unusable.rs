@@ -51,7 +51,7 @@ impl UnusableSenders {
             | Refusal::Malformed
             | Refusal::NotVdif
             | Refusal::Invalid => (is_digitiser, ""),
-            Refusal::Misdescribed(_) | Refusal::MisdescribedBy(..) if is_digitiser => {
+            Refusal::Misdescribed(_) if is_digitiser => {
                 (false, ", so its earlier samples may have been misread")
             }
             _ => (false, ""),
@@ -83,6 +83,12 @@ impl UnusableSenders {
             _ => return,
         };
         self.note(arrival, true, format_args!("its samples of antenna {antenna} {problem}"), cure);
+    }
+
+    pub fn note_undescribed(&mut self, arrival: Arrival) {
+        let cure = "start the gateway with --layout plain if that is its layout, or have it send descriptors; \
+                    `retune dump --salvage FOLDER --layout plain` recovers what it has sent meanwhile";
+        self.note(arrival, false, "no descriptors of its samples have come, and no --layout is given", cure);
     }
 
     pub fn note_held_back(&mut self, arrival: Arrival, antenna: usize) {

@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD_NO_PAD as BASE64;
+use retune_formats::spead::SocketCode;
 use retune_graph::{Graph, Rectangle};
 use retune_protocol::limits::{MAX_SOURCES_BYTES, MAX_TEXT_BYTES};
 use retune_protocol::view::{SourceEntry, View};
@@ -39,6 +40,9 @@ pub(crate) struct Record {
     pub pending_flags: Option<PendingFlags>,
     #[serde(skip)]
     pub packed: PackedSamples,
+    /// The sockets whose descriptors have fitted the gateways' layout, newest first. They follow last, if there are any.
+    #[serde(skip)]
+    pub sockets: Vec<SocketCode>,
 }
 
 /// How the slice's gateways place the samples of their packets.
@@ -61,8 +65,8 @@ impl Record {
         let Some(encoded) = note.strip_prefix(PREFIX) else { return text::parse(note) };
         let bytes = BASE64.decode(encoded).unwrap_or_default();
         let (record, rest) = postcard::take_from_bytes(&bytes).unwrap_or_default();
-        let (pending_flags, packed) = postcard::from_bytes(rest).unwrap_or_default();
-        Record { pending_flags, packed, ..record }
+        let ((pending_flags, packed), rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        Record { pending_flags, packed, sockets: postcard::from_bytes(rest).unwrap_or_default(), ..record }
     }
 
     /// Other samples than those of the newest file follow from this token on, but for the `strays`, which stay.
@@ -75,7 +79,9 @@ impl Record {
         if *self == Record::default() {
             String::new()
         } else {
-            let bytes = if self.pending_flags.is_none() && self.packed == PackedSamples::default() {
+            let bytes = if !self.sockets.is_empty() {
+                postcard::to_stdvec(&(self, &self.pending_flags, &self.packed, &self.sockets))
+            } else if self.pending_flags.is_none() && self.packed == PackedSamples::default() {
                 postcard::to_stdvec(self)
             } else {
                 postcard::to_stdvec(&(self, &self.pending_flags, &self.packed))
@@ -88,7 +94,7 @@ impl Record {
     pub fn fit(&mut self, room: usize) -> String {
         loop {
             let note = self.note();
-            if note.len() <= room || !self.log.forget_one() {
+            if note.len() <= room || !(self.sockets.pop().is_some() || self.log.forget_one()) {
                 return note;
             }
         }
@@ -112,8 +118,12 @@ impl SliceId {
         view.sources.iter().position(|it| self.is(it))
     }
 
+    pub fn note<'a>(&self, view: &'a View) -> &'a str {
+        self.source(view).map_or("", |it| &view.sources[it].note)
+    }
+
     pub fn record(&self, view: &View) -> Record {
-        self.source(view).map(|it| Record::parse(&view.sources[it].note)).unwrap_or_default()
+        Record::parse(self.note(view))
     }
 
     /// The input's other slices.

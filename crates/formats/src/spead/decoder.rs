@@ -1,7 +1,7 @@
 //! From datagrams to pieces of samples that each say where they belong.
 //!
-//! A datagram passes three steps. Its descriptors are read at once. It is then held for a moment if its sender's next
-//! packets may change its meaning. Last, it is decoded by its own item pointers, or refused.
+//! A datagram passes three steps. Its descriptors are read at once. It is then held for a moment if the rest of its
+//! heap has more of them, or if it is its sender's first to name no antenna. Last, it is decoded by its own item pointers, or refused.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use super::joiner::{Heap, Joiner};
 use super::packet::{DESCRIPTOR, Number, Packet, STOP, STREAM_CONTROL};
-use super::senders::Senders;
+use super::senders::{Senders, SocketCode};
 use super::{Arrival, Corner, Datagram, Layout, Refusal, Verdict, footprint};
 
-/// The longest that packets are held for descriptors, which the network may have put behind them.
+/// The longest that a packet is held for those that were sent together with it.
 const MAX_GRACE: Duration = Duration::from_millis(100);
 /// How many packets of [`Decoder::context`] are kept.
 const MAX_CONTEXT: usize = 256;
@@ -28,8 +28,8 @@ pub struct DecoderOptions {
     pub buffer_bytes: usize,
     /// Whether samples are joined by heap number. crates/cli/src/commands/gateway.rs has the risk.
     pub joins_heaps: bool,
-    /// Whether a sender is refused until it has described its samples.
-    pub requires_descriptors: bool,
+    /// Whether the operator has stated the layout. If not, only a sender's own descriptors show that it has it.
+    pub is_layout_stated: bool,
 }
 
 /// The samples of one packet, in the [`Layout`].
@@ -44,8 +44,8 @@ pub struct Piece<'a> {
     /// Where `bytes` begin among those.
     pub offset: usize,
     pub bytes: &'a [u8],
-    /// Until when its sender's first descriptors are waited for, unless they have come or that time has passed.
-    pub descriptors_due: Option<Duration>,
+    /// Whether the sender is known to have the layout. If not, the samples must not go into a stream.
+    pub is_layout_known: bool,
 }
 
 /// Takes what a [`Decoder`] finds.
@@ -62,7 +62,6 @@ pub trait Handler {
 /// Decodes the datagrams of one socket. All samples in them reach the [`Handler`], as a piece or in a refusal.
 pub struct Decoder {
     options: DecoderOptions,
-    now: Duration,
     senders: Senders,
     /// The heaps of several packets that have descriptors, or are not known to have samples.
     metadata: Joiner,
@@ -73,7 +72,7 @@ pub struct Decoder {
     context: VecDeque<Datagram>,
 }
 
-/// The packets that wait for their senders' descriptors.
+/// The packets that wait for the next ones of their senders.
 #[derive(Default)]
 struct Held {
     by_sender: HashMap<SocketAddr, Vec<Datagram>>,
@@ -83,7 +82,7 @@ struct Held {
 }
 
 impl DecoderOptions {
-    pub(super) fn grace(&self) -> Duration {
+    fn grace(&self) -> Duration {
         MAX_GRACE.min(self.wait / 2)
     }
 
@@ -118,7 +117,6 @@ impl Decoder {
     pub fn with_epoch(options: DecoderOptions, epoch: Duration) -> Decoder {
         let joiner = || Joiner::new(options.wait.max(MAX_GRACE), options.share_bytes());
         Decoder {
-            now: Duration::ZERO,
             senders: Senders::new(options.clone(), epoch),
             metadata: joiner(),
             samples: joiner(),
@@ -132,8 +130,8 @@ impl Decoder {
         let Some(packet) = Packet::parse(datagram) else {
             return handler.refuse(arrival, datagram, &Refusal::Malformed);
         };
-        self.now = self.now.max(arrival.time);
-        let should_hold = self.senders.hear(arrival).is_some_and(|it| it.should_hold(&packet, &self.options));
+        let should_hold =
+            self.senders.hear(arrival).is_some_and(|it| it.should_hold(&packet, &self.options.layout));
         let must_wait = match self.read_descriptors(arrival, &packet, datagram) {
             Some(true) => {
                 self.release(arrival.sender, handler);
@@ -150,9 +148,8 @@ impl Decoder {
     }
 
     /// Lets go of what has been held for long enough, or takes too much memory. Call it after each batch of datagrams,
-    /// and with `Duration::MAX` at the end. Returns the time before which no datagram is held for descriptors.
+    /// and with `Duration::MAX` at the end. Returns the time before which no datagram is held.
     pub fn handle_time(&mut self, now: Duration, handler: &mut impl Handler) -> Duration {
-        self.now = self.now.max(now);
         while let Some(&first) = self.held.firsts.front()
             && (now >= first.time + self.options.grace() || self.held.bytes > self.options.share_bytes())
         {
@@ -182,9 +179,14 @@ impl Decoder {
         self.senders.may_have_misread(sender, antenna)
     }
 
-    /// Whether a sender is refused only for the descriptors of another socket, which may be a stray.
-    pub fn has_borrowed_fault(&self, sender: SocketAddr) -> bool {
-        self.senders.has_borrowed_fault(sender)
+    /// Codes for the sockets whose own descriptors fit the layout, newest first.
+    pub fn fitting_sockets(&self) -> Vec<SocketCode> {
+        self.senders.fitting_sockets()
+    }
+
+    /// Takes the sockets whose descriptors another decoder has found to fit. They replace those of the last call.
+    pub fn handle_fitting_sockets(&mut self, codes: &[SocketCode]) {
+        self.senders.set_recorded(codes);
     }
 
     /// Whether all the descriptors of the packet's heap have now been read. It is `None` if none are known of.
@@ -246,8 +248,14 @@ impl Decoder {
         datagrams: &[(Arrival, &[u8])],
         handler: &mut impl Handler,
     ) {
-        let outcome = self.senders.piece(self.now, arrival, packet).and_then(|piece| match piece {
+        let outcome = self.senders.piece(arrival, packet).and_then(|piece| match piece {
             Some(piece) => handler.piece(piece),
+            // So a socket that only describes is named too, if what it says contradicts the layout.
+            None if packet.has(DESCRIPTOR)
+                && let Some(fault) = self.senders.own_fault(arrival.sender) =>
+            {
+                Err(fault.clone().into())
+            }
             None => self.expect_no_samples(arrival.sender, packet),
         });
         if let Err(refusal) = outcome {

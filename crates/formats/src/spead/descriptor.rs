@@ -1,7 +1,7 @@
 //! Checks what a sender's descriptors say against the layout that the gateway reads.
 //!
-//! A sender that describes another layout is refused, and never converted. Descriptors are optional and often sent
-//! only once, so a gateway that relied on them would misread that sender after a restart.
+//! A sender that describes another layout is refused, and never converted. Descriptors are often sent only once,
+//! so a gateway that converted by them would misread that sender after a restart.
 //! See journal/gateway-decoding.md.
 
 use std::fmt;

@@ -25,6 +25,7 @@ pub(crate) use self::layout::{MAX_PLACED_AXES, Stored};
 pub use self::packet::Number;
 pub use self::refusal::Refusal;
 pub use self::sender::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES, Packetizer};
+pub use self::senders::SocketCode;
 pub use self::verdicts::Verdict;
 
 // The items of a heap, with the numbers that MeerKAT's digitisers give them.

@@ -1,7 +1,5 @@
 //! Why a datagram cannot be used, and what its sender's operator can do about it.
 
-use std::net::SocketAddr;
-
 use super::Fault;
 
 /// Why a datagram gives no samples to the stream.
@@ -27,9 +25,6 @@ pub enum Refusal {
     Invalid,
     #[error(transparent)]
     Misdescribed(#[from] Fault),
-    /// It has no descriptors of its own, and this socket of its host sends wrong ones and no samples.
-    #[error("it is taken to be described by {0}, and {1}")]
-    MisdescribedBy(SocketAddr, Fault),
     /// Only another gateway has heard those descriptors.
     #[error("another or an earlier gateway has found that {0}")]
     KnownMisdescribed(Fault),
@@ -69,10 +64,6 @@ impl Refusal {
             Refusal::Invalid => "check that digitiser",
             Refusal::Misdescribed { .. } => {
                 "send that item as the input needs it, or change the input's type, --heap-antennas or --layout"
-            }
-            Refusal::MisdescribedBy(..) => {
-                "send that item as the input needs it. If those descriptors were not meant for this sender, send \
-                 sound ones from it, or from a socket of its host that sends no samples"
             }
             Refusal::KnownMisdescribed(_) => {
                 "send that item as the input needs it, and send the descriptors again while a gateway listens. \

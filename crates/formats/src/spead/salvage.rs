@@ -21,6 +21,8 @@ const FRAGMENT_ITEMS: [u64; 7] = [TIMESTAMP, FIRST_ANTENNA, 0x7100, 0x7101, 0x71
 /// Only a fragment of a reordered heap has these: its length in time, and its axes with one hexadecimal digit each.
 const HEAP_SAMPLES: u64 = 0x7105;
 const HEAP_ORDER: u64 = 0x7106;
+/// Only a fragment that [is undescribed](Fragment::is_undescribed) has this.
+const UNDESCRIBED: u64 = 0x710f;
 /// From here on are the start and the end of each of [`Fragment::ranges`].
 const RANGES: u64 = 0x7110;
 /// Fragments are numbered from here, far from the heaps of senders, with which a reader would try to join them.
@@ -49,6 +51,8 @@ pub struct Fragment<'a> {
     pub stream: u64,
     /// Whether the gateway had reason to think that the timestamp or the layout is wrong.
     pub is_doubted: bool,
+    /// Whether nothing showed that its sender has the plain layout, in which the gateway read it.
+    pub is_undescribed: bool,
     /// Its part of the token's axes after the first. It has all of any later ones.
     pub ranges: Vec<Range<usize>>,
     /// As in [`Fitted::order`](crate::layout::Fitted::order).
@@ -70,6 +74,7 @@ impl<'a> Fragment<'a> {
             let digits = axes.iter().fold(0, |digits, axis| digits << 4 | axis.map_or(1, |it| it as u64 + 2));
             immediates.extend([(HEAP_SAMPLES, *samples as u64), (HEAP_ORDER, digits)]);
         }
+        immediates.extend(self.is_undescribed.then_some((UNDESCRIBED, 1)));
         immediates.extend((RANGES..).zip(self.ranges.iter().flat_map(|it| [it.start as u64, it.end as u64])));
         whole_heap(FIRST_FRAGMENT + index, &immediates, &[(SAMPLES, self.bytes)])
     }
@@ -96,6 +101,7 @@ impl<'a> Fragment<'a> {
             antennas: antennas?,
             stream: stream?,
             is_doubted: is_doubted? != 0,
+            is_undescribed: packet.has(UNDESCRIBED),
             bytes: packet.values(SAMPLES).next()??,
         })
     }

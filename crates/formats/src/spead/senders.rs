@@ -1,8 +1,11 @@
 //! What is known of each sender, and how that turns its packets into pieces.
 
-use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use super::descriptor::{Description, Fault, Item};
 use super::naming::Naming;
@@ -13,59 +16,69 @@ use super::{Arrival, DecoderOptions, FIRST_ANTENNA, Layout, Piece, Refusal};
 const MAX_SENDERS: usize = 1 << 14;
 /// When the table is full, a sender that has been silent for this long is forgotten, unless it would then be misread.
 const MAX_IDLE: Duration = Duration::from_secs(1);
-/// How long a new sender's descriptors are waited for. It covers one that repeats them each second, if one is lost.
-const PROBATION: Duration = Duration::from_millis(2500);
+
+/// A digest of a sender's address and port, and of the layout that its descriptors fit. Runs store it, so the way in
+/// which it is made must not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SocketCode([u8; 6]);
 
 pub(super) struct Senders {
     options: DecoderOptions,
     table: HashMap<SocketAddr, Sender>,
-    /// Some digitisers send their descriptors from a socket of their own. This has the last such socket of each host,
-    /// when it was first heard, and what it said. That stands for the host's senders that have said nothing.
-    describers: HashMap<IpAddr, (Arrival, Description)>,
+    /// The sockets whose descriptors other decoders have found to fit, newest first.
+    recorded: Vec<SocketCode>,
     swept_at: Duration,
     pub verdicts: Verdicts,
 }
 
-#[derive(Default)]
 pub(super) struct Sender {
+    code: SocketCode,
+    /// Whether it is among [`Senders::recorded`].
+    is_recorded: bool,
     description: Description,
     /// Whether its last descriptors have arrived only in part.
     has_unread_descriptors: bool,
     naming: Naming,
     first_heard_at: Duration,
     heard_at: Duration,
-    has_sent_samples: bool,
     /// Whether its last samples that were taken had been described.
     was_checked: bool,
-    /// Whether that was by its own descriptors. Another socket's do not rule out that its own will differ.
-    had_own_descriptors: bool,
-    /// Whether it is refused for the descriptors of another socket, which may yet turn out to be that socket's own.
-    has_borrowed_fault: bool,
     /// Whether a packet other than the first of its heap has been stamped, and none has been unstamped since.
     repeats_pointers: bool,
 }
 
+impl SocketCode {
+    fn new(address: SocketAddr, layout: &Layout) -> SocketCode {
+        let text = format!("{} {} {layout}", address.ip().to_canonical(), address.port());
+        SocketCode(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("a hash is longer"))
+    }
+}
+
 impl Sender {
-    /// Whether packets that are about to arrive may change the meaning of this one. They may be a new sender's
-    /// descriptors, or show that it sends for more antennas than it has named.
-    pub fn should_hold(&mut self, packet: &Packet, options: &DecoderOptions) -> bool {
-        let layout = &options.layout;
-        (!layout.covers_array && layout.items.is_none() && self.naming.preview(packet, layout))
-            || (!self.description.describes_samples()
-                && self.heard_at < self.first_heard_at + options.grace())
+    fn new(code: SocketCode, is_recorded: bool, time: Duration) -> Sender {
+        Sender {
+            code,
+            is_recorded,
+            description: Description::default(),
+            has_unread_descriptors: false,
+            naming: Naming::default(),
+            first_heard_at: time,
+            heard_at: time,
+            was_checked: false,
+            repeats_pointers: false,
+        }
+    }
+
+    /// Whether packets that are about to arrive may show that it sends for more antennas than it has named.
+    pub fn should_hold(&mut self, packet: &Packet, layout: &Layout) -> bool {
+        !layout.covers_array && layout.items.is_none() && self.naming.preview(packet, layout)
     }
 }
 
 impl Senders {
     pub fn new(options: DecoderOptions, epoch: Duration) -> Senders {
         let verdicts = Verdicts::new(epoch);
-        Senders {
-            options,
-            table: HashMap::new(),
-            describers: HashMap::new(),
-            swept_at: Duration::ZERO,
-            verdicts,
-        }
+        Senders { options, table: HashMap::new(), recorded: Vec::new(), swept_at: Duration::ZERO, verdicts }
     }
 
     /// Notes that a sender was heard. It is `None` if the table has no room for it.
@@ -73,10 +86,12 @@ impl Senders {
         if self.table.len() >= MAX_SENDERS && time >= self.swept_at + MAX_IDLE {
             self.swept_at = time;
             self.table.retain(|_, it| time < it.heard_at + MAX_IDLE || it.description.check().is_err());
-            self.describers.retain(|_, (it, _)| self.table.contains_key(&it.sender));
         }
         (self.table.len() < MAX_SENDERS || self.table.contains_key(&sender)).then(|| {
-            let new = || Sender { first_heard_at: time, ..Sender::default() };
+            let new = || {
+                let code = SocketCode::new(sender, &self.options.layout);
+                Sender::new(code, self.recorded.contains(&code), time)
+            };
             let sender = self.table.entry(sender).or_insert_with(new);
             sender.heard_at = time;
             sender
@@ -85,14 +100,9 @@ impl Senders {
 
     /// Takes in the descriptors of a heap, or of its start. Returns whether all of them have been read.
     pub fn describe(&mut self, arrival: Arrival, heap: &Packet) -> bool {
-        let address = arrival.sender;
-        let Some(sender) = self.table.get_mut(&address) else { return true };
+        let Some(sender) = self.table.get_mut(&arrival.sender) else { return true };
         sender.has_unread_descriptors = !sender.description.update(arrival.time, heap, &self.options.layout);
         self.verdicts.review(arrival, &sender.description);
-        if !sender.has_sent_samples && heap.samples_extent(&self.options.layout).is_none() {
-            let first = Arrival { sender: address, time: sender.first_heard_at };
-            self.describers.insert(address.ip(), (first, sender.description.clone()));
-        }
         if heap.is_whole() && !heap.has(FIRST_ANTENNA) {
             sender.naming.inherit(heap);
         }
@@ -104,15 +114,34 @@ impl Senders {
         for address in self.verdicts.end_refusals(decoded_until) {
             if let Some(sender) = self.table.get_mut(&address).filter(|it| it.description.check().is_err()) {
                 sender.description = Description::default();
-                self.describers.retain(|_, (it, _)| it.sender != address);
             }
+        }
+    }
+
+    /// Those that this decoder has heard come first, and no refused one is among them.
+    pub fn fitting_sockets(&self) -> Vec<SocketCode> {
+        let fits = |it: &&Sender| it.description.describes_samples() && it.description.check().is_ok();
+        let mut heard =
+            Vec::from_iter(self.table.values().filter(fits).map(|it| (Reverse(it.first_heard_at), it.code)));
+        heard.sort_unstable();
+        let refused = self.verdicts.refused().map(|it| SocketCode::new(it, &self.options.layout));
+        let mut passed = BTreeSet::from_iter(refused);
+        let codes = heard.into_iter().map(|it| it.1).chain(self.recorded.iter().copied());
+        codes.filter(|&it| passed.insert(it)).collect()
+    }
+
+    pub fn set_recorded(&mut self, codes: &[SocketCode]) {
+        if self.recorded != codes {
+            self.recorded = codes.into();
+            let codes = BTreeSet::from_iter(codes);
+            self.table.values_mut().for_each(|it| it.is_recorded = codes.contains(&it.code));
         }
     }
 
     /// Whether a sender is refused now, and may have had the same fault when its samples of `antenna` were taken.
     pub fn may_have_misread(&self, address: SocketAddr, antenna: u64) -> bool {
         self.table.get(&address).is_some_and(|sender| {
-            let has_heard_change = sender.had_own_descriptors && sender.description.check().is_err();
+            let has_heard_change = sender.was_checked && sender.description.check().is_err();
             !has_heard_change && self.known_fault(address, Some(antenna), sender.was_checked).is_some()
         })
     }
@@ -125,8 +154,8 @@ impl Senders {
         })
     }
 
-    pub fn has_borrowed_fault(&self, address: SocketAddr) -> bool {
-        self.table.get(&address).is_some_and(|it| it.has_borrowed_fault)
+    pub fn own_fault(&self, address: SocketAddr) -> Option<&Fault> {
+        self.table.get(&address)?.description.faults().next()
     }
 
     pub fn repeats_pointers(&self, address: SocketAddr) -> bool {
@@ -134,32 +163,14 @@ impl Senders {
     }
 
     /// The samples of a packet, which may be none. It is `None` if the packet does not point to samples.
-    pub fn piece<'a>(
-        &mut self,
-        now: Duration,
-        arrival: Arrival,
-        packet: &Packet<'a>,
-    ) -> Result<Option<Piece<'a>>, Refusal> {
-        let DecoderOptions { ref layout, requires_descriptors, .. } = self.options;
+    pub fn piece<'a>(&mut self, arrival: Arrival, packet: &Packet<'a>) -> Result<Option<Piece<'a>>, Refusal> {
+        let DecoderOptions { ref layout, is_layout_stated, .. } = self.options;
         let (&Layout { ref sample, covers_array, .. }, is_plain) = (layout, layout.items.is_none());
         let (timestamp_item, antenna_item) = (layout.timestamp_item(), layout.antenna_item());
         let sample_bytes = sample.bytes();
         let sender = self.table.get_mut(&arrival.sender).ok_or(Refusal::TooManySenders)?;
         let extent = packet.samples_extent(layout);
-        if extent.is_some() && !std::mem::replace(&mut sender.has_sent_samples, true) {
-            self.describers.retain(|_, (it, _)| it.sender != arrival.sender);
-        }
-        // A new sender has the grace to show that its descriptors are for samples of its own.
-        let borrowed =
-            (!sender.description.describes_samples()).then(|| self.describers.get(&arrival.sender.ip()));
-        let borrowed = borrowed.flatten().filter(|(first, _)| now >= first.time + self.options.grace());
-        let description = borrowed.map_or(&sender.description, |(_, it)| it);
-        if borrowed.is_some() {
-            self.verdicts.review(arrival, description);
-        } else if sender.has_borrowed_fault {
-            self.verdicts.set_fault(arrival, description.faults().next().cloned());
-        }
-        sender.has_borrowed_fault = borrowed.is_some() && description.faults().next().is_some();
+        let description = &sender.description;
 
         let antenna = description.number(packet, Item::Antenna, antenna_item).map(|named| match named {
             Some(named) => {
@@ -185,10 +196,7 @@ impl Senders {
         );
         let described_bytes = description.check().map_err(|fault| {
             named.into_iter().for_each(|antenna| self.verdicts.add_antenna(arrival.sender, antenna));
-            match borrowed {
-                Some((describer, _)) => Refusal::MisdescribedBy(describer.sender, fault),
-                None => Refusal::Misdescribed(fault),
-            }
+            Refusal::Misdescribed(fault)
         })?;
         let timestamp = description.number(packet, Item::Timestamp, timestamp_item);
         let corner = layout.corner(packet, description);
@@ -201,15 +209,14 @@ impl Senders {
             named.into_iter().for_each(|antenna| self.verdicts.remove_antenna(arrival.sender, antenna));
             self.table.get_mut(&arrival.sender).ok_or(Refusal::TooManySenders)?
         };
-        if !is_described && (sender.has_unread_descriptors || requires_descriptors) {
+        if !is_described && sender.has_unread_descriptors {
             return Err(Refusal::Undescribed);
         }
-        if !is_described && self.verdicts.may_have_forgotten() {
+        let is_layout_known = is_described || is_layout_stated || sender.is_recorded;
+        if is_layout_known && !is_described && self.verdicts.may_have_forgotten() {
             return Err(Refusal::TooManyRefusals);
         }
-        (sender.was_checked, sender.had_own_descriptors) = (is_described, is_described && borrowed.is_none());
-        let descriptors_due = Some(sender.first_heard_at + PROBATION)
-            .filter(|it| !sender.had_own_descriptors && arrival.time < *it);
+        sender.was_checked = is_described;
         let lacking = |item| match item {
             _ if packet.has(item) => Refusal::Unstamped,
             _ if !is_plain => Refusal::Unplaced(item),
@@ -237,6 +244,6 @@ impl Senders {
         let bytes =
             &packet.payload[within(start)..within(start.saturating_add(heap_bytes.unwrap_or(usize::MAX)))];
         let offset = packet.offset.saturating_sub(start).min(heap_bytes.unwrap_or(usize::MAX));
-        Ok(Some(Piece { arrival, timestamp, corner, heap_bytes, offset, bytes, descriptors_due }))
+        Ok(Some(Piece { arrival, timestamp, corner, heap_bytes, offset, bytes, is_layout_known }))
     }
 }

@@ -79,6 +79,10 @@ impl Verdicts {
         self.table.get(&sender)?.verdict.fault.as_ref()
     }
 
+    pub fn refused(&self) -> impl Iterator<Item = SocketAddr> {
+        self.table.iter().filter(|it| it.1.verdict.fault.is_some()).map(|it| *it.0)
+    }
+
     /// The refused senders of the same host that have named this antenna.
     pub fn siblings(&self, sender: SocketAddr, antenna: u64) -> impl Iterator<Item = (SocketAddr, &Fault)> {
         let verdicts = self.table.range(ports_of(sender)).map(|(_, it)| &it.verdict);
@@ -98,7 +102,7 @@ impl Verdicts {
         }
     }
 
-    pub fn set_fault(&mut self, Arrival { sender, time }: Arrival, fault: Option<Fault>) {
+    fn set_fault(&mut self, Arrival { sender, time }: Arrival, fault: Option<Fault>) {
         let unix_time = self.epoch + time;
         let entry = self.entry(sender);
         entry.verdict.fault = fault;

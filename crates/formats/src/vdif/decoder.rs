@@ -167,7 +167,7 @@ impl Decoder {
             timestamp,
             corner,
             heap_bytes: Some(self.cells.len()),
-            descriptors_due: None,
+            is_layout_known: true,
             offset: 0,
             bytes: &self.cells,
         })

@@ -75,6 +75,8 @@ impl Heap {
 struct Found {
     /// The timestamp, antenna, offset and bytes of each piece that has any.
     pieces: Vec<(u64, u64, usize, Vec<u8>)>,
+    /// How many other pieces there were, whose layout is not known.
+    undescribed: usize,
     timestamp_bits: u8,
     refusals: Vec<Refusal>,
     salvage: Vec<Vec<u8>>,
@@ -83,7 +85,9 @@ struct Found {
 
 impl Handler for Found {
     fn piece(&mut self, piece: Piece) -> Result<(), Refusal> {
-        if !piece.bytes.is_empty() {
+        if !piece.is_layout_known {
+            self.undescribed += 1;
+        } else if !piece.bytes.is_empty() {
             self.pieces.push((piece.timestamp.value, piece.corner[0], piece.offset, piece.bytes.into()));
         }
         self.timestamp_bits = piece.timestamp.bits;
@@ -124,7 +128,7 @@ fn options() -> DecoderOptions {
         wait: Duration::from_millis(200),
         buffer_bytes: 1 << 20,
         joins_heaps: false,
-        requires_descriptors: false,
+        is_layout_stated: true,
     }
 }
 
@@ -236,12 +240,13 @@ fn a_heap_with_none_of_the_expected_items_is_refused_and_one_that_only_controls_
 }
 
 #[test]
-fn time_does_not_pass_a_packet_that_is_held_for_descriptors() {
+fn time_does_not_pass_a_packet_that_is_held_for_the_rest_of_its_descriptors() {
     let (mut decoder, mut found) = (Decoder::new(options()), Found::default());
-    decoder.handle_datagram(arrival(1, 10), &Heap::new(1, 0, 0).whole(), &mut found);
+    let packets = descriptors::fully_described(Heap::new(1, 0, 0)).packets(64, true);
+    decoder.handle_datagram(arrival(1, 10), packets.last().unwrap(), &mut found);
     let mut passed = |now| decoder.handle_time(Duration::from_millis(now), &mut found).as_millis();
     assert_eq!([passed(109), passed(110)], [10, 110]);
-    assert_eq!(found.exact_heaps(), 1.0);
+    assert_eq!(found.refusals, [Refusal::Undescribed]);
 }
 
 #[test]
@@ -250,8 +255,8 @@ fn what_retune_sends_is_decoded_packet_by_packet() {
     let slice = Slice([("beam".into(), 2..4)].into());
     let mut packetizer = Packetizer::new("out", &whole, &slice, None, 256);
     let token = |index| Vec::from_iter((0..800).map(|byte: u64| (byte * 3 + index) as u8));
-    let mut sent = Vec::new();
-    for index in 0..3 {
+    let mut heaps = vec![Vec::new(); 3];
+    for (index, sent) in (0..).zip(&mut heaps) {
         let keep = |packet: &[u8]| {
             sent.push(packet.to_vec());
             Ok::<_, ()>(())
@@ -259,15 +264,20 @@ fn what_retune_sends_is_decoded_packet_by_packet() {
         packetizer.token(index, &token(index), index == 0, keep).unwrap();
     }
     let layout = Layout { sample: whole.sliced(&slice), covers_array: false, items: None };
-    let found =
-        decode(DecoderOptions { layout, requires_descriptors: true, ..options() }, sent.into_iter().rev());
-    assert_eq!(found.refusals, []);
-    let mut tokens = vec![vec![0; 800]; 3];
-    for (timestamp, antenna, offset, bytes) in found.pieces {
-        assert_eq!(antenna, 2);
-        tokens[timestamp as usize][offset..][..bytes.len()].copy_from_slice(&bytes);
+    // Unless the layout is stated, only the packets within a heap may overtake the descriptors.
+    let within_heaps = Vec::from_iter(heaps.iter().flat_map(|it| it.iter().rev()).cloned());
+    for (is_layout_stated, sent) in
+        [(false, within_heaps), (true, heaps.concat().into_iter().rev().collect())]
+    {
+        let found = decode(DecoderOptions { layout: layout.clone(), is_layout_stated, ..options() }, sent);
+        assert_eq!(found.refusals, []);
+        let mut tokens = vec![vec![0; 800]; 3];
+        for (timestamp, antenna, offset, bytes) in found.pieces {
+            assert_eq!(antenna, 2);
+            tokens[timestamp as usize][offset..][..bytes.len()].copy_from_slice(&bytes);
+        }
+        assert_eq!(tokens, [0, 1, 2].map(token));
     }
-    assert_eq!(tokens, [0, 1, 2].map(token));
 }
 
 proptest! {

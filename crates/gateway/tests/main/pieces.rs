@@ -47,7 +47,7 @@ fn piece(timestamp: u64, antenna: u64, offset: usize, bytes: &[u8]) -> Piece<'_>
         timestamp,
         corner: [antenna, 0, 0, 0],
         heap_bytes: HEAP_BYTES,
-        descriptors_due: None,
+        is_layout_known: true,
         offset,
         bytes,
     }

@@ -183,7 +183,7 @@ impl Process {
                         },
                         corner: layout.corner(samples.antenna),
                         heap_bytes: layout.heap() as usize * PACKET_BYTES,
-                        descriptors_due: None,
+                        is_layout_known: true,
                         offset: offset as usize * PACKET_BYTES,
                         bytes: &samples.encode(),
                     };

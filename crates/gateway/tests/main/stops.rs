@@ -88,7 +88,7 @@ impl Array {
             timestamp: Timestamp { value: timestamp, bits: 48, may_be_narrower: false },
             corner: [antenna, 0, 0, 0],
             heap_bytes: HEAP as usize,
-            descriptors_due: None,
+            is_layout_known: true,
             offset: 0,
             bytes: &[1; HEAP as usize],
         });

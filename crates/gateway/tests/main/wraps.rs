@@ -50,7 +50,7 @@ fn play(gateway: &mut Gateway, at: i64, first: i64) -> Option<Misfit> {
             timestamp: Timestamp { value, bits: 40, may_be_narrower: false },
             corner: [0; 4],
             heap_bytes: 2 * HEAP as usize,
-            descriptors_due: None,
+            is_layout_known: true,
             offset: 0,
             bytes: &[1; 2 * HEAP as usize],
         });

@@ -83,7 +83,7 @@ fn a_type_is_taken_only_if_its_bytes_mean_what_they_would_without_it() {
             reversed(first.packets(40, true)),
             Heap { states_size: false, ..first }.packets(40, true),
             [alone.packets(40, false), vec![heap(1).whole()]].concat(),
-            [vec![heap(1).whole()], reversed(alone.packets(40, false))].concat(),
+            [reversed(alone.packets(40, true)), vec![heap(1).whole()]].concat(),
         ] {
             let sent = [start, vec![heap(2).whole()]].concat();
             let found = decode(options(), sent.clone());
@@ -153,22 +153,61 @@ fn a_sender_whose_first_descriptors_came_in_part_is_refused_until_they_come_agai
 }
 
 #[test]
-fn a_gateway_that_requires_descriptors_takes_nothing_before_them() {
-    let sent = [Heap::new(1, 0, 0), described(Heap::new(2, HEAP, 0), SAMPLES, RIGHT)];
-    let sent = (0..).map(|it| arrival(1, 1000 * it)).zip(sent.map(|it| it.whole()));
-    let found = decode_arrivals(DecoderOptions { requires_descriptors: true, ..options() }, sent);
-    assert_eq!((found.exact_heaps(), found.refusals), (1.0, vec![Refusal::Undescribed]));
+fn samples_before_the_descriptors_are_used_only_if_the_layout_is_stated() {
+    // Whether the layout is stated, and whether the descriptors fit. Then the heaps that are used and set aside.
+    let cases =
+        [(false, RIGHT, 1.0, 1), (false, WRONG, 0.0, 1), (true, RIGHT, 2.0, 0), (true, WRONG, 1.0, 0)];
+    for ((is_layout_stated, its_type, used, set_aside), delay) in
+        cases.into_iter().flat_map(|it| [1, 1000, 3_600_000].map(|delay| (it, delay)))
+    {
+        let sent = [(0, Heap::new(1, 0, 0)), (delay, described(Heap::new(2, HEAP, 0), SAMPLES, its_type))];
+        let sent = sent.map(|(time, heap)| (arrival(1, time), heap.whole()));
+        let found = decode_arrivals(DecoderOptions { is_layout_stated, ..options() }, sent);
+        assert_eq!(
+            (found.exact_heaps(), found.undescribed),
+            (used, set_aside),
+            "{its_type:?} after {delay} ms"
+        );
+    }
 }
 
 #[test]
-fn descriptors_apply_to_other_sockets_of_their_host_only_if_their_own_sends_no_samples() {
-    for (own_samples, taken) in [(None, 0.0), (Some(Heap::new(2, 0, 0)), 1.0)] {
-        let sent = [(1, described(Heap::empty(1), SAMPLES, WRONG)), (2, Heap::new(1, 0, 1))];
-        let sent = sent.into_iter().chain(own_samples.map(|it| (1, it)));
-        let found =
-            decode_arrivals(options(), sent.zip(0..).map(|((port, it), at)| (arrival(port, at), it.whole())));
-        assert_eq!(found.exact_heaps(), taken);
+fn descriptors_apply_to_no_other_socket_of_their_host() {
+    for (is_layout_stated, its_type, used) in [(false, RIGHT, 0.0), (false, WRONG, 0.0), (true, WRONG, 1.0)] {
+        let sent = [
+            (arrival(1, 0), described(Heap::empty(1), SAMPLES, its_type)),
+            (arrival(2, 1000), Heap::new(1, 0, 1)),
+        ];
+        let options = DecoderOptions { is_layout_stated, ..options() };
+        assert_eq!(decode_arrivals(options, sent.map(|(at, it)| (at, it.whole()))).exact_heaps(), used);
     }
+}
+
+#[test]
+fn a_socket_that_has_fitted_is_used_by_later_decoders_of_its_layout_until_it_contradicts_that() {
+    let unstated = || DecoderOptions { is_layout_stated: false, ..options() };
+    let hear = |decoder: &mut Decoder, port, heap: Heap| {
+        let mut found = Found::default();
+        decoder.handle_datagram(arrival(port, 0), &heap.whole(), &mut found);
+        found.pieces.len()
+    };
+    let ([mut first, mut later], heap) = ([unstated(), unstated()].map(Decoder::new), || Heap::new(1, 0, 0));
+    hear(&mut first, 1, described(heap(), SAMPLES, RIGHT));
+    hear(&mut first, 2, described(heap(), SAMPLES, WRONG));
+    hear(&mut first, 3, heap());
+    assert_eq!(hear(&mut later, 1, heap()), 0);
+    later.handle_fitting_sockets(&first.fitting_sockets());
+    assert_eq!([1, 2, 3].map(|port| hear(&mut later, port, heap())), [1, 0, 0]);
+
+    let layout = Layout { sample: Shape::new(Elem::Ci16, &[("antenna", 1)]), ..options().layout };
+    let mut other = Decoder::new(DecoderOptions { layout, ..unstated() });
+    other.handle_fitting_sockets(&first.fitting_sockets());
+    assert_eq!(hear(&mut other, 1, heap()), 0);
+
+    assert_eq!(later.fitting_sockets(), first.fitting_sockets());
+    assert_eq!([described(heap(), SAMPLES, WRONG), heap()].map(|it| hear(&mut later, 1, it)), [0, 0]);
+    first.handle_verdicts(Duration::ZERO, &later.verdicts());
+    assert_eq!((first.fitting_sockets(), later.fitting_sockets()), (vec![], vec![]));
 }
 
 #[test]

@@ -38,6 +38,7 @@ fn a_fragment_is_an_ordinary_heap_and_keeps_a_position_beyond_48_bits() {
         skipped_bytes: 0,
         antennas: 1,
         stream: 9,
+        is_undescribed: true,
         is_doubted: true,
         ranges: vec![0..2, 16..32],
         order: Some((vec![Some(2), None, Some(1), Some(0)], 256)),

@@ -12,6 +12,8 @@ pub(super) enum Mark {
         note: String,
         end: bool,
     },
+    /// The note says nothing of the tokens, so it need not wait for them.
+    Amending(String),
     Requested(u64),
     /// It is about to be refused. Output waits for every source, so it first says that it got as far as the end.
     Parting,
@@ -49,12 +51,15 @@ impl Source {
             secret,
         };
         match &self.mark {
-            Mark::Done | Mark::Wanted { .. } if is_cut_short => {
+            Mark::Done | Mark::Wanted { .. } | Mark::Amending(_) if is_cut_short => {
                 agent.request(mark(end, entry.note.clone(), false));
                 self.mark = Mark::Parting;
             }
             Mark::Wanted { note, end } if is_acknowledged => {
                 self.mark = Mark::Requested(agent.request(mark(writer.replicated, note.clone(), *end)));
+            }
+            Mark::Amending(note) => {
+                self.mark = Mark::Requested(agent.request(mark(entry.acknowledged, note.clone(), false)));
             }
             &Mark::Requested(id) if granted(agent, id)?.is_some() => {
                 (self.mark, self.dirty) = (Mark::Done, is_cut_short || is_halted)

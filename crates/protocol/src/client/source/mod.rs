@@ -276,6 +276,15 @@ impl Source {
         self.mark = Mark::Wanted { note, end };
     }
 
+    /// Leaves `note` without waiting for what has been pushed. It returns false, and does nothing, during another mark.
+    pub fn amend_note(&mut self, note: &str) -> bool {
+        let is_free = self.marked();
+        if is_free {
+            (self.mark, self.dirty) = (Mark::Amending(note.into()), true);
+        }
+        is_free
+    }
+
     pub fn marked(&self) -> bool {
         matches!(self.mark, Mark::Done)
     }
