@@ -166,7 +166,7 @@ def mutations(a):
                 [encode(SURVEY), run, 0, 1, number, 0],
                 [encode(WRITE), *label, SECRET, b"\1", 0, bytes(16), b"\1", 0, 1, 1, bytes(16)],
                 [encode(rogue.BALLOT), *label, SECRET, b"\0"],
-                [encode(rogue.ACKNOWLEDGED), *label, *[0, 1, 1, bytes(16), 1, 1, 1, bytes(16)]],
+                [encode(rogue.ACKNOWLEDGED), *label, *[0, 1, 1, 1, bytes(16), 1, 1, 1, 1, bytes(16)]],
             ]
         return frame(encode(*some(*random.choice(choices))))
 

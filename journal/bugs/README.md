@@ -79,6 +79,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B94](B94-the-only-copy-of-a-run.md) | A controller that was given `--dir` alone had the only copy of its run | with its tests | [test_only_copy.py](../../tests/control/test_only_copy.py) | It needs `--mirror` or `--no-mirror` |
 | [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |
+| [A122](A122-a-block-that-is-overruled-in-part.md) | After a source was replaced, a node could compute from samples that its successor had overruled | with its tests | [test_overruled_in_part.py](../../tests/ingest/test_overruled_in_part.py) | Protocol: a receipt has one more number |
 | [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` missed the stream | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | This fix or B90's made B93 worse |
 | [C107](C107-killed-while-creating-the-store.md) | A controller that was killed while it created its store never started again | with its tests | [test_store_at_a_start.py](../../tests/control/test_store_at_a_start.py) | A few more syncs at the first start |
 | [A113](A113-weak-antennas-were-taken-for-blind.md) | `solve_gains` gave no gain to weak but sound antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | More blind antennas keep a gain in faint skies |

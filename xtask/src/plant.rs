@@ -25,7 +25,7 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 20] = [
+const SUBJECTS: [Subject; 22] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
@@ -45,6 +45,8 @@ const SUBJECTS: [Subject; 20] = [
     blocks::TWO_HOSTS,
     blocks::ROOM_BY_HOST,
     blocks::SUCCESSOR,
+    blocks::OVERRULED_HOLDER,
+    blocks::OVERRULED_ZOMBIE,
     Subject {
         name: "protocol",
         source: "crates/protocol/src",

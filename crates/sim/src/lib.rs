@@ -19,7 +19,7 @@ pub mod scenario;
 mod sweep;
 mod world;
 
-pub use faults::{Absence, Defect, Fault, Outage, Release, Return, Target};
+pub use faults::{Absence, Defect, Fault, Outage, Release, Return, Successor, Target};
 pub use observer::{Promise, Smoothness, Violation};
 pub use open_bug::open_bug;
 pub use process::{Abuse, build, make_body};

@@ -135,3 +135,25 @@ pub(super) const SUCCESSOR: Subject = staged_by(
         broken: "",
     }],
 );
+
+pub(super) const OVERRULED_HOLDER: Subject = staged_by(
+    "a_node_that_a_scan_missed_does_not_settle",
+    &[Bug {
+        name: "give a receipt for a block that is overruled in part, and ask for no newer view",
+        breaks: "OneContent",
+        file: "node/context.rs",
+        sound: "roster.changed.max(self.overruled)",
+        broken: "roster.changed",
+    }],
+);
+
+pub(super) const OVERRULED_ZOMBIE: Subject = staged_by(
+    "a_replaced_source_does_not_count_a_relayed_block",
+    &[Bug {
+        name: "let a source count a receipt for a block that is overruled in part",
+        breaks: "TwoCopies",
+        file: "client/source/copies.rs",
+        sound: "receipt.needs_view > agent.view().version()",
+        broken: "receipt.roster > roster.changed",
+    }],
+);

@@ -116,9 +116,12 @@ pub struct Holder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub holder: Holder,
-    /// The version of its roster. Whoever counts copies must know one as new, or they might count a node
-    /// that the rest of the cluster has already written off.
+    /// The version of its roster.
     pub roster: ViewVersion,
+    /// Whoever counts copies must have a view as new as this. It has that roster, or they might count a node that the
+    /// rest of the cluster has written off. It also has each [adoption](crate::model::view::Adoptions) that overrules
+    /// part of a block of the holder's, or they might take the whole of that block for replicated.
+    pub needs_view: ViewVersion,
 }
 
 /// One line of a node's inventory.

@@ -6,11 +6,11 @@ use super::Effect;
 use super::clients::Clients;
 use super::load::LoadMeter;
 use super::send_budget::SendBudget;
-use crate::Link;
 use crate::agent::Agent;
-use crate::model::block::{Holder, Key, Receipt};
+use crate::model::block::{Holder, Item, Key, Receipt};
 use crate::model::frames::position_bytes;
 use crate::model::view::{Profile, RunId, Standing};
+use crate::{Link, ViewVersion};
 
 /// The node lends this to its storage and its compute with each call. It holds no blocks and no tasks.
 pub(super) struct Context {
@@ -20,6 +20,8 @@ pub(super) struct Context {
     pub boot: u64,
     /// The boot of an earlier process, if the disk is proven to have all that it synced.
     pub predecessor: Option<u64>,
+    /// A view that shows how much stands of each of our blocks that is overruled in part. See [`Receipt::needs_view`].
+    overruled: ViewVersion,
     pub clients: Clients,
     /// Limits the answers that other members have yet to read.
     pub answer_budget: SendBudget,
@@ -39,6 +41,7 @@ impl Context {
         Context {
             boot: agent.rng.roll(),
             predecessor: None,
+            overruled: ViewVersion(0),
             agent,
             clients: Clients::new(profile.memory_bytes),
             answer_budget: SendBudget::new(profile.memory_bytes),
@@ -57,7 +60,15 @@ impl Context {
         let member = roster
             .get(node)
             .filter(|member| member.boot == self.boot && member.standing != Standing::Expelled)?;
-        Some(Receipt { holder: Holder { node, since: member.since }, roster: roster.changed })
+        let (holder, needs_view) = (Holder { node, since: member.since }, roster.changed.max(self.overruled));
+        Some(Receipt { holder, roster: roster.changed, needs_view })
+    }
+
+    /// Call for each block that is synced, and for each that a new adoption may concern, before the next receipt.
+    pub fn note_if_overruled(&mut self, item: Item) {
+        if (1..item.label.len).contains(&self.agent.resolved.standing_bytes(item)) {
+            self.overruled = self.agent.view().sources.changed;
+        }
     }
 
     pub fn is_current(&self, run: RunId) -> bool {

@@ -8,6 +8,7 @@ mod garble;
 mod lie;
 mod lost_host;
 mod machine;
+mod overrule;
 mod replay;
 pub(crate) mod upgrade;
 
@@ -27,6 +28,8 @@ pub(crate) use self::lie::falsify;
 pub(crate) use self::lost_host::{check_hosts, check_hosts_of_commit};
 pub use self::machine::Outage;
 pub(crate) use self::machine::{check_spread, machine_of, machine_of_client, machine_of_node};
+pub use self::overrule::Successor;
+pub(crate) use self::overrule::overrule_if_due;
 pub use self::replay::replayed_sender;
 pub(crate) use self::replay::{replay, replay_later};
 pub use self::upgrade::Release;
@@ -178,6 +181,8 @@ pub enum Fault {
     /// The same with the loss accepted, at the instant when the next block gets its second copy. The first source
     /// dies then too, before it has both receipts, and its successor sends other bytes.
     ForgetNextHolders(Absence, Duration),
+    /// The next block that extends a flush reaches one node only, which the scan of this successor misses.
+    OverruleInPart(Successor),
     StopReading(usize, Duration),
     /// Once it is drained its disk is emptied.
     Drain(usize, Duration),
@@ -215,6 +220,7 @@ pub struct Mischief {
     forgetting: BTreeMap<usize, (bool, Time)>,
     /// A [`Fault::ForgetNextHolders`] that waits for its block.
     pending_forget: Option<PendingForget>,
+    overruling: Option<overrule::Awaited>,
     /// By how much each node is slowed, and until when.
     slow: BTreeMap<usize, (u32, Time)>,
     /// The nodes that start with another memory than the scenario's.
@@ -506,6 +512,7 @@ impl World {
                 self.mischief.pending_forget =
                     Some(PendingForget { after: self.newest_block()?, absence, duration })
             }
+            Fault::OverruleInPart(by) => self.mischief.overruling = Some(overrule::Awaited::LongerBlock(by)),
             Fault::StopReading(reading, duration) => {
                 self.lasts(duration);
                 self.post(self.find(Target::Consumer(reading))?, Input::StopReading(duration));

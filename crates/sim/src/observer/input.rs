@@ -251,11 +251,27 @@ impl Observer {
     /// Whether the control store says that a later source went on without this block. It is then no copy, even if
     /// that source has sent the same bytes. If all copies of acknowledged input were overruled, [`Self::freed`] tells.
     fn is_overruled(&self, label: Label, view: &View) -> bool {
-        let Key::Input { source, .. } = label.key else { return false };
-        let entry = view.sources.get(source).filter(|_| view.run_id() == Some(label.run));
-        entry.is_some_and(|entry| {
-            standing_bytes(&self.run(label.run).graph, entry, Item { label, replicated: 0 }) == 0
-        })
+        self.standing_bytes(label, view) == Some(0)
+    }
+
+    pub fn is_overruled_in_part(&self, label: Label, view: &View) -> bool {
+        self.standing_bytes(label, view).is_some_and(|bytes| (1..label.len).contains(&bytes))
+    }
+
+    /// `None` unless it is input of the view's run.
+    fn standing_bytes(&self, label: Label, view: &View) -> Option<usize> {
+        let Key::Input { source, .. } = label.key else { return None };
+        let entry = view.sources.get(source).filter(|_| view.run_id() == Some(label.run))?;
+        Some(standing_bytes(&self.run(label.run).graph, entry, Item { label, replicated: 0 }))
+    }
+
+    /// A node may compute from all of a block that it calls replicated, so no later source may have cut that short.
+    /// This does not depend on whether any output happens to be made from the rest.
+    pub fn called_replicated(&mut self, node: usize, label: Label, view: &View) {
+        if self.is_overruled_in_part(label, view) && !self.destroyed.contains_key(&(label.run, label.key)) {
+            let what = format!("n{node} calls {:?} replicated, although it is overruled in part", label.key);
+            self.violate(Promise::OneContent, what);
+        }
     }
 
     fn history(&self, label: Label) -> &[(usize, Bytes)] {

@@ -12,7 +12,7 @@ use super::trace::Brief;
 use super::{Event, World};
 use crate::chance::ms;
 use crate::faults::upgrade::hello;
-use crate::faults::{falsify, garble, replay_later, replayed_sender};
+use crate::faults::{falsify, garble, overrule_if_due, replay_later, replayed_sender};
 use crate::observer::Promise;
 use crate::process::{Abuse, Input, Pid, Seat};
 use crate::scenario::{Recipient, ScriptStep};
@@ -186,6 +186,8 @@ impl World {
             .wrapping_mul(0x100_0000_01b3);
         self.measure(&message);
         super::block_traffic::count_block(self, pid, self.network.ends[end ^ 1].host, &message);
+        overrule_if_due(self, pid, self.network.ends[end ^ 1].host, &message);
+        self.watch_replicas(pid, &message);
         // Encoding is too slow to do always. Copying the body is what lets the sender's memory be counted.
         let message = match self.scenario.nodes < 30 && self.chance.odds(0.02) {
             true => {
@@ -231,6 +233,15 @@ impl World {
                 sender.into_iter().for_each(|sender| self.observer.answered(sender, *id, reply));
             }
             _ => {}
+        }
+    }
+
+    fn watch_replicas(&mut self, pid: Pid, message: &Message) {
+        let is_promised = !self.has_accepted_loss() && self.mischief.rolled_back.is_none();
+        if let (Host::Node(node), &Message::Replicated { label, .. }) = (self.processes[pid].host, message)
+            && is_promised
+        {
+            self.observer.called_replicated(node, label, &self.control.records.view);
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use retune_compiler::Layout;
 use retune_sim::scenario::When;
-use retune_sim::{Fault, Return, Scenario, Target};
+use retune_sim::{Fault, Return, Scenario, Successor, Target};
 
 use crate::holds;
 
@@ -58,6 +58,34 @@ fn the_first_seeds_do_not_revive_overruled_blocks_when_both_their_holders_return
     // Only a member can store a block while it reaches one node.
     let tally = holds(0..16, |index| Scenario { trusts_sources: true, ..script(index, 4, 40, 100, &faults) });
     assert!(tally.overruled_freed > 2 * tally.seeds, "the nodes did not return with overruled blocks");
+}
+
+/// The source flushes, and is a member, since only that can store a block while it reaches one node.
+fn flushing(index: u64, faults: &[(u64, Fault)]) -> Scenario {
+    let mut scenario = script(index, 3, 30, 400, faults);
+    scenario.programs[0].feeds[0].is_uneven = true;
+    Scenario { neighbours: 1, trusts_sources: true, has_short_delays: true, ..scenario }
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_node_that_a_scan_missed_does_not_settle_a_block_that_is_overruled_in_part() {
+    let tally = holds(0..48, |index| {
+        let successor = if index % 2 == 0 { Successor::Source } else { Successor::Filler };
+        flushing(index, &[(500, Fault::OverruleInPart(successor))])
+    });
+    assert!(tally.receipts_to_the_unaware >= tally.seeds / 2, "{tally:?}");
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn a_replaced_source_does_not_count_a_relayed_block_that_is_overruled_in_part() {
+    let faults = [
+        (500, Fault::OverruleInPart(Successor::SourceBesideZombie)),
+        (1000, Fault::SlowLinks(Target::Source(0), ms(3000))),
+    ];
+    let tally = holds(0..48, |index| Scenario { has_homes: true, ..flushing(index, &faults) });
+    assert!(tally.receipts_to_the_unaware >= tally.seeds / 4, "{tally:?}");
 }
 
 /// `cargo xtask plant` runs this one.

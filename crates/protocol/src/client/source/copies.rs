@@ -475,8 +475,8 @@ impl Copies {
         let (roster, copies) = (agent.view().roster.clone(), &mut self.blocks.get_mut(&frame)?.copies);
         let mut holders: SmallVec<[SignedReceipt; CANDIDATES]> = SmallVec::new();
         copies.retain(|copy| match copy.state {
-            State::Stored(SignedReceipt { receipt, .. }) if receipt.roster > roster.changed => {
-                agent.need_view(Link::Node(copy.node), receipt.roster);
+            State::Stored(SignedReceipt { receipt, .. }) if receipt.needs_view > agent.view().version() => {
+                agent.need_view(Link::Node(copy.node), receipt.needs_view);
                 true
             }
             State::Stored(signed @ SignedReceipt { receipt, .. }) => {

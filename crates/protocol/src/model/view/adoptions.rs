@@ -5,6 +5,9 @@
 //! of it turn up later. It may be overruled only in part, if the recovery scan found a shorter block of the same frame.
 //!
 //! An incarnation repeats all that it found. So the parts that *stand* of any two blocks of one frame never differ.
+//!
+//! The node that was missed may not know yet. So no node takes a copy of which nothing stands, and one that has a block
+//! which is overruled in part gives [receipts](crate::model::block::Receipt) that count only for those who know that.
 
 use std::ops::Range;
 

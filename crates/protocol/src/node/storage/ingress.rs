@@ -226,6 +226,8 @@ impl Storage {
         }
         cx.load.written(cx.agent.now, label.len, cx.frame_bytes());
         let owed = self.block_index.written(label, is_synced, cx.agent.view().roster.changed);
+        let held = self.block_index.held.get(&label.key).copied().filter(|held| held.item.label == label);
+        held.into_iter().for_each(|held| cx.note_if_overruled(held.item));
         // Only now, after the sync: the source forgets a block once two nodes have said this.
         let receipt = cx.receipt().filter(|_| is_synced && cx.is_current(label.run));
         let receipt = receipt.map(|receipt| self.receipt_key.sign(label, receipt));
@@ -234,11 +236,7 @@ impl Storage {
             let refused = Message::Refused { label, why: Refusal::NotNow };
             cx.agent.send(link, receipt.map_or(refused, |receipt| Message::Stored { label, receipt }));
         }
-        let Some(held) =
-            self.block_index.held.get(&label.key).copied().filter(|held| held.item.label == label)
-        else {
-            return;
-        };
+        let Some(held) = held else { return };
         self.disk.written_bytes += label.len as u64;
         if !self.is_wanted(cx, label) || cx.agent.resolved.standing_bytes(held.item) == 0 {
             self.block_index.free(label);
@@ -317,7 +315,8 @@ impl Storage {
     }
 
     /// Frees the blocks that are overruled by adoptions which `old`, an earlier list of the sources, lacks.
-    pub(super) fn free_overruled(&mut self, cx: &Context, old: &[SourceEntry]) {
+    /// One that is overruled only in part stays, since it may be a copy of the rest.
+    pub(super) fn free_overruled(&mut self, cx: &mut Context, old: &[SourceEntry]) {
         let known = |source: SourceId| {
             old.get(source).and_then(|entry| entry.adoptions.latest()).unwrap_or(Incarnation(1))
         };
@@ -326,8 +325,11 @@ impl Storage {
         let Some(from) = changed.min() else { return };
         let held = self.block_index.held.range(keys(from..u64::MAX)).map(|(_, held)| held.item);
         let items = held.chain(self.block_index.quarantine().items());
-        for item in items.filter(|&item| cx.agent.resolved.standing_bytes(item) == 0).collect::<Vec<_>>() {
-            self.block_index.free(item.label);
+        for item in Vec::from_iter(items.filter(|&it| cx.agent.resolved.standing_bytes(it) < it.label.len)) {
+            cx.note_if_overruled(item);
+            if cx.agent.resolved.standing_bytes(item) == 0 {
+                self.block_index.free(item.label);
+            }
         }
     }
 
@@ -377,7 +379,7 @@ mod tests {
     use crate::model::view::{Adopted, Member, Profile};
     use crate::node::Node;
     use crate::node::storage::DiskReserve;
-    use crate::{Net, ValueRequest, Via};
+    use crate::{Net, ReceiptKey, ValueRequest, Via};
 
     const KEY: Key = Key::Input { frame: 0, source: 0 };
     const PEER: Link = Link::Node(NodeId(1));
@@ -449,6 +451,63 @@ mod tests {
             assert_eq!(put(&mut holder, Incarnation(1), b"samples!"), Ok(()));
             assert!(served == 0 || serves(&mut holder, served));
             assert!(!serves(&mut holder, served + 1));
+        }
+    }
+
+    /// `node(0)` as the `me`th of three hosts, in a view of this version.
+    fn one_of_three(me: u32, version: u64) -> Node {
+        let mut node = node(0);
+        let resolved = &mut node.cx.agent.resolved;
+        let members = resolved.view.roster.edit(ViewVersion(1)).0.iter_mut();
+        members.zip(["a", "b", "c"]).for_each(|(member, host)| member.profile.host = host.into());
+        resolved.view.sources.edit(ViewVersion(version));
+        node.cx.agent.me = Some(NodeId(me));
+        node
+    }
+
+    /// It has stored the whole block, and has not heard of the second incarnation.
+    fn missed_by_the_scan() -> Node {
+        let mut node = one_of_three(0, 1);
+        let entry = &mut node.cx.agent.resolved.view.sources.edit(ViewVersion(1))[0];
+        *entry = SourceEntry { incarnation: Incarnation(1), ..SourceEntry::new(0, 0..1) };
+        entry.adoptions.push(Incarnation(1), Adopted::default());
+        assert_eq!(put(&mut node, Incarnation(1), b"samples!"), Ok(()));
+        node
+    }
+
+    #[test]
+    fn no_word_of_a_partner_settles_a_block_that_it_knows_to_be_overruled_in_part() {
+        let item = Item { label: label(Incarnation(1), b"samples!"), replicated: 0 };
+        let mut informed = one_of_three(1, 2);
+        let careless = informed.cx.receipt().unwrap();
+        assert_eq!(put(&mut informed, Incarnation(1), b"samples!"), Ok(()));
+        // The first is the control: a receipt that does not ask for the adoption's view is believed.
+        for (receipt, settles) in [(careless, true), (informed.cx.receipt().unwrap(), false)] {
+            let (label, key) = (item.label, ReceiptKey::default());
+            let receipts =
+                [missed_by_the_scan().cx.receipt().unwrap(), receipt].map(|it| key.sign(label, it));
+            for word in [
+                Message::Stored { label, receipt: receipts[1] },
+                Message::Compare { items: vec![item], receipt },
+                Message::Compared { have: vec![item], lack: Vec::new(), receipt },
+                Message::Acknowledged { label, receipts },
+            ] {
+                let mut stale = missed_by_the_scan();
+                tell(&mut stale, word.clone(), b"");
+                assert_eq!(serves(&mut stale, 8), settles, "{word:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_holder_that_is_told_late_or_restarts_asks_for_the_view_that_overrules_its_block() {
+        for has_restarted in [false, true] {
+            let mut node = missed_by_the_scan();
+            let old = node.cx.agent.view().clone();
+            node.cx.agent.resolved.view = one_of_three(0, 2).cx.agent.view().clone();
+            assert_eq!(node.cx.receipt().unwrap().needs_view, ViewVersion(1));
+            node.storage.follow(&mut node.cx, 1 << 30, &old, has_restarted);
+            assert_eq!(node.cx.receipt().unwrap().needs_view, ViewVersion(2));
         }
     }
 }

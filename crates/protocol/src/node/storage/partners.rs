@@ -16,9 +16,10 @@ use crate::{Link, Message, SignedReceipt};
 impl Storage {
     /// Whether to take the word of whoever signed `receipt`.
     fn believes(&mut self, cx: &mut Context, from: Link, receipt: Receipt) -> bool {
-        cx.agent.need_view(from, receipt.roster);
+        cx.agent.need_view(from, receipt.needs_view);
         let roster = &cx.agent.view().roster;
         cx.receipt().is_some()
+            && receipt.needs_view <= cx.agent.view().version()
             && receipt.roster == roster.changed
             && roster.vouches_for(receipt.holder)
             && Some(receipt.holder.node) != cx.agent.me

@@ -163,8 +163,8 @@ impl Storage {
         {
             return;
         }
-        let newest = receipts[0].receipt.roster.max(receipts[1].receipt.roster);
-        if newest <= roster.changed
+        let newest = receipts[0].receipt.needs_view.max(receipts[1].receipt.needs_view);
+        if newest <= cx.agent.view().version()
             && cx.agent.view().may_pair(holders[0].node, holders[1].node)
             && holders.iter().all(|&it| roster.vouches_for(it) && roster.serves(it.node))
         {
