@@ -5,6 +5,14 @@ use std::net::SocketAddr;
 
 use miette::{Result, ensure};
 
+/// Each option that opens a port, and the prefix of those that guard it.
+const LISTENERS: [(&str, &str); 4] = [
+    ("listen-client-urls", ""),
+    ("listen-client-http-urls", ""),
+    ("listen-metrics-urls", ""),
+    ("listen-peer-urls", "peer-"),
+];
+
 /// Refuses flags with which etcd would listen beyond loopback without demanding certificates.
 /// Like etcd, it takes an option that the flags lack from `variable`.
 pub fn check_guarded(flags: &[String], variable: impl Fn(&str) -> Option<String>) -> Result<()> {
@@ -24,7 +32,7 @@ pub fn check_guarded(flags: &[String], variable: impl Fn(&str) -> Option<String>
         help = "stop the member, and move its log to member/wal in the --data-dir that comes before `--`",
         "with --wal-dir, ETCD_WAL_DIR or a second --data-dir, an old log could be neither found out nor replaced"
     );
-    for (listen, port) in [("listen-client-urls", ""), ("listen-peer-urls", "peer-")] {
+    for (listen, port) in LISTENERS {
         // With `auto-tls` etcd demands nothing. With no authority it trusts all those of the system.
         let demands = is_on(&format!("{port}client-cert-auth"))
             && is_set(&format!("{port}trusted-ca-file"))
@@ -36,7 +44,7 @@ pub fn check_guarded(flags: &[String], variable: impl Fn(&str) -> Option<String>
                     "use https://, --{port}client-cert-auth and --{port}trusted-ca-file, but not --{port}auto-tls, \
                      as deploy/systemd/etcd.env does"
                 ),
-                "anybody who can reach {url} could rewrite the cluster's records"
+                "with --{listen}, anybody who can reach {url} could call the etcd that keeps the cluster's records"
             );
         }
     }
@@ -99,6 +107,17 @@ mod tests {
         }
         for variable in ["ETCD_CONFIG_FILE", "ETCD_WAL_DIR"] {
             assert!(check_guarded(&[], |name| (name == variable).then(|| "path".into())).is_err());
+        }
+    }
+
+    #[test]
+    fn the_ports_for_http_and_for_metrics_are_guarded_like_the_clients() {
+        let guards = "--client-cert-auth --trusted-ca-file ca.pem";
+        for flag in ["--listen-client-http-urls", "--listen-metrics-urls"] {
+            assert!(accepts(&format!("{flag} http://127.0.0.1:2381")));
+            assert!(accepts(&format!("{flag} https://0.0.0.0:2381 {guards}")));
+            assert!(!accepts(&format!("{flag} http://0.0.0.0:2381 {guards}")));
+            assert!(!accepts(&format!("{flag} https://0.0.0.0:2381")));
         }
     }
 
