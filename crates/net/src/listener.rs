@@ -48,7 +48,7 @@ impl Listener {
             return Err(SetupError::Exposed(resolved));
         }
         let listen = || {
-            let socket = handshake::socket_for(resolved)?;
+            let socket = crate::names::socket_for(resolved)?;
             socket.set_reuseaddr(true)?;
             // Inherited by every caller's socket, which then ends in time even if its machine vanishes.
             socket.set_keepalive(true)?;

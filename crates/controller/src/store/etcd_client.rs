@@ -4,10 +4,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hyper_util::rt::TokioIo;
 use prost::Message;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Uri};
 use tonic::{Code, Request, Status};
 
 use super::StoreError;
@@ -170,7 +171,7 @@ impl EtcdClient {
         A: Message + 'static,
         B: Message + Default + 'static,
     {
-        let channel = self.channel.get_or_insert_with(|| self.members[0].connect_lazy());
+        let channel = self.channel.get_or_insert_with(|| connect_lazily(&self.members[0]));
         let mut grpc = Grpc::new(channel.clone()).max_decoding_message_size(usize::MAX);
         let call = async {
             grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
@@ -180,6 +181,19 @@ impl EtcdClient {
         let answer = tokio::time::timeout(limit, call).await;
         answer.map_err(|_| Status::deadline_exceeded("no answer in time"))?.map(tonic::Response::into_inner)
     }
+}
+
+/// With our own connector, since tonic's would begin a slow look-up anew within each time limit.
+fn connect_lazily(member: &Endpoint) -> Channel {
+    // This is the address that tonic gives to any Unix socket.
+    if member.uri() == "http://tonic" {
+        return member.connect_lazy();
+    }
+    member.connect_with_connector_lazy(tower::service_fn(async |uri: Uri| {
+        let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
+        let tcp = retune_net::connect(&format!("{}:{port}", uri.host().unwrap_or_default())).await?;
+        tcp.set_nodelay(true).map(|()| TokioIo::new(tcp))
+    }))
 }
 
 fn endpoint(member: &str, tls: Option<&EtcdTls>) -> Result<Endpoint, tonic::transport::Error> {

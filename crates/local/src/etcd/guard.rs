@@ -16,7 +16,7 @@ use std::time::Duration;
 use retune_controller::store::{EtcdAccess, EtcdMembers, RejoinError, check_stopped, set_aside_in};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -469,7 +469,7 @@ impl Guard {
 
 async fn ask(guard: &str) -> Option<Report> {
     let mut text = String::new();
-    TcpStream::connect(guard).await.ok()?.take(MAX_ANSWER_BYTES).read_to_string(&mut text).await.ok()?;
+    retune_net::connect(guard).await.ok()?.take(MAX_ANSWER_BYTES).read_to_string(&mut text).await.ok()?;
     toml::from_str(&text).ok()
 }
 
