@@ -55,15 +55,27 @@ trap : HUP PIPE XFSZ USR1 USR2
 
 # Each task is this function. It starts its node again whenever that ends, and clears up when the job ends.
 node() {
-    local dir=$2-$SLURM_PROCID
-    local memory=${SLURM_MEM_PER_CPU:+$((SLURM_MEM_PER_CPU * SLURM_CPUS_PER_TASK * 3 / 4))MiB}
+    local dir=$2-$SLURM_PROCID tasks memory
+    tasks=$(tasks_on_this_host)
+    # Slurm sets one of the two, and a 0 stands for all that the host has.
+    local mebibytes=$((SLURM_MEM_PER_NODE ? SLURM_MEM_PER_NODE / tasks : SLURM_MEM_PER_CPU * SLURM_CPUS_PER_TASK))
+    ((mebibytes)) && memory=$((mebibytes * 3 / 4))MiB
     trap 'if has_job_ended; then rm -rf "$dir"; exit 0; fi' TERM
     rmdir "$3" 2>/dev/null
     while true; do
         "$1" node --dir "$dir" --name "$SLURMD_NODENAME-$SLURM_PROCID" --listen 0.0.0.0:0 \
-            --cores "$SLURM_CPUS_PER_TASK" ${memory:+--memory "$memory"}
+            --sharing "$tasks" --cores "$SLURM_CPUS_PER_TASK" ${memory:+--memory "$memory"}
         sleep 1
     done
+}
+# Slurm lists the hosts' tasks as in "4(x2),1", for two hosts with four and then one with one.
+tasks_on_this_host() {
+    local list=${SLURM_STEP_TASKS_PER_NODE:-$SLURM_NTASKS} hosts=0 item tasks repeats
+    for item in ${list//,/ }; do
+        IFS='(x)' read -r tasks _ repeats <<<"$item"
+        (((hosts += ${repeats:-1}) > SLURM_NODEID)) && break
+    done
+    echo "$tasks"
 }
 # A signal does not prove it, since one may be sent to a task or a step alone.
 # One job of an array has the array's own number, for which `squeue` lists the others too.
@@ -74,7 +86,7 @@ has_job_ended() {
 start_nodes() {
     # The loss of a task or of a host must not end the others.
     srun --cpus-per-task="$SLURM_CPUS_PER_TASK" --no-kill --kill-on-bad-exit=0 --wait=0 --label \
-        bash -c "$(declare -f node has_job_ended); node \"\$@\"" node "$retune" "$data" "$unused" &
+        bash -c "$(declare -f node tasks_on_this_host has_job_ended); node \"\$@\"" node "$retune" "$data" "$unused" &
     nodes=$!
 }
 submit_when_up() {

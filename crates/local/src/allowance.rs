@@ -35,15 +35,23 @@ impl Allowance {
 fn memory() -> u64 {
     let machine = rustix::system::sysinfo();
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let limit = |group| {
-        let text = fs::read_to_string(Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
-        text.ok()?.trim().parse().ok()
+    groups.lines().flat_map(limits).fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+}
+
+/// The limits on memory of the group in one line of `/proc/self/cgroup`, and of those above it.
+///
+/// A container may see only its own group, as the root. Beyond `memory.high` the kernel slows a process to a crawl.
+fn limits(line: &str) -> Vec<u64> {
+    let (root, files, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+        ["0", "", group] => ("/sys/fs/cgroup", &["memory.max", "memory.high"][..], group),
+        [_, controllers, group] if controllers.split(',').any(|it| it == "memory") => {
+            ("/sys/fs/cgroup/memory", &["memory.limit_in_bytes"][..], group)
+        }
+        _ => return Vec::new(),
     };
-    Path::new(group)
-        .ancestors()
-        .filter_map(limit)
-        .fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
+    let folders = Path::new(group.trim_start_matches('/')).ancestors().map(|it| Path::new(root).join(it));
+    let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
+    paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).collect()
 }
 
 /// What a node whose folder is `dir` already has is its own to use.

@@ -133,6 +133,10 @@ enum Command {
 
 impl Cli {
     pub fn run(self) -> miette::Result<()> {
+        // These have handlers of their own, since they hand over samples or clear up first.
+        if !matches!(self.command, Command::Gateway(_) | Command::Bench(_) | Command::Demo(_)) {
+            end_on_signals_as_first_process();
+        }
         match self.command {
             Command::Check(command) => command.run(),
             Command::Plan(command) => command.run(),
@@ -170,6 +174,16 @@ impl Cli {
             Command::Bench(command) => command.run(&self.cluster),
             Command::Demo(command) => command.run(),
             Command::Sim(command) => command.run(),
+        }
+    }
+}
+
+/// Process 1, as a container's command is, gets only the signals that it handles. Any other ends on these anyway.
+fn end_on_signals_as_first_process() {
+    if std::process::id() == 1 {
+        for signal in [signal_hook::consts::SIGTERM, signal_hook::consts::SIGINT] {
+            let always = std::sync::Arc::new(true.into());
+            let _ = signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, always);
         }
     }
 }

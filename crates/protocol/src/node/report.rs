@@ -19,6 +19,7 @@ impl Node {
             self.next_join = self.cx.agent.now + ms(1000);
             self.cx.agent.join(self.cx.profile.clone(), self.cx.boot, self.cx.predecessor);
         }
+        self.join_refusal.take_if(|_| self.cx.receipt().is_some());
         let mut report =
             Box::new(if self.cx.receipt().is_some() { self.report() } else { NodeReport::default() });
         report.has_other_graph = self.cx.agent.refusal == Some(ViewRefusal::OtherGraph);

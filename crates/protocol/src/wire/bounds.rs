@@ -102,7 +102,7 @@ impl Message {
                     |name| at_most("the length of a name in a greeting", name.len(), MAX_NAME_BYTES),
                 )
             }
-            OtherVersion(_) | Detour { .. } | OnBehalf { .. } => Ok(()),
+            OtherVersion(_) | NotAdmitted(_) | Detour { .. } | OnBehalf { .. } => Ok(()),
             Join { profile, .. } => check_profile(profile),
             Heartbeat { report, .. } => check_node_report(report),
             Watch { report, .. } => match report {

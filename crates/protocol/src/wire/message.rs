@@ -372,6 +372,18 @@ pub enum Message {
         epoch: Epoch,
         rate: ProbedRate,
     },
+
+    /// The controller's answer to a `Join` that it refuses. The node goes on asking.
+    NotAdmitted(JoinRefusal),
+}
+
+/// Why a node may not join, where the view would not show it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum JoinRefusal {
+    #[error("a running node has the same name; give each its own with --name")]
+    NameTaken,
+    #[error("the cluster has no room for another node; `retune forget` those that are gone")]
+    RosterFull,
 }
 
 impl Message {

@@ -6,7 +6,7 @@ use super::doubts::new_doubt;
 use crate::controller::ingest::disks::would_stop_the_run;
 use crate::controller::observed::Observed;
 use crate::model::view::{Member, Profile, Standing, State};
-use crate::{Link, ViewVersion};
+use crate::{JoinRefusal, Link, ViewVersion};
 
 /// A node that may join.
 pub struct Joining {
@@ -15,7 +15,7 @@ pub struct Joining {
     pub new_process: Option<Member>,
 }
 
-/// Returns `None` if the node is refused. `is_fresh` says that the process has had no view yet.
+/// A refusal has a reason if the node is to be told one. `is_fresh` says that the process has had no view yet.
 pub fn judge_join(
     seen: Observed,
     link: Link,
@@ -23,11 +23,11 @@ pub fn judge_join(
     boot: u64,
     predecessor: Option<u64>,
     is_fresh: bool,
-) -> Option<Joining> {
+) -> Result<Joining, Option<JoinRefusal>> {
     // In the roster, an empty name marks a number that is free.
     if profile.name.is_empty() {
         tracing::warn!(address = profile.address, "a node without a name cannot join");
-        return None;
+        return Err(None);
     }
     let roster = &seen.view().roster;
     let node = roster.number_for(&profile.name);
@@ -42,11 +42,11 @@ pub fn judge_join(
     };
     if is_taken && old.as_ref().is_some_and(is_rival) {
         tracing::warn!(name = profile.name, "a second node wants a name that is in use");
-        return None;
+        return Err(Some(JoinRefusal::NameTaken));
     }
     match &old {
-        Some(old) if old.boot == boot => return Some(Joining { node, new_process: None }),
-        Some(old) if old.standing == Standing::Expelled => return None,
+        Some(old) if old.boot == boot => return Ok(Joining { node, new_process: None }),
+        Some(old) if old.standing == Standing::Expelled => return Err(None),
         _ => {}
     }
     let is_disk_proven = old.as_ref().is_some_and(|old| Some(old.boot) == predecessor);
@@ -77,7 +77,7 @@ pub fn judge_join(
         was_drained: awaits_room,
         ..Member::new(profile, boot, seen.log.next())
     };
-    Some(Joining { node, new_process: Some(member) })
+    Ok(Joining { node, new_process: Some(member) })
 }
 
 /// The nodes that [await room](Member::awaits_room), once they would no longer stop the run by serving together.

@@ -23,7 +23,7 @@ use crate::model::view::{Member, Profile, Separation, Standing, State};
 use crate::wire::bounds::Checked;
 use crate::wire::report::NodeReport;
 use crate::wire::request::{Request, RequestError};
-use crate::{Link, Time};
+use crate::{JoinRefusal, Link, Message, Time};
 
 impl Controller {
     /// Lets any number of nodes join, although their list would not fit in one commit. Only for the simulator.
@@ -48,10 +48,17 @@ impl Controller {
                 name = profile.name,
                 "a node cannot join: {error}; `retune forget` those that are gone"
             );
+            self.callers.send(link, Message::NotAdmitted(JoinRefusal::RosterFull));
             return None;
         }
         let Joining { node, new_process } =
-            judge_join(self.observed(), link, profile, boot, predecessor, is_fresh)?;
+            match judge_join(self.observed(), link, profile, boot, predecessor, is_fresh) {
+                Ok(joining) => joining,
+                Err(why) => {
+                    why.into_iter().for_each(|why| self.callers.send(link, Message::NotAdmitted(why)));
+                    return None;
+                }
+            };
         if let Some(member) = new_process {
             // A node that has moved may share blocks with the nodes of its new host.
             let has_moved =
