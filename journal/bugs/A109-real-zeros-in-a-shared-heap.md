@@ -12,7 +12,7 @@ The fix of [A89](A89-a-killed-gateways-real-zeros.md) listed a stretch only if a
 
 ## Fix
 
-Both go by each flag's own bytes, in any order of the heap: [flag_bytes.rs](../../crates/gateway/src/flag_bytes.rs).
+Both went by each flag's own bytes, in any order of the heap. They have since been replaced by [flags in the samples' blocks](../flags-in-blocks.md).
 
 ## Tests
 

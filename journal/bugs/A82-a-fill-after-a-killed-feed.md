@@ -18,6 +18,8 @@ Sending flags before their samples would have left a 1 over a fill's zeros. Read
 
 The seeded test then found the other edge of a fill. The flags' zeros could run ahead of the samples', and a feed stored real samples under them. It now ends the flags' fill first, and the samples' no sooner.
 
+The log has since been replaced by [flags in the samples' blocks](../flags-in-blocks.md), and the costs below have gone with it.
+
 ## Tests
 
 [test_flags_of_a_killed_source.py](../../tests/ingest/test_flags_of_a_killed_source.py), [test_random_recordings.py](../../tests/ingest/test_random_recordings.py)

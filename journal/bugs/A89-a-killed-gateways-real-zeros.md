@@ -2,8 +2,7 @@
 
 ## Status
 
-It is fixed at cluster version 30 while the leader lives and answers, and for any gateway that starts again with the same `--salvage` folder.
-It is open if both are lost with the gateway, as in a power cut.
+It is fixed: [flags travel in their samples' blocks](../flags-in-blocks.md). The first fix, below, left it open if the leader and the `--salvage` folder were lost with the gateway, and has been deleted.
 
 ## Who found it
 
@@ -15,7 +14,7 @@ It breaks P80, and takes one crash. One antenna sent only zeros, and its gateway
 
 Flags follow their samples. A successor reads the missing ones off the stored samples, and cannot tell zeros that arrived from those that stand for a loss, unless it has heard them or was told.
 
-## Fix
+## The first fix
 
 Before it sends samples, the gateway lists their real stretches of zeros. It tells the leader, which keeps the list in memory until the flags are stored, and it writes a file beside its salvage file.
 A successor reads both, and a fill or a close asks the leader. Frames that close while a list is on its way share the next one. Each list repeats all that is pending, so a new leader learns it too.
@@ -27,13 +26,12 @@ Three ways to keep the list on the cluster's disks were considered, and not buil
 - Note the stretches with the controller first. One dead antenna would then cause a commit for every frame, and stop all input while there is no controller.
 - Note once that an antenna's zeros are real from now on. Each packet that it loses would then need such a commit.
 
-What is left to try is to carry the list in the samples' own blocks, which changes their stored form.
+What was left to try was to carry the list in the samples' own blocks, which changes their stored form.
 
 ## Tests
 
-- [test_real_zeros.py](../../tests/gateway/test_real_zeros.py), for what is fixed
-- [test_remainders_zeros.py](../../checks/finds/remainders/test_remainders_zeros.py), for what is open
+[test_real_zeros.py](../../tests/gateway/test_real_zeros.py), [test_flags_in_blocks.py](../../tests/ingest/test_flags_in_blocks.py)
 
-## Cost
+## Cost of the first fix
 
 Only frames with real zeros pay. They wait up to 20 ms and a round trip to the leader, or 0.3 s for one that is silent. Their gateway makes up to 50 requests and unsynced writes a second, and no commit. Speed was not measured.

@@ -79,7 +79,7 @@ def test_a_gateway_that_is_killed_and_filled_keeps_the_flags_of_its_samples(bed)
 
 
 @pytest.mark.parametrize("line", ["feed x --close", "feed x --from x.vdif --close"])
-def test_a_killed_feed_keeps_the_flags_of_more_losses_than_its_record_holds(bed, line):
+def test_a_killed_feed_keeps_the_flags_of_a_very_lossy_file(bed, line):
     make_nodes_distant(bed, 0.02)
     shell, is_kept = Shell.of_cluster(bed), np.random.default_rng(0).random((3000, 2)) < 0.5
     is_kept[[0, -1]] = True
@@ -99,7 +99,7 @@ def test_a_killed_feed_keeps_the_flags_of_more_losses_than_its_record_holds(bed,
     assert np.array_equal(samples, (values * is_kept.repeat(SAMPLES, 0))[: len(samples)])
 
 
-def test_a_lossy_feed_needs_no_controller_and_a_fill_then_waits_for_its_flags(bed):
+def test_a_lossy_feed_needs_no_controller_and_keeps_its_flags_through_a_fill(bed):
     make_nodes_distant(bed, 0.1)
     shell, is_kept = Shell.of_cluster(bed), np.random.default_rng(0).random((4000, 2)) < 0.5
     is_kept[[0, -1]] = True

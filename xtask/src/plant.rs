@@ -208,8 +208,8 @@ Bug {
         name: "compute from a home's copy because it is local",
         breaks: "OneContent",
         file: "node/compute/serve.rs",
-        sound: "name(final_bytes(&cx.agent.resolved, held.item))",
-        broken: "name(if cx.is_home_of(key) { held.item.label.len } else { final_bytes(&cx.agent.resolved, held.item) })",
+        sound: "name(cx.agent.resolved.final_bytes(held.item))",
+        broken: "name(if cx.is_home_of(key) { held.item.label.len } else { cx.agent.resolved.final_bytes(held.item) })",
     },
     Bug {
         name: "leave the repair of a home's copy to its worker",

@@ -106,6 +106,18 @@ pub enum Error {
          slice of `{flags}` from a .npy file, with 1 for real samples and 0 for padding"
     )]
     FlagsLacking { flags: String, from: u64, rows: u64 },
+    #[error(
+        "`{flags}` was fed ahead of the samples, and calls the stretch at sample {sample} real, which these files say is \
+         not; a stored flag cannot change, so feed undamaged files, or begin another run and leave `{flags}` to `feed`"
+    )]
+    DamageFlaggedAhead { flags: String, sample: u64 },
+    #[error(
+        "`{flags}` has flags for samples that were never fed, and calls the stretch at sample {sample} real; zeros \
+         must not take its place, so feed those samples first"
+    )]
+    FlaggedAhead { flags: String, sample: u64 },
+    #[error("these flags call the stretch at sample {sample} real, but its samples were stored as missing")]
+    FalseFlag { sample: u64 },
     #[error(transparent)]
     Failed(#[from] Failure),
 }

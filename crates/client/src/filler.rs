@@ -12,8 +12,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::driver::Driver;
-use crate::feed::complete_feeds_flags;
-use crate::gateway::complete_flags;
+use crate::flags::prepare_fill;
 use crate::{Client, Error, Result, find_input};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -72,8 +71,7 @@ impl Client {
 
     async fn fill(self, run: RunId, input: String, range: Rectangle) {
         let fill = async {
-            complete_feeds_flags(&self.for_run(run), &input, &range).await?;
-            complete_flags(&self.for_run(run), &input, &range).await?;
+            prepare_fill(&self.for_run(run), &input, &range).await?;
             let filler = StateMachine::filler(
                 run,
                 &input,

@@ -30,6 +30,7 @@ mod endpoint;
 mod error;
 mod feed;
 mod filler;
+mod flags;
 pub mod gateway;
 #[cfg(test)]
 mod golden_wire;
@@ -50,6 +51,7 @@ pub use consumer::{Consumer, ConsumerOptions};
 pub use endpoint::{check_slice, find_input, find_output};
 pub use error::{Error, Result};
 pub use feed::{Feed, FeedOptions, FeedPosition, Flags, close_input};
+pub use flags::check_fill;
 pub use history::SavedHistory;
 pub use record::check_notes;
 pub use recording::{Format, Recording, RecordingEvent, SpeadOptions, Transport};

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use retune_graph::{Graph, Name, Position, Rectangle, Region};
-use retune_protocol::Retriever as StateMachine;
 use retune_protocol::block::Hash;
 use retune_protocol::frames::{frame_of, frame_tokens};
 use retune_protocol::request::{Reply, Request};
+use retune_protocol::{Content, Retriever as StateMachine};
 use retune_shell::build;
 
 use crate::client::unexpected;
@@ -18,8 +18,8 @@ use crate::driver::Driver;
 use crate::{Client, Error, Failure, Result};
 
 /// Answers wait in the nodes' memory until they are sent, so only this much is asked for at a time.
-const AHEAD_BYTES: usize = 64 << 20;
-const AHEAD_FRAMES: usize = 16;
+pub(crate) const AHEAD_BYTES: usize = 64 << 20;
+pub(crate) const AHEAD_FRAMES: usize = 16;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Once open, it waits out any outage, unless it is made [`Retriever::impatient`].
@@ -76,6 +76,16 @@ impl Retriever {
             "no such region"
         );
         Retrieval { retriever: self, input, region, unasked: tokens, asked: VecDeque::new() }
+    }
+
+    /// Asks for the first `tokens` of a source's frame, with their flags. They are waited for until they are final.
+    pub(crate) fn request_block(&self, source: usize, frame: u64, tokens: u64) -> Result<()> {
+        Ok(self.driver.act(|machine| machine.request_block(source, frame, tokens))?)
+    }
+
+    /// It is `None` if the nodes have released that block.
+    pub(crate) async fn take_block(&self, source: usize, frame: u64) -> Result<Option<Content>> {
+        self.driver.until(|machine| Ok(machine.take_block(source, frame)?)).await
     }
 
     /// The contents with this hash, unless nothing needs them any more and the nodes have let them go.

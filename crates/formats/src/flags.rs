@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use retune_graph::{Elem, Graph, Shape, Slice};
+use retune_graph::{Graph, Shape, Slice};
 
 /// How an input of flags covers an input of samples.
 ///
@@ -26,18 +26,8 @@ pub struct Flags {
 impl FlagGrid {
     /// It is `None` unless the input `flags` can stand for the input `samples`.
     pub fn of(graph: &Graph, samples: usize, flags: usize) -> Option<FlagGrid> {
-        let [token, row] = [samples, flags].map(|it| &graph[graph.inputs[it].stream]);
-        let mut axes = token.shape.axes.iter();
-        let divides = row.shape.axes.iter().all(|ours| {
-            axes.find(|it| it.name == ours.name).is_some_and(|it| it.len.is_multiple_of(ours.len))
-        });
-        let is_slower =
-            (token.rate.count, row.rate.count) == (1, 1) && row.rate.per.is_multiple_of(token.rate.per);
-        (samples != flags && row.shape.elem == Elem::U8 && divides && is_slower).then(|| FlagGrid {
-            token: token.shape.clone(),
-            flags: row.shape.clone(),
-            stretch: row.rate.per / token.rate.per,
-        })
+        let [token, row] = [samples, flags].map(|it| graph[graph.inputs[it].stream].shape.clone());
+        Some(FlagGrid { token, flags: row, stretch: graph.flag_stretch(samples, flags)? })
     }
 
     pub fn token(&self) -> &Shape {

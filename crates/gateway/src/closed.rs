@@ -37,23 +37,6 @@ impl Closed {
         Closed { positions, flags: flags.into(), frame, settings: settings.clone() }
     }
 
-    /// The flags that are 1 although their samples are all zeros, each as its index in a row and its stretch.
-    pub fn real_zeros(&self) -> Vec<(usize, u64)> {
-        let Closed { positions, flags, frame: Some(frame), settings } = self else { return Vec::new() };
-        let (mut found, length) = (Vec::new(), (settings.stretch * settings.cell_bytes()) as usize);
-        for (row, stretch) in flags.chunks(settings.tiling.flags()).zip(positions.start / settings.stretch..)
-        {
-            let start = (stretch % (settings.frame / settings.stretch)) as usize * length;
-            for (lane, bytes) in frame.chunks(settings.lane_bytes() as usize).enumerate() {
-                if row[settings.tiling.flags_of(lane)[0]] == 1 {
-                    let zeros = settings.tiling.zero_flags(lane, &bytes[start..][..length]);
-                    found.extend(zeros.map(|flag| (flag, stretch)));
-                }
-            }
-        }
-        found
-    }
-
     /// The samples as tokens. This transposes them, so call it where it holds up no packets.
     pub fn into_samples(self) -> Bytes {
         let Closed { positions, flags, frame, settings } = self;

@@ -391,12 +391,6 @@ impl Gateway {
         }
     }
 
-    /// Corrects `flags` that were read off a predecessor's samples from position `first` on. Zeros are real where the
-    /// predecessor has said so, or where this gateway has heard zeros itself.
-    pub fn flag_real_zeros(&self, first: u64, flags: &mut [u8]) {
-        self.window.flag_real_zeros(first, flags);
-    }
-
     /// Notes that the caller has made the calls that were due on its links. While it `has_peers`, time in which it
     /// does not, as in a pause, does not count towards their wait.
     pub fn handle_links_served(&mut self, now: Duration, has_peers: bool) {

@@ -28,7 +28,6 @@ mod clock;
 mod closed;
 mod early;
 mod ending;
-mod flag_bytes;
 mod frames;
 mod gateway;
 mod link;

@@ -116,16 +116,6 @@ impl<'a> Span<'a> {
         (Span { bytes: before, ..self }, Span { start: at, bytes: after, ..self })
     }
 
-    /// The flags whose samples are all zeros in one of its whole stretches, each with the lane's bytes of that stretch.
-    pub fn zero_stretches(self, settings: &Settings) -> impl Iterator<Item = (usize, Range<u64>)> {
-        let length = settings.stretch * settings.cell_bytes();
-        let starts = settings.bytes_of(&settings.stretches_within(&self.range())).step_by(length as usize);
-        starts.map(move |start| start..start + length).flat_map(move |it| {
-            let stretch = self.split_at(it.start).1.split_at(it.end).0.bytes;
-            settings.tiling.zero_flags(self.lane, stretch).map(move |flag| (flag, it.clone()))
-        })
-    }
-
     /// Splits it wherever a frame ends.
     pub fn split_by_frame(mut self, lane_bytes: u64) -> impl Iterator<Item = Span<'a>> {
         std::iter::from_fn(move || {

@@ -12,7 +12,6 @@ use std::ops::Range;
 use retune_strided::{self as strided, Axis, interleave, strides};
 
 use crate::Misfit;
-use crate::flag_bytes::FlagBytes;
 
 /// Where a heap begins on each of the token's first axes. It has all of any later ones.
 pub type Corner = [u64; 4];
@@ -44,7 +43,6 @@ pub struct Tiling {
     element_bytes: usize,
     cell_bytes: usize,
     lanes: Vec<Lane>,
-    flag_bytes: FlagBytes,
 }
 
 #[derive(Debug)]
@@ -71,8 +69,7 @@ impl Tiling {
             outer.iter().flat_map(|outer| (0..len).step_by(heap).map(|start| within(outer, start))).collect()
         });
         let cell_bytes = element_bytes * axes.iter().map(|it| it.heap).product::<usize>();
-        let flag_bytes = FlagBytes::new(element_bytes, &axes, order.as_ref());
-        Tiling { axes, order, element_bytes, cell_bytes, lanes, flag_bytes }
+        Tiling { axes, order, element_bytes, cell_bytes, lanes }
     }
 
     pub fn antennas(&self) -> Range<usize> {
@@ -135,12 +132,6 @@ impl Tiling {
 
     pub(crate) fn flags_of(&self, lane: usize) -> &[usize] {
         &self.lanes[lane].flags
-    }
-
-    /// Those of a lane's flags whose samples are all zeros, given the lane's bytes of one stretch.
-    pub(crate) fn zero_flags(&self, lane: usize, stretch: &[u8]) -> impl Iterator<Item = usize> {
-        let flags = self.flags_of(lane).iter().zip(self.flag_bytes.are_zeros(stretch));
-        flags.filter_map(|(&flag, is_zero)| is_zero.then_some(flag))
     }
 
     fn token_strides(&self) -> Vec<usize> {

@@ -46,8 +46,6 @@ pub(crate) struct Window {
     real: Vec<RangeSet>,
     /// For each lane, the latest bytes that a standby has supplied.
     supplied: Vec<RangeSet>,
-    /// For each flag, the latest released stretches that arrived as all zeros, and are not known to be stored.
-    zeros: Vec<RangeSet>,
     /// For each lane, how many of the released positions it had.
     real_positions: Vec<u64>,
     /// How many bytes have arrived in the frames from the floor on.
@@ -72,7 +70,6 @@ impl Window {
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
-            zeros: vec![RangeSet::default(); settings.tiling.flags()],
             real_positions: vec![0; settings.lanes()],
             held_bytes: 0,
             supplied_bytes: 0,
@@ -492,7 +489,6 @@ impl Window {
                 let is_partial = settings.stretches_within(&gap).is_empty();
                 let cause = if is_partial { Cause::Incomplete } else { Cause::Unconfirmed };
                 let unconfirmed = span.split_at(gap.start).1.split_at(gap.end).0;
-                unconfirmed.zero_stretches(settings).for_each(|(flag, it)| self.zeros[flag].insert(it));
                 self.salvage.save(cause, unconfirmed);
             }
         }
@@ -507,26 +503,6 @@ impl Window {
         }
         for ranges in self.real.iter_mut().chain(&mut self.supplied) {
             ranges.keep_last(MAX_SUMMARY_RANGES.div_ceil(settings.lanes()));
-        }
-        self.zeros
-            .iter_mut()
-            .for_each(|it| it.keep_last(MAX_SUMMARY_RANGES.div_ceil(settings.tiling.flags())));
-    }
-
-    /// Sets those of the `flags`, from position `first` on, whose samples are real even if they are stored as zeros.
-    pub fn flag_real_zeros(&self, first: u64, flags: &mut [u8]) {
-        let Settings { tiling, stretch, .. } = &self.settings;
-        for (row, start) in flags.chunks_mut(tiling.flags()).zip((first..).step_by(*stretch as usize)) {
-            let bytes = self.settings.bytes_of(&(start..start + stretch));
-            for lane in 0..tiling.lanes() {
-                let is_real = self.real[lane].covers(bytes.clone());
-                for &flag in tiling.flags_of(lane) {
-                    row[flag] |= u8::from(is_real || self.zeros[flag].covers(bytes.clone()));
-                }
-                for held in self.frames.spans(lane, bytes.clone()) {
-                    held.zero_stretches(&self.settings).for_each(|(flag, _)| row[flag] = 1);
-                }
-            }
         }
     }
 

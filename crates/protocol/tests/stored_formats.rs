@@ -232,15 +232,23 @@ fn a_compacted_log_is_written_as_it_always_was() {
 fn labels_are_written_and_read_as_they_always_were() {
     let input = json!({"Input": {"frame": 301, "source": 302}});
     let labels = [
-        ("input", input.clone(), None),
-        ("input-with-digest", input, Some([201; 32])),
-        ("snapshot", json!({"Snapshot": {"position": 301, "revision": 302, "chunk": 303}}), None),
-        ("table", json!({"Table": {"hash": vec![200; 32], "chunk": 301}}), None),
-        ("spill", json!({"Spill": {"number": 301}}), None),
+        ("input", input.clone(), None, json!("Absent")),
+        ("input-with-digest", input.clone(), Some([201; 32]), json!("Absent")),
+        (
+            "snapshot",
+            json!({"Snapshot": {"position": 301, "revision": 302, "chunk": 303}}),
+            None,
+            json!("Absent"),
+        ),
+        ("table", json!({"Table": {"hash": vec![200; 32], "chunk": 301}}), None, json!("Absent")),
+        ("spill", json!({"Spill": {"number": 301}}), None, json!("Absent")),
+        ("input-all-real", input.clone(), None, json!("AllReal")),
+        ("input-with-flags", input, Some([201; 32]), json!({"Listed": {"len": 316}})),
     ];
-    let labels = labels.map(|(name, key, digest)| {
+    let labels = labels.map(|(name, key, digest, flags)| {
         let label = json!({
             "run": 311, "key": key, "incarnation": 312, "len": 313, "crc": 314, "body_crc": 315, "digest": digest,
+            "flags": flags,
         });
         (name, parse::<Label>(label))
     });

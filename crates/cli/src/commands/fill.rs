@@ -1,11 +1,12 @@
 //! `retune fill`
 
 use miette::{IntoDiagnostic, Result, bail};
-use retune_client::find_input;
+use retune_client::{check_fill, find_input};
 use retune_formats::FlagGrid;
-use retune_graph::{Rectangle, Shape};
+use retune_graph::{Graph, Rectangle, Shape};
 
 use crate::cluster::ClusterArgs;
+use crate::files::FLAGS;
 use crate::slice::SliceArgs;
 
 #[derive(clap::Args)]
@@ -36,6 +37,12 @@ impl Fill {
                 check_whole_sources(name, shape, &range, sources)?;
                 ranges.push(range);
             }
+            for ((name, &(input, _)), range) in self.inputs.iter().zip(&inputs).zip(&ranges) {
+                let named =
+                    inputs.iter().map(|it| it.0).find(|&it| FlagGrid::of(&graph, input, it).is_some());
+                let flags = named.or_else(|| default_flags(&graph));
+                check_fill(&client.for_run(run), name, range, flags).await.into_diagnostic()?;
+            }
             for (input, range) in self.inputs.iter().zip(ranges) {
                 client.for_run(run).declare_absent(input, Some(range)).await.into_diagnostic()?;
             }
@@ -53,6 +60,13 @@ impl Fill {
         }
         Ok(Rectangle::of(grid.flags(), &grid.covering(&slice)))
     }
+}
+
+/// The input that takes flags unless another is named, if it can stand for only one input.
+fn default_flags(graph: &Graph) -> Option<usize> {
+    let flags = graph.input(FLAGS)?;
+    let samples = (0..graph.inputs.len()).filter(|&it| FlagGrid::of(graph, it, flags).is_some());
+    (samples.count() == 1).then_some(flags)
 }
 
 /// The controller checks this too, but for one input at a time, when the earlier ones are being filled already.

@@ -1,23 +1,24 @@
 //! Feeds the flags of files that say which of their samples are real.
 //!
-//! As a gateway does, it sends a flag only once its samples are acknowledged. Zeros that later fill in for an
-//! interrupted feed are thus never flagged as real. The slice's record has the flags [beforehand](PendingFlags).
+//! They go into the samples' blocks, and into the input of flags once those are acknowledged. Zeros that later fill in
+//! for an interrupted feed are thus never flagged as real.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use retune_formats::FlagGrid;
-use retune_graph::{Graph, overlap};
+use retune_graph::overlap;
+use retune_protocol::BlockFlags;
 use retune_protocol::view::SourceEntry;
 use tokio::time::timeout;
 
-use crate::record::{PendingFlags, PendingFlagsWriter};
-use crate::{Client, Error, Receipts, Result, Samples, Source, SourceOptions};
+use super::survey::Survey;
+use crate::flags::{FlagPair, FlagSink, Unstated};
+use crate::{Error, Receipts, Result, Samples, Source, SourceOptions};
 
 /// A fill that has not begun after so long is taken to have failed. It must not keep the real source out.
 const FILL_TIMEOUT: Duration = Duration::from_secs(10);
-/// So many flags are read at a time for the record.
-const READ_FLAGS: usize = 1 << 16;
 
 /// The flags of a feed's files.
 pub struct Flags {
@@ -30,20 +31,13 @@ pub struct Flags {
 
 /// Opens the source of the flags if the samples are being filled, and gives the sample up to which the flags are zeros. The
 /// two fills go at their own pace, and no real sample may be stored under the flags of the faster.
-pub(super) async fn end_fill(
-    client: &Client,
-    graph: &Graph,
-    input: &str,
-    options: &SourceOptions,
-    (flag_input, grid): (&str, &FlagGrid),
-) -> Result<Option<(Source, u64)>> {
-    let (samples, options) = (options.slice_id(graph, input)?, options.of_flags(input, grid)?);
-    let (view, flags) = (client.view(), options.slice_id(graph, flag_input)?);
+pub(super) async fn end_fill(pair: &FlagPair, options: &SourceOptions) -> Result<Option<(Source, u64)>> {
+    let (FlagPair { client, samples, flags, grid, .. }, view) = (pair, pair.client.view());
     let Some(id) = flags.source(&view).and(samples.source(&view)).filter(|&it| view.sources[it].is_absent)
     else {
         return Ok(None);
     };
-    let source = client.source(flag_input, options).await?;
+    let source = pair.open_flags(options).await?;
     let end = source.filled().last().map_or(0, |zeros| zeros.end * grid.stretch());
     let is_due = |it: &SourceEntry| it.is_absent && it.fills.ranges().last().map_or(0, |it| it.end) < end;
     let has_begun =
@@ -53,8 +47,15 @@ pub(super) async fn end_fill(
 }
 
 impl Flags {
+    /// Refuses files that begin at sample `start`, as far as that can be done without opening the two slices.
+    pub(super) async fn check(&self, pair: &FlagPair, start: u64, samples: u64, rows: &Survey) -> Result<()> {
+        let (first, flagged) = (start / pair.stretch(), rows.held.extent);
+        self.check_start(start, pair.end_of_stated(flagged..first.min(samples / pair.stretch())).await?)?;
+        pair.check_ahead(samples / pair.stretch()..flagged, Some((&self.rows, first))).await
+    }
+
     /// For samples that begin at `start`, and an input that has so many `rows` of flags.
-    pub(super) fn check_start(&self, start: u64, rows: u64) -> Result<()> {
+    fn check_start(&self, start: u64, rows: u64) -> Result<()> {
         let stretch = self.grid.stretch();
         let flagged = rows * stretch;
         if !start.is_multiple_of(stretch) || flagged < start {
@@ -67,72 +68,77 @@ impl Flags {
     }
 }
 
-pub(super) struct FlagFeed {
-    source: Source,
+/// The flags of a feed's files, in their place in the stream.
+pub(super) struct PlacedFlags {
+    pair: FlagPair,
     flags: Samples,
-    /// Where the flags belong in their stream.
     rows: Range<u64>,
-    stretch: u64,
-    samples: Receipts,
     /// The rows in which the stream has zeros in the place of the files' samples.
     filled: Vec<Range<u64>>,
 }
 
-impl FlagFeed {
-    /// For the `tokens` that `samples` is about to send.
-    pub fn begin(source: Source, flags: Flags, tokens: &Range<u64>, samples: &Source) -> Result<FlagFeed> {
-        flags.check_start(tokens.start, source.position())?;
-        let stretch = flags.grid.stretch();
-        let filled = samples.filled().iter().map(|it| it.start / stretch..it.end.div_ceil(stretch)).collect();
-        let rows = tokens.start / stretch..tokens.end / stretch;
-        Ok(FlagFeed { source, flags: flags.rows, rows, stretch, samples: samples.receipts(), filled })
+impl PlacedFlags {
+    /// Those for the block of these tokens.
+    pub fn of_tokens(&self, tokens: Range<u64>) -> Result<BlockFlags> {
+        let stretch = self.pair.stretch();
+        let rows = self.read(tokens.start / stretch..tokens.end.div_ceil(stretch).min(self.rows.end))?;
+        Ok(self.pair.block_flags(tokens, &rows))
     }
 
-    /// Whether it has sent the flags of the samples before this one.
-    pub fn has_reached(&self, sample: u64) -> bool {
-        self.source.position() >= sample / self.stretch
-    }
-
-    /// As many flags from a sample on as fit in `room` bytes, and the sample where those end unless they are the last.
-    pub fn pending(&self, sample: u64, room: usize) -> Result<(PendingFlags, Option<u64>)> {
-        let (width, first) = (self.source.shape().bytes(), sample / self.stretch);
-        let (mut writer, step) =
-            (PendingFlagsWriter::new(first, self.stretch, width, room), READ_FLAGS.div_ceil(width));
-        for row in (first..self.rows.end).step_by(step) {
-            let end = self.rows.end.min(row + step as u64);
-            let flags = self.flags.read(row - self.rows.start..end - self.rows.start)?;
-            if !flags.chunks(width).all(|row| writer.push(row)) {
-                break;
-            }
+    fn read(&self, rows: Range<u64>) -> Result<Vec<u8>> {
+        let mut flags = self.flags.read(rows.start - self.rows.start..rows.end - self.rows.start)?.to_vec();
+        let offset = |row: u64| (row - rows.start) as usize * self.pair.width();
+        for zeros in self.filled.iter().filter_map(|it| overlap(it, &rows)) {
+            flags[offset(zeros.start)..offset(zeros.end)].fill(0);
         }
-        let pending = writer.finish();
-        let end = pending.rows().end;
-        Ok((pending, (end < self.rows.end).then_some(end * self.stretch)))
+        Ok(flags)
+    }
+}
+
+pub(super) struct FlagFeed {
+    pub placed: Arc<PlacedFlags>,
+    sink: FlagSink,
+    samples: Receipts,
+}
+
+impl FlagFeed {
+    /// For the `tokens` that `samples` is about to send. It first copies the flags of those that are stored already.
+    pub async fn begin(
+        (pair, flags): (FlagPair, Flags),
+        source: Source,
+        tokens: &Range<u64>,
+        samples: &Source,
+    ) -> Result<FlagFeed> {
+        let (mut sink, stretch) = (FlagSink::new(source), pair.stretch());
+        let rows = tokens.start / stretch..tokens.end / stretch;
+        pair.check_found_ahead(&sink, samples.extent(), Some((&flags.rows, rows.start))).await?;
+        let stored = samples.extent().min(pair.client.view().input_end(pair.samples.input));
+        sink.copy(&pair, stored / stretch, Unstated::Stop).await?;
+        flags.check_start(tokens.start, sink.source.position())?;
+        let filled = pair.filled_rows(&samples.view());
+        let placed = Arc::new(PlacedFlags { pair, flags: flags.rows, rows, filled });
+        Ok(FlagFeed { placed, sink, samples: samples.receipts() })
     }
 
     pub async fn close(mut self) -> Result<()> {
-        self.source.close().await
+        self.sink.source.close().await
     }
 
     /// Sends those of the samples before `until`, as these are acknowledged. If this is cancelled, it can be called again.
     pub async fn send(&mut self, until: u64) -> Result<()> {
-        let (width, end) = (self.source.shape().bytes(), self.rows.end.min(until / self.stretch));
-        while let next = self.source.position()
+        let stretch = self.placed.pair.stretch();
+        let end = self.placed.rows.end.min(until / stretch);
+        while let next = self.sink.source.position()
             && next < end
         {
-            let rows = next..end.min(next + self.source.frame_rest());
-            self.samples.beyond(rows.end * self.stretch - 1).await?;
-            let mut flags =
-                self.flags.read(rows.start - self.rows.start..rows.end - self.rows.start)?.to_vec();
-            for zeros in self.filled.iter().filter_map(|it| overlap(it, &rows)) {
-                flags[(zeros.start - next) as usize * width..(zeros.end - next) as usize * width].fill(0);
-            }
-            self.source.send(flags.into()).await?;
+            let rows = next..end.min(next + self.sink.source.frame_rest());
+            self.samples.beyond(rows.end * stretch - 1).await?;
+            self.sink.send(next, self.placed.read(rows)?.into()).await?;
         }
-        self.source.flush().await
+        self.sink.source.flush().await
     }
 
     pub async fn checkpoint(&mut self) -> Result<()> {
-        self.source.checkpoint().await
+        self.sink.source.checkpoint().await
     }
 }

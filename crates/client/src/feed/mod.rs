@@ -13,7 +13,6 @@
 mod close;
 mod digests;
 mod flags;
-mod left_flags;
 mod placement;
 mod survey;
 #[cfg(test)]
@@ -26,27 +25,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use retune_formats::Observation;
 use retune_graph::overlap;
-use retune_protocol::Source as StateMachine;
+use retune_protocol::{Content, Source as StateMachine};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::close::FlaggedSlice;
 pub use self::close::close_input;
 pub use self::flags::Flags;
-use self::flags::{FlagFeed, end_fill};
-pub(crate) use self::left_flags::{complete_feeds_flags, send_left_flags};
+use self::flags::{FlagFeed, PlacedFlags, end_fill};
 use self::placement::{Holdings, Placement, Placer};
-use self::survey::{Survey, check_overlap, check_strays};
+pub(crate) use self::survey::Survey;
+use self::survey::{check_overlap, check_strays};
+use crate::flags::FlagPair;
 use crate::record::{Record, check_packing};
-use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions};
+use crate::{Client, Error, Failure, Result, Samples, Source, SourceOptions, find_input};
 
 /// A source that has only just opened shows as connected once it has reported, which it does within this time.
 const FIRST_REPORT_DELAY: Duration = Duration::from_millis(500);
-
-/// A batch of pending flags waits no longer for a controller.
-const LOG_PATIENCE: Duration = Duration::from_secs(2);
-/// Pending flags take about one part in this many of a record's room.
-const PENDING_FLAGS_DIVISOR: usize = 8;
 
 /// Where in the stream a feed puts its samples.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -106,6 +101,12 @@ impl Feed {
         let (mut placer, mut asks_nodes) = (Placer::new(samples.clone(), position).on_clock(clock), false);
         let earlier_flags = FlaggedSlice::of(&client, &graph, input, &options)?
             .filter(|it| close && flags.is_none() && samples.tokens().is_some() && !it.has_gateway());
+        let pair = |flags: Flags| {
+            let pair = FlagPair::new(&client, &graph, slice.clone(), find_input(&graph, &flags.input)?.0);
+            let misfit = || Error::Invalid(format!("`{}` cannot take the flags of `{input}`", flags.input));
+            Ok::<_, Error>((pair.ok_or_else(misfit)?, flags))
+        };
+        let flags = flags.map(pair).transpose()?;
         loop {
             let survey = Survey::of(&client, &graph, &slice, asks_nodes).await?;
             // If nothing is at work on the slices, opening them does no harm, and settles any doubt.
@@ -117,17 +118,18 @@ impl Feed {
                 check_overlap(&client, &graph, &slice, &samples, placement, known_extent).await?;
             }
             if let (Some(earlier), Ok(placement)) = (&earlier_flags, &placed) {
-                earlier.check(placement.tokens.end.max(known_extent), &earlier.survey().await?)?;
+                earlier
+                    .check(placement.tokens.end.max(known_extent), known_extent, &earlier.survey().await?)
+                    .await?;
             }
             let mut verdict = placed.map(|placement| placement.tokens.start);
-            if let Some(flags) = &flags {
-                let flag_slice = options.of_flags(input, &flags.grid)?.slice_id(&graph, &flags.input)?;
-                slice.check_flags(&flag_slice, &client.view(), &graph)?;
-                let rows = Survey::of(&client, &graph, &flag_slice, asks_nodes).await?;
-                verdict = verdict.and_then(|start| {
+            if let Some((pair, flags)) = &flags {
+                slice.check_flags(&pair.flags, &client.view(), &graph)?;
+                let rows = Survey::of(&client, &graph, &pair.flags, asks_nodes).await?;
+                if let Ok(start) = verdict {
                     (is_exact, is_in_use) = (is_exact && rows.is_exact, is_in_use || rows.is_in_use);
-                    flags.check_start(start, rows.held.extent).map(|()| start)
-                });
+                    verdict = flags.check(pair, start, known_extent, &rows).await.map(|()| start);
+                }
             }
             match verdict {
                 Err(error @ (Error::AlreadyFed | Error::PartlyFed { .. })) => return Err(error),
@@ -141,12 +143,13 @@ impl Feed {
         }
 
         let rejoined = match &flags {
-            Some(flags) => end_fill(&client, &graph, input, &options, (&flags.input, &flags.grid)).await?,
+            Some((pair, _)) => end_fill(pair, &options).await?,
             None => None,
         };
         let (rejoined, zeros_end) = rejoined.unzip();
         let rejoin = |machine: StateMachine| machine.with_earliest_rejoin(zeros_end.unwrap_or(0));
         let mut source = client.open_source(input, options.clone(), rejoin).await?;
+        source.check_as_flags(&client).await?;
         let held = Holdings::of(&source);
         let (extent, sent_before) = (held.extent, held.end_of_samples());
         let placement = place(placer, held).await.1?;
@@ -162,10 +165,10 @@ impl Feed {
         if let Some(flags) = flags {
             let opened = match rejoined {
                 Some(opened) => opened,
-                None => client.source(&flags.input, options.of_flags(input, &flags.grid)?).await?,
+                None => flags.0.open_flags(&options).await?,
             };
             record.flags = Some(opened.slice().input);
-            flag_feed = Some(FlagFeed::begin(opened, flags, &placement.tokens, &source)?);
+            flag_feed = Some(FlagFeed::begin(flags, opened, &placement.tokens, &source).await?);
         }
         let record_due = (record != *source.record()).then_some(extent);
         Ok(Feed {
@@ -226,7 +229,7 @@ impl Feed {
         let (mut flags, mut pace) = (self.flags.take(), Pace { rate, due: Instant::now(), sent });
         let outcome = match &mut flags {
             Some(flags) => self.send_with_flags(flags, &mut pace).await,
-            None => self.send(u64::MAX, &mut pace).await,
+            None => self.send(None, &mut pace).await,
         };
         if let (Err(Error::Failed(Failure::Ended { .. })), Some(flags)) = (&outcome, &mut flags) {
             // A shorter slice has ended the stream, and output needs our flags up to there.
@@ -255,34 +258,13 @@ impl Feed {
         Ok(())
     }
 
-    /// Sends no new sample before the record has its flag. If it lacks the room for all, they go in several batches.
     async fn send_with_flags(
         &mut self,
         flags: &mut FlagFeed,
         pace: &mut Pace<impl FnMut(u64)>,
     ) -> Result<()> {
-        let (view, extent) = (self.source.view(), self.source.extent());
-        let room = self.source.slice().room(&view, self.source.graph()) / PENDING_FLAGS_DIVISOR;
-        let is_logged = extent < self.placement.tokens.end;
-        let mut batch_end = is_logged.then_some(extent);
-        while let Some(end) = batch_end {
-            if self.source.position() < end || !flags.has_reached(end) {
-                tokio::try_join!(self.send(end, pace), flags.send(end))?;
-            }
-            let pending;
-            (pending, batch_end) = flags.pending(end, room)?;
-            self.record.pending_flags = Some(pending);
-            if self.record_due.is_none() {
-                // Input must go on without a controller. A fill then waits for the flags that the record lacks.
-                let receipts = self.source.receipts();
-                tokio::select! {
-                    biased;
-                    () = receipts.alone_for(LOG_PATIENCE) => {}
-                    kept = self.source.keep(self.record.clone()) => kept?,
-                }
-            }
-        }
-        tokio::try_join!(self.send(u64::MAX, pace), flags.send(u64::MAX))?;
+        let placed = flags.placed.clone();
+        tokio::try_join!(self.send(Some(&placed), pace), flags.send(u64::MAX))?;
         flags.checkpoint().await
     }
 
@@ -303,18 +285,20 @@ impl Feed {
         )
     }
 
-    /// Sends the samples before `until`.
-    async fn send(&mut self, until: u64, Pace { rate, due, sent }: &mut Pace<impl FnMut(u64)>) -> Result<()> {
+    async fn send(
+        &mut self,
+        flags: Option<&PlacedFlags>,
+        Pace { rate, due, sent }: &mut Pace<impl FnMut(u64)>,
+    ) -> Result<()> {
         let mut ahead = Bytes::new();
-        while self.tokens_left() > 0 && self.source.position() < until {
+        while self.tokens_left() > 0 {
             self.check_programs()?;
             let position = self.source.position();
             if self.record_due.take_if(|due| position >= *due).is_some() {
                 self.claim(self.record.clone()).await?;
             }
             let before_record = self.record_due.map_or(u64::MAX, |due| due - position);
-            let count =
-                self.source.frame_rest().min(self.tokens_left()).min(before_record).min(until - position);
+            let count = self.source.frame_rest().min(self.tokens_left()).min(before_record);
             let len = count as usize * self.source.shape().bytes();
             if ahead.len() < len {
                 // Small frames are read several at a time, since each read wakes two threads.
@@ -331,7 +315,9 @@ impl Feed {
                 self.source.set_gathering(false);
             }
             sent(bytes.len() as u64);
-            self.source.send_keeping_record(bytes).await?;
+            let flags =
+                flags.map(|it| it.of_tokens(position..position + count)).transpose()?.unwrap_or_default();
+            self.source.send_keeping_record(Content { bytes, flags }).await?;
         }
         self.source.flush().await
     }

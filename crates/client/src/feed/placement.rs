@@ -16,7 +16,7 @@ const TIME_SLACK: f64 = 1e-6;
 
 /// What a slice holds.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Holdings {
+pub(crate) struct Holdings {
     /// How many tokens it has, and which of those are zeros.
     pub extent: u64,
     pub filled: Vec<Range<u64>>,
@@ -26,7 +26,7 @@ pub(super) struct Holdings {
 
 /// Another slice of the same input.
 #[derive(Clone, Debug)]
-pub(super) struct Neighbour {
+pub(crate) struct Neighbour {
     pub log: FeedLog,
     /// Whether it differs from ours only in its antennas or polarisations.
     pub shares_band: bool,

@@ -12,7 +12,7 @@ use super::placement::{Holdings, Neighbour, Placement};
 use crate::record::SliceId;
 use crate::{Client, Error, Failure, Result, Samples, Source};
 
-pub(super) struct Survey {
+pub(crate) struct Survey {
     /// Its extent may be too low, unless it `is_exact`.
     pub held: Holdings,
     pub is_exact: bool,

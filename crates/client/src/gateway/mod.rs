@@ -16,7 +16,6 @@ mod decoder;
 mod fitting;
 pub(crate) mod link;
 mod listener;
-mod mend;
 mod merge;
 mod options;
 mod placement;
@@ -29,7 +28,6 @@ mod socket;
 mod subnet;
 mod unusable;
 mod verdict_file;
-mod zeros;
 
 use std::net::{IpAddr, UdpSocket};
 use std::sync::Arc;
@@ -43,7 +41,6 @@ pub use self::counts::{Counts, SalvageCounts};
 use self::coverage::Coverage;
 use self::link::Links;
 use self::listener::Listener;
-pub(crate) use self::mend::{complete_flags, flag_stored_samples};
 pub use self::merge::SalvageMerge;
 pub use self::options::GatewayOptions;
 use self::options::settings;
@@ -56,7 +53,6 @@ use self::shared::Shared;
 pub use self::socket::bind;
 pub use self::subnet::Subnet;
 use self::verdict_file::VerdictFile;
-use self::zeros::ZerosList;
 use crate::record::{Senders, check_packing};
 use crate::{Client, Error, Result};
 
@@ -128,7 +124,6 @@ impl Gateway {
         let (verdict_file, verdicts) = VerdictFile::open(&path, &name, &layout.packets);
         // Any descriptors that are in the socket already are newer than these.
         decoder.spead().into_iter().for_each(|it| it.handle_verdicts(Duration::ZERO, &verdicts));
-        let zeros = ZerosList::new(&path, &name, stream_tag(run.0, samples));
         let salvager = Salvager::start(SalvageOptions {
             path,
             max_file_bytes: options.max_salvage_bytes,
@@ -147,7 +142,6 @@ impl Gateway {
             packing,
             present,
             is_alone: false,
-            zeros,
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),
@@ -158,7 +152,7 @@ impl Gateway {
         let (role, inlets) = choose_role(&mut post, &reporter).await?;
         let (Role::Active { first, .. } | Role::Standby { first }) = role;
         // A predecessor's gaps lie before that, and packets for them may still be on their way.
-        let (gap, stretch) = (inlets.as_ref().map(|it| it.samples.source.position()), post.settings.stretch);
+        let (gap, stretch) = (inlets.as_ref().map(|it| it.samples.position()), post.settings.stretch);
         let first = gap.map_or(first, |it| it - it % stretch);
         let shared_token = address.ip().is_multicast().then_some(token);
         let shared =

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::Role;
 use super::coverage::Coverage;
 use super::placement::{Placement, binding};
-use super::zeros::ZerosList;
+use crate::flags::{FlagPair, FlagSink, Unstated};
 use crate::record::{Record, Senders};
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
 
@@ -33,20 +33,18 @@ pub(super) struct Post {
     pub present: u64,
     /// Whether the slice had no other gateway when this one started.
     pub is_alone: bool,
-    pub zeros: ZerosList,
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,
 }
 
-/// One of the two inputs, with its source.
-pub(super) struct Inlet {
-    pub source: Source,
-}
-
+/// The sources of the two inputs.
 pub(super) struct Inlets {
-    pub samples: Inlet,
-    pub flags: Inlet,
+    pub samples: Source,
+    pub flags: FlagSink,
+    pub pair: FlagPair,
+    /// For the samples that it has found.
+    pub unstated: Unstated,
 }
 
 impl Post {
@@ -107,41 +105,46 @@ impl Post {
                 host: self.host.clone(),
                 ..SourceOptions::default()
             };
-            Ok::<_, Error>(Inlet { source: self.client.source(name, options).await? })
+            self.client.unchecked_source(name, options).await
         };
         let (mut samples, flags) = tokio::try_join!(open(0), open(1))?;
-        // Only zeros that stood in for an absent gateway may have run ahead of the samples.
-        let stretch = self.settings.stretch;
-        let filled = flags.source.filled().last().map_or(0, |filled| filled.end);
-        if flags.reach() > samples.reach().div_ceil(stretch).max(filled) {
+        let pair = FlagPair::new(&self.client, &self.graph, samples.slice().clone(), flags.slice().input);
+        let (pair, flags) = (pair.expect("the coverage has checked them"), FlagSink::new(flags));
+        if let Err(error) = self.check_found_flags(&pair, &samples, &flags).await {
             // Or else another gateway took over and wrote, between the opening of the two.
-            let error =
-                Error::Invalid(format!("`{}` has flags for samples that were never fed", self.names[1]));
-            return Err(or_deposed(error, samples.source.receipts().failure()).await);
+            return Err(or_deposed(error, samples.receipts().failure()).await);
         }
-        self.claim(&mut samples.source).await?;
-        Ok(Inlets { samples, flags })
+        // An earlier release's feed of damaged files may have left a loss within a stretch that is not all zeros.
+        let may_be_damaged = samples.record().flags.is_some() && samples.record().log.has_unfinished();
+        let unstated = if may_be_damaged { Unstated::Missing } else { Unstated::ReadOff };
+        self.claim(&mut samples).await?;
+        Ok(Inlets { samples, flags, pair, unstated })
+    }
+
+    /// Only zeros that stood in for an absent gateway may have run ahead of the samples, and no gap may be called real.
+    async fn check_found_flags(&self, pair: &FlagPair, samples: &Source, flags: &FlagSink) -> Result<()> {
+        let filled = flags.source.filled().last().map_or(0, |filled| filled.end);
+        if flags.source.reach() > samples.reach().div_ceil(pair.stretch()).max(filled) {
+            return Err(Error::Invalid(format!(
+                "`{}` has flags for samples that were never fed",
+                self.names[1]
+            )));
+        }
+        pair.check_found_ahead(flags, samples.extent(), None).await
     }
 }
 
 impl Inlets {
     /// The first position that no predecessor has decided, and that a gateway which holds samples from `start` on can fill.
     pub fn first(&self, start: u64, stretch: u64) -> u64 {
-        self.samples.reach().max(self.flags.reach() * stretch).max(start).next_multiple_of(stretch)
+        self.samples.reach().max(self.flags.source.reach() * stretch).max(start).next_multiple_of(stretch)
     }
 
     pub fn role(&self, start: u64, stretch: u64) -> Role {
-        let (source, strays) = (&self.samples.source, self.samples.source.strays());
+        let (source, strays) = (&self.samples, self.samples.strays());
         let ends = [source.position()].into_iter().chain(strays.iter().map(|stray| stray.end));
         let gaps = ends.zip(strays).filter(|(end, stray)| *end < stray.start).count();
         Role::Active { first: self.first(start, stretch), gaps }
-    }
-}
-
-impl Inlet {
-    /// The end of the last token that the cluster has, be it beyond a gap.
-    pub fn reach(&self) -> u64 {
-        self.source.strays().last().map_or(self.source.position(), |stray| stray.end)
     }
 }
 

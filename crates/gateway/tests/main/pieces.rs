@@ -218,14 +218,3 @@ fn misread_samples_are_salvaged_unless_they_have_been_sent_on() {
     assert_eq!(drain(&mut gateway, 16).1, [1, 1, 0, 0, 1, 1].repeat(2));
     assert_eq!((gateway.poll_salvage(), gateway.counts().held_samples), (None, 0));
 }
-
-#[test]
-fn a_successor_knows_which_zeros_arrived_even_after_it_has_released_them() {
-    let mut gateway = active_gateway();
-    gateway.handle_piece(piece(ORIGIN, 4, 0, &[0; HEAP_BYTES - 1])).unwrap();
-    gateway.handle_piece(piece(ORIGIN, 6, 0, &[7; HEAP_BYTES])).unwrap();
-    gateway.handle_acknowledged(4);
-    let mut flags = [[0; 6]; 3];
-    gateway.flag_real_zeros(0, flags.as_flattened_mut());
-    assert_eq!(flags, [[1, 1, 0, 0, 0, 0], [1, 1, 0, 0, 0, 0], [0; 6]]);
-}

@@ -3,10 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use crc_fast::Digest;
 use retune_compiler::NodeId;
 use retune_packing::{is_whole, unpack};
 use serde::{Deserialize, Serialize};
 
+pub use crate::model::content::FlagsForm;
+use crate::model::content::{BlockFlags, Content};
 use crate::model::view::RunId;
 use crate::{Incarnation, ViewVersion};
 use retune_graph::Position;
@@ -52,34 +55,73 @@ pub struct Label {
     pub incarnation: Incarnation,
     /// In bytes. A source that flushes writes the start of a frame, and later a longer block over it.
     pub len: usize,
+    /// Of those bytes, followed by any list of their flags.
     pub crc: u32,
-    /// Of the form in which it travels and rests, which may be packed.
+    /// Of the *body*, which is the form in which it travels and rests: the bytes, which may be packed, and then that list.
     pub body_crc: u32,
     /// Of the body, if its source might have made two with the same checksum, as any may that is no member.
     pub digest: Option<Hash>,
+    pub flags: FlagsForm,
 }
 
 impl Label {
     pub fn new(run: RunId, key: Key, incarnation: Incarnation, bytes: &[u8]) -> Label {
         let crc = checksum(bytes);
-        Label { run, key, incarnation, len: bytes.len(), crc, body_crc: crc, digest: None }
+        Label {
+            run,
+            key,
+            incarnation,
+            len: bytes.len(),
+            crc,
+            body_crc: crc,
+            digest: None,
+            flags: FlagsForm::Absent,
+        }
     }
 
     pub fn with_digest(self, body: &[u8]) -> Label {
         Label { digest: Some(blake3::hash(body).into()), ..self }
     }
 
+    /// The length of its body, unless that is packed.
+    pub fn plain_body_len(&self) -> usize {
+        self.len.saturating_add(self.flags.list_len())
+    }
+
+    /// A body that [fits](Label::fits), without its list of flags.
+    pub fn without_flags(&self, body: &Bytes) -> Bytes {
+        body.slice(..body.len() - self.flags.list_len())
+    }
+
     pub fn unpack(&self, body: &Bytes, wanted: Range<usize>) -> Bytes {
-        unpack(body, self.len, wanted)
+        unpack(&self.without_flags(body), self.len, wanted)
     }
 
-    /// Whether the body has a form that this block may have. Only input is ever packed.
+    /// The first `len` bytes of a body that fits, with their flags.
+    pub fn content(&self, body: &Bytes, len: usize) -> Content {
+        let flags = self.flags_in(body).expect("the body fits");
+        Content { bytes: self.unpack(body, 0..len), flags: flags.slice(0..len) }
+    }
+
+    fn flags_in(&self, body: &[u8]) -> Option<BlockFlags> {
+        BlockFlags::decode(self.flags, &body[body.len().checked_sub(self.flags.list_len())?..], self.len)
+    }
+
+    /// Whether the body has a form that this block may have. Only input is ever packed, or has flags.
     pub fn fits(&self, body: &[u8]) -> bool {
-        body.len() == self.len || (matches!(self.key, Key::Input { .. }) && is_whole(body, self.len))
+        let Key::Input { .. } = self.key else {
+            return body.len() == self.len && self.flags == FlagsForm::Absent;
+        };
+        self.flags.suits(self.len)
+            && self.flags_in(body).is_some()
+            && is_whole(&body[..body.len() - self.flags.list_len()], self.len)
     }
 
-    pub fn describes(&self, bytes: &[u8]) -> bool {
-        self.len == bytes.len() && self.crc == checksum(bytes)
+    pub fn describes(&self, content: &Content) -> bool {
+        let ((form, list), mut sum) = (content.flags.encode(content.len()), Digest::new(CHECKSUM));
+        sum.update(&content.bytes);
+        sum.update(&list);
+        (self.len, self.flags, self.crc) == (content.len(), form, sum.finalize() as u32)
     }
 
     /// Of two blocks with one key, the later begins with all of the earlier that was ever on two nodes.
@@ -87,15 +129,18 @@ impl Label {
         (self.incarnation, self.len) > (other.incarnation, other.len)
     }
 
-    /// For the disk. One without a digest lacks the last byte, as did those of earlier releases.
+    /// For the disk. The last two fields are left out as far as they are empty, since earlier releases lacked them.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_stdvec(self).expect("a label always encodes");
-        bytes.pop_if(|_| self.digest.is_none());
+        if self.flags == FlagsForm::Absent {
+            bytes.pop();
+            bytes.pop_if(|_| self.digest.is_none());
+        }
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Label> {
-        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0, 0]].concat()).ok()
     }
 }
 
@@ -151,11 +196,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_label_is_read_back_with_its_digest_or_without() {
+    fn a_label_is_read_back_with_its_digest_and_flags_or_without() {
         let label = Label::new(RunId(1), Key::Input { frame: 2, source: 3 }, Incarnation(4), &[]);
         assert_eq!(label.encode(), [1, 0, 2, 3, 4, 0, 0, 0]);
         for label in [label, label.with_digest(&[])] {
-            assert_eq!(Label::decode(&label.encode()), Some(label));
+            for flags in [FlagsForm::Absent, FlagsForm::AllReal, FlagsForm::Listed { len: 300 }] {
+                assert_eq!(Label::decode(&Label { flags, ..label }.encode()), Some(Label { flags, ..label }));
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 pub(crate) mod awaited;
 pub(crate) mod best_effort;
 pub mod block;
+pub(crate) mod content;
 pub(crate) mod coverage;
 pub mod deals;
 pub(crate) mod footprint;

@@ -296,6 +296,15 @@ impl ResolvedView {
         self.standing_bytes(item).min((tokens as usize).saturating_mul(source_token_bytes(&run.graph, entry)))
     }
 
+    /// How many bytes of a block of input may be computed from.
+    pub(crate) fn final_bytes(&self, item: Item) -> usize {
+        match item.replicated == item.label.len {
+            true => item.replicated,
+            // A restart loses the word that a block is replicated, and there may be no room for another copy.
+            false => item.replicated.max(self.acknowledged_bytes(item)),
+        }
+    }
+
     pub(crate) fn is_dealt(&self, frame: u64) -> bool {
         frame < self.deals.cursor().end
     }

@@ -7,6 +7,7 @@ use retune_graph::Graph;
 
 use crate::Footprint;
 use crate::model::block::TABLE_CHUNK;
+use crate::model::content::max_list_bytes;
 use crate::model::frames::{input_shape, input_width};
 use crate::model::host_rooms::HostRooms;
 use crate::model::view::{Profile, TableEntry, View};
@@ -107,12 +108,16 @@ impl StorageNeeds {
             let row = stream.shape.elements() / input_width(graph, input);
             let tokens_per_frame = graph.frame as f64 * stream.rate.count as f64 / stream.rate.per as f64;
             let bytes_per_element = stream.shape.elem.bytes() * tokens_per_frame.ceil() as usize;
+            let block_bytes = |width: usize| {
+                let list = max_list_bytes(graph, input, tokens_per_frame.ceil() as u64, width);
+                footprint.on_disk(width * bytes_per_element + list)
+            };
             // A slow input has no block in the frames where it has no token.
             let blocks_per_source = tokens_per_frame.min(1.0) / graph.frame as f64;
             for (disk, (_, width)) in
                 disk_by_source.iter_mut().zip(sources.clone()).filter(|(_, it)| it.0 == input)
             {
-                *disk = blocks_per_source * footprint.on_disk(width * bytes_per_element) as f64;
+                *disk = blocks_per_source * block_bytes(width) as f64;
             }
 
             let widths = sources.clone().filter(|&(of, _)| of == input).map(|(_, width)| width);
@@ -126,7 +131,7 @@ impl StorageNeeds {
             };
             for (count, width) in widths.map(|width| (1, width)).chain([assumed]) {
                 let rate = count as f64 * blocks_per_source;
-                let block = footprint.on_disk(width * bytes_per_element);
+                let block = block_bytes(width);
                 disk += rate * block as f64;
                 blocks += rate;
                 rare += if tokens_per_frame < 1.0 { count as f64 * block as f64 } else { 0.0 };

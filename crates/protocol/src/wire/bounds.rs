@@ -63,11 +63,15 @@ impl Message {
             // No body comes with it, so nothing else bounds the length that the node will reckon with.
             Offer { label, found_on, .. } => {
                 at_most("the number of nodes that have a block", found_on.len(), CANDIDATES)?;
-                check_key(label.key).and(at_most("the length of a block", label.len, MAX_OFFERED_BYTES))
+                check_key(label.key).and(at_most(
+                    "the length of a block",
+                    label.plain_body_len(),
+                    MAX_OFFERED_BYTES,
+                ))
             }
             OfferCopy { item, .. } => check_key(item.label.key).and(at_most(
                 "the length of a block",
-                item.label.len,
+                item.label.plain_body_len(),
                 MAX_OFFERED_BYTES,
             )),
             Grant { label }
@@ -124,9 +128,6 @@ impl Request {
                 check_axes(range.ranges().count())
             }
             Submitting { .. } | FinishUpgrade { .. } => Ok(()),
-            RealZeros { zeros, .. } => {
-                at_most("the number of ranges of zeros", zeros.len(), super::gateway::RealZeros::MAX_COUNT)
-            }
             Gateway(report) => report.check_bounds(),
             Fill { gaps, .. } => {
                 at_most("the number of gaps to fill", gaps.len(), MAX_FILLS)?;

@@ -3,7 +3,6 @@
 //! The leader keeps reports only in memory, and answers them even while its control store hangs.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use retune_array_clock as clock;
@@ -108,26 +107,6 @@ pub struct Peer {
     pub age: Duration,
     /// Whether its connection to the controller is still open.
     pub is_connected: bool,
-}
-
-/// Stretches that reached a gateway as all zeros. Once stored, they look like those that stand for a loss.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RealZeros {
-    /// The index of their flag in the slice.
-    pub flag: usize,
-    pub stretches: Range<u64>,
-}
-
-impl RealZeros {
-    /// The most that a request has, and that the leader keeps for a slice.
-    pub const MAX_COUNT: usize = 4096;
-
-    /// Cuts a list down to that.
-    pub fn newest(mut list: Vec<RealZeros>) -> Vec<RealZeros> {
-        list.sort_by_key(|it| std::cmp::Reverse(it.stretches.end));
-        list.truncate(RealZeros::MAX_COUNT);
-        list
-    }
 }
 
 impl GatewayReport {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::block::SourceId;
 use crate::model::view::{Adopted, ClusterVersion, HostId, Run, RunId, TableEntry};
-use crate::wire::gateway::{GatewayReply, GatewayReport, RealZeros};
+use crate::wire::gateway::{GatewayReply, GatewayReport};
 use crate::wire::status::{Decision, Status};
 use crate::{Epoch, Incarnation, Right, Secret, ViewVersion};
 
@@ -204,13 +204,6 @@ pub enum Request {
     LeaveHistory {
         name: String,
     },
-    /// Adds to the real zeros that the leader knows of this part of an input of flags. With none, it asks for them.
-    /// It needs cluster version 30.
-    RealZeros {
-        input: usize,
-        range: Rectangle,
-        zeros: Vec<RealZeros>,
-    },
 }
 
 /// What a new incarnation of a source concludes from its recovery scan.
@@ -310,7 +303,6 @@ pub enum Reply {
     Stored {
         tokens: u64,
     },
-    RealZeros(Vec<RealZeros>),
 }
 
 impl Request {
@@ -322,7 +314,6 @@ impl Request {
                 | Request::LatestStatus
                 | Request::Why
                 | Request::Gateway(_)
-                | Request::RealZeros { .. }
                 | Request::Stored { .. }
         )
     }
@@ -345,7 +336,6 @@ impl Request {
         FIXED_BYTES
             + match self {
                 Request::Gateway(report) => report.memory_bytes(),
-                Request::RealZeros { zeros, .. } => size_of_val(zeros.as_slice()),
                 Request::Adopt { adoption, .. } => size_of_val(adoption.found.strays.as_slice()),
                 Request::Fill { gaps, .. } => size_of_val(gaps.as_slice()),
                 Request::Mark { note, .. } => note.len(),
@@ -358,7 +348,7 @@ impl Request {
         use Request::*;
         match self {
             Status | LatestStatus | Why | Stored { .. } => Right::Watch,
-            Gateway(_) | RealZeros { .. } => Right::Feed,
+            Gateway(_) => Right::Feed,
             Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
                 Right::Feed
             }

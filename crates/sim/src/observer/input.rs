@@ -14,6 +14,7 @@ use retune_protocol::node::RELEASE_TIMEOUT;
 use retune_protocol::view::{RunId, View};
 use retune_protocol::{Incarnation, Time};
 
+use super::flags::has_true_flags;
 use super::{Observer, Promise, Record, end_of};
 use crate::Tally;
 use crate::world::{Disk, Image};
@@ -178,9 +179,17 @@ impl Record {
 /// A disk's blocks of the same place that begin with `bytes`.
 /// A node cannot know of a flipped bit before it reads it, so for some purposes a rotten copy counts.
 fn alike(label: Label, bytes: &[u8], image: &Image, counts_rotten: bool) -> impl Iterator<Item = Label> {
-    let blocks = image
-        .blocks
-        .range(Label { incarnation: Incarnation(0), len: 0, crc: 0, body_crc: 0, digest: None, ..label }..);
+    let blocks = image.blocks.range(
+        Label {
+            incarnation: Incarnation(0),
+            len: 0,
+            crc: 0,
+            body_crc: 0,
+            digest: None,
+            flags: Default::default(),
+            ..label
+        }..,
+    );
     blocks
         .take_while(move |(other, _)| (other.run, other.key) == (label.run, label.key))
         .filter(move |(other, theirs)| {
@@ -192,8 +201,15 @@ fn alike(label: Label, bytes: &[u8], image: &Image, counts_rotten: bool) -> impl
 
 impl Observer {
     pub fn synced(&mut self, node: usize, label: Label, body: &Bytes) {
-        let bytes = label.unpack(body, 0..label.len);
-        self.synced.entry((label.run, label.key)).or_default().push((node, bytes));
+        let content = label.content(body, label.len);
+        if self.has_flags
+            && let (Key::Input { source, .. }, record) = (label.key, self.run(label.run))
+            && let Some(feed) = record.feeds.iter().position(|fed| fed.id == Some(source))
+            && !has_true_flags(&content, record.token_bytes(feed))
+        {
+            self.violate(Promise::OneContent, format!("node {node} has {:?} with false flags", label.key));
+        }
+        self.synced.entry((label.run, label.key)).or_default().push((node, content.bytes));
     }
 
     /// The record of zeros may never take in a token that has other bytes, nor let go of one that has zeros.

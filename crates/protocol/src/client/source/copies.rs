@@ -21,6 +21,7 @@ use crate::agent::Agent;
 use crate::estimate::Lateness;
 use crate::machine::ms;
 use crate::model::block::{Key, Label, Receipt, Refusal};
+use crate::model::content::Content;
 use crate::model::view::{CANDIDATES, Dealing, Jury};
 use crate::rng::mix;
 use crate::settings::{MAX_OFFERS, TRANSFER_TIMEOUT};
@@ -274,8 +275,8 @@ impl Copies {
     }
 
     /// The tokens of the frame's block, if it is not yet on two nodes.
-    pub fn tokens(&self, frame: u64) -> Option<Bytes> {
-        self.blocks.get(&frame).map(|Block { label, body, .. }| label.unpack(body, 0..label.len))
+    pub fn tokens(&self, frame: u64) -> Option<Content> {
+        self.blocks.get(&frame).map(|Block { label, body, .. }| label.content(body, label.len))
     }
 
     pub fn frames(&self) -> impl Iterator<Item = u64> {

@@ -5,29 +5,38 @@ use crc_fast::Digest;
 use retune_packing::Packing;
 
 use crate::Incarnation;
-use crate::model::block::{CHECKSUM, Key, Label};
+use crate::model::block::{CHECKSUM, FlagsForm, Key, Label};
+use crate::model::content::Content;
 use crate::model::view::RunId;
 
 /// Tokens that have been summed and packed, but have no name yet.
 #[derive(Clone)]
 pub struct Draft {
-    pub(super) bytes: Bytes,
+    pub(super) content: Content,
     pub(super) body: Bytes,
+    flags: FlagsForm,
     crc: u32,
     body_crc: u32,
 }
 
 impl Draft {
-    pub fn new(bytes: Bytes, packing: Packing) -> Draft {
+    pub fn new(content: impl Into<Content>, packing: Packing) -> Draft {
+        let content: Content = content.into();
+        let (bytes, (flags, list)) = (&content.bytes, content.flags.encode(content.len()));
         let (mut plain_sum, mut body_sum) = (Digest::new(CHECKSUM), Digest::new(CHECKSUM));
-        let body = packing.pack_showing(&bytes, |it| plain_sum.update(it), |it| body_sum.update(it));
+        let packed = packing.pack_showing(bytes, |it| plain_sum.update(it), |it| body_sum.update(it));
+        plain_sum.update(&list);
+        body_sum.update(&list);
         let crc = plain_sum.finalize() as u32;
-        let (body, body_crc) = body.map_or((bytes.clone(), crc), |body| (body, body_sum.finalize() as u32));
-        Draft { bytes, body, crc, body_crc }
+        let (mut body, body_crc) = packed.map_or((bytes.clone(), crc), |it| (it, body_sum.finalize() as u32));
+        if !list.is_empty() {
+            body = Content::join(&[body, list.into()].map(Content::from)).bytes;
+        }
+        Draft { content, body, flags, crc, body_crc }
     }
 
     pub(super) fn label(&self, run: RunId, key: Key, incarnation: Incarnation) -> Label {
-        let (len, crc, body_crc) = (self.bytes.len(), self.crc, self.body_crc);
-        Label { run, key, incarnation, len, crc, body_crc, digest: None }
+        let &Draft { flags, crc, body_crc, .. } = self;
+        Label { run, key, incarnation, len: self.content.len(), crc, body_crc, digest: None, flags }
     }
 }

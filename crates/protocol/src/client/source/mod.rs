@@ -36,6 +36,7 @@ use crate::client::Client;
 use crate::failure::{Failure, check_run};
 use crate::machine::ms;
 use crate::model::block::{Key, Refusal};
+use crate::model::content::Content;
 use crate::model::frames::positions_around;
 use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::view::{HostId, RunId};
@@ -246,8 +247,9 @@ impl Source {
         self.writer().is_some_and(Writer::is_between_frames)
     }
 
-    pub fn push(&mut self, tokens: Bytes) {
-        self.writer_mut().push(tokens);
+    /// Tokens that an earlier incarnation left keep the flags that it gave them.
+    pub fn push(&mut self, tokens: impl Into<Content>) {
+        self.writer_mut().push(tokens.into());
     }
 
     /// The same, with the heavy work done already. That is wasted unless the tokens are a whole frame.

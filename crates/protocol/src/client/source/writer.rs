@@ -15,6 +15,7 @@ use super::released::ReleasedTokens;
 use crate::agent::Agent;
 use crate::failure::Failure;
 use crate::model::block::{Item, Key, Label, SourceId, checksum};
+use crate::model::content::Content;
 use crate::model::frames::{frame_of, frame_tokens};
 use crate::model::resolved_view::ResolvedView;
 use crate::model::view::{Adopted, CANDIDATES, RunId, View};
@@ -54,7 +55,7 @@ pub(super) struct Writer {
     pub has_adopted: bool,
     /// Found blocks whose bytes we need, with when to ask next; and those bytes.
     fetching: BTreeMap<u64, Time>,
-    fetched: BTreeMap<u64, Bytes>,
+    fetched: BTreeMap<u64, Content>,
     /// Tokens that exist from the start without a gap.
     pub extent: u64,
     /// Tokens that are on two nodes from the start without a gap, and the bytes that are in later frames.
@@ -64,7 +65,7 @@ pub(super) struct Writer {
     pub cursor: u64,
     pub checked: u64,
     /// The caller's bytes of the frame that the cursor is in.
-    open: Vec<Bytes>,
+    open: Vec<Content>,
     /// Where the caller began.
     begun: u64,
     /// Frames, or their beginnings, in order.
@@ -190,7 +191,7 @@ impl Writer {
     pub fn has_room(&self, max_bytes: usize) -> bool {
         let (strays, stray_bytes) = self.copies.beyond(self.last_frame());
         let bytes = self.copies.bytes() - stray_bytes
-            + self.sealed.iter().map(|(_, draft)| draft.bytes.len()).sum::<usize>();
+            + self.sealed.iter().map(|(_, draft)| draft.content.len()).sum::<usize>();
         // However short a block is, its buffer takes a page.
         let max_blocks = (max_bytes / PAGE).max(MIN_BUFFERED_BLOCKS);
         bytes < max_bytes && self.copies.block_count() - strays + self.sealed.len() < max_blocks
@@ -227,7 +228,7 @@ impl Writer {
                     zeros
                 } else {
                     let Some(samples) = self.contents(agent, frame) else { break };
-                    self.id.draft(join(&[samples, zeros.bytes]))
+                    self.id.draft(Content::join(&[samples, zeros.content]))
                 };
                 self.put(frame, draft);
                 has_written = true;
@@ -244,11 +245,11 @@ impl Writer {
     }
 
     fn zeros(&mut self, len: usize) -> Draft {
-        self.zeros.take_if(|zeros| zeros.bytes.len() != len);
-        self.zeros.get_or_insert_with(|| self.id.draft(Buffer::zeroed(len).freeze())).clone()
+        self.zeros.take_if(|zeros| zeros.content.len() != len);
+        self.zeros.get_or_insert_with(|| self.id.draft(Buffer::zeroed(len).freeze().into())).clone()
     }
 
-    pub fn push(&mut self, mut bytes: Bytes) {
+    pub fn push(&mut self, mut bytes: Content) {
         assert!(bytes.len().is_multiple_of(self.id.token_bytes), "a source is given whole tokens");
         while !bytes.is_empty() {
             let rest = self.frame_rest();
@@ -268,8 +269,8 @@ impl Writer {
 
     pub fn push_draft(&mut self, draft: Draft) {
         let rest = self.frame_rest();
-        if !self.is_between_frames() || draft.bytes.len() != rest as usize * self.id.token_bytes {
-            return self.push(draft.bytes);
+        if !self.is_between_frames() || draft.content.len() != rest as usize * self.id.token_bytes {
+            return self.push(draft.content);
         }
         self.sealed.push_back((self.id.frame_of(self.cursor), draft));
         self.cursor += rest;
@@ -277,7 +278,7 @@ impl Writer {
 
     pub fn flush(&mut self) {
         if self.open.len() > 1 {
-            self.open = vec![join(&self.open)];
+            self.open = vec![Content::join(&self.open)];
         }
         if let Some(bytes) = self.open.first() {
             self.sealed.push_back((self.id.frame_of(self.cursor - 1), self.id.draft(bytes.clone())));
@@ -294,7 +295,7 @@ impl Writer {
             && label.body_crc == checksum(&body)
             && self.fetching.remove(&frame).is_some()
         {
-            self.fetched.insert(frame, label.unpack(&body, 0..found.len));
+            self.fetched.insert(frame, label.content(&body, found.len));
         }
     }
 
@@ -311,13 +312,14 @@ impl Writer {
         // A found block is written again first, since no node takes it after a longer one.
         while let Some((frame, draft)) = self.sealed.front().filter(|_| self.adopting.is_empty()).cloned() {
             let first = self.begun.max(self.id.tokens(frame).start);
-            let tokens = first..first + (draft.bytes.len() / self.id.token_bytes) as u64;
+            let tokens = first..first + (draft.content.len() / self.id.token_bytes) as u64;
             let outcome = match agent.view().sources[self.id.source].fills.overlapping(&tokens) {
                 Some(filled) => Err(Failure::Filled { first: filled.start, end: filled.end }),
                 None if frame < first_frame => {
                     // A frame that was flushed comes again from its start.
                     let unchecked = self.checked.clamp(first, tokens.end)..tokens.end.min(end);
-                    let ours = &draft.bytes[(unchecked.start - first) as usize * self.id.token_bytes..];
+                    let ours =
+                        &draft.content.bytes[(unchecked.start - first) as usize * self.id.token_bytes..];
                     self.released.compare(unchecked, ours, released_end).map(|()| true)
                 }
                 None => self.write(agent, frame, &draft),
@@ -335,7 +337,7 @@ impl Writer {
             if let Some(bytes) = self.contents(agent, frame) {
                 let first = self.id.tokens(frame).start;
                 if first > self.claim.extent {
-                    self.released.keep_stray(first, bytes.clone());
+                    self.released.keep_stray(first, bytes.bytes.clone());
                 }
                 self.put(frame, self.id.draft(bytes));
                 self.adopting.remove(&frame);
@@ -382,22 +384,23 @@ impl Writer {
         }
         // Checksums would not do, since other bytes with the same checksum are easy to make.
         let Some(theirs) = self.contents(agent, frame) else { return Ok(false) };
-        let (first, ours, len) = (self.id.tokens(frame).start, &draft.bytes, theirs.len());
+        let (first, ours, len) = (self.id.tokens(frame).start, &draft.content, theirs.len());
         let skipped = self.begun.saturating_sub(first) as usize * self.id.token_bytes;
         let shared = ours.len().min(len - skipped);
-        let agrees = theirs[skipped..][..shared] == ours[..shared];
+        let agrees = theirs.bytes[skipped..][..shared] == ours.bytes[..shared];
         if !agrees {
             return Err(Failure::Different { first, end: first + (len / self.id.token_bytes) as u64 });
         }
         if ours.len() > shared {
-            let joined = || self.id.draft(join(&[theirs, ours.slice(shared..)]));
-            self.put(frame, if skipped == 0 { draft.clone() } else { joined() });
+            let is_same = skipped == 0 && ours.flags.slice(0..shared) == theirs.flags;
+            let joined = || self.id.draft(Content::join(&[theirs, ours.slice(shared..ours.len())]));
+            self.put(frame, if is_same { draft.clone() } else { joined() });
         }
         Ok(true)
     }
 
     fn put(&mut self, frame: u64, draft: Draft) {
-        if self.copies.label(frame).is_none_or(|sent| sent.len < draft.bytes.len()) {
+        if self.copies.label(frame).is_none_or(|sent| sent.len < draft.content.len()) {
             let nodes = self.found.get(&frame).into_iter().flat_map(|finding| &finding.nodes);
             let found_on: Nodes = nodes.copied().take(CANDIDATES).collect();
             let label = draft.label(self.id.run, self.id.key(frame), self.id.incarnation);
@@ -412,7 +415,7 @@ impl Writer {
     }
 
     /// The bytes of a found block, which are asked for if need be.
-    fn contents(&mut self, agent: &mut Agent, frame: u64) -> Option<Bytes> {
+    fn contents(&mut self, agent: &mut Agent, frame: u64) -> Option<Content> {
         if let Some(bytes) = self.fetched.get(&frame) {
             return Some(bytes.clone());
         }
@@ -420,7 +423,7 @@ impl Writer {
         if self.has_adopted
             && let Some(bytes) = self.copies.tokens(frame)
         {
-            return Some(bytes.slice(..self.found[&frame].len));
+            return Some(bytes.slice(0..self.found[&frame].len));
         }
         let next_try = self.fetching.entry(frame).or_default();
         if next_try.is_zero() || (agent.now >= *next_try && !agent.peers.is_any_transferring(agent.now)) {
@@ -447,22 +450,13 @@ impl Identity {
         frame_of(&self.graph, self.input, token)
     }
 
-    fn draft(&self, bytes: Bytes) -> Draft {
-        Draft::new(bytes, self.packing)
+    fn draft(&self, content: Content) -> Draft {
+        Draft::new(content, self.packing)
     }
 
     fn key(&self, frame: u64) -> Key {
         Key::Input { frame, source: self.source }
     }
-}
-
-fn join(pieces: &[Bytes]) -> Bytes {
-    let mut buffer = Buffer::new(pieces.iter().map(Bytes::len).sum());
-    pieces.iter().fold(0, |at, piece| {
-        buffer[at..][..piece.len()].copy_from_slice(piece);
-        at + piece.len()
-    });
-    buffer.freeze()
 }
 
 #[cfg(test)]
@@ -471,8 +465,8 @@ mod tests {
     use retune_graph::{Builder, Definition, Edge, Elem, Fault, Firing, Op, Shape};
 
     use super::*;
-    use crate::ViewVersion;
     use crate::model::view::SourceEntry;
+    use crate::{FlagRow, ViewVersion};
 
     #[derive(Debug)]
     struct Idle;
@@ -491,7 +485,7 @@ mod tests {
     /// more. Returns how many of `tokens` it accepts.
     fn checked(stray: &'static [u8], tokens: &'static [u8]) -> u64 {
         let (mut writer, mut agent) = beside_a_stray(stray);
-        writer.push(tokens.into());
+        writer.push(Bytes::from(tokens).into());
         writer.advance(&mut agent).unwrap();
         writer.checked
     }
@@ -516,7 +510,7 @@ mod tests {
         let label = Label::new(id.run, id.key(1), Incarnation(1), stray);
         let finding = Finding { label, len: stray.len(), nodes: vec![NodeId(0)], copies: 1 };
         let (mut writer, _) = Writer::new(id, [(1, finding)].into(), agent.view()).unwrap();
-        writer.fetched.insert(1, stray.into());
+        writer.fetched.insert(1, Bytes::from(stray).into());
         writer.advance(&mut agent).unwrap();
         writer.has_adopted = true;
         (writer, agent)
@@ -525,12 +519,12 @@ mod tests {
     /// Fills the gap, has the nodes release the stray, and then sends and flushes each piece.
     fn after_release(pieces: &[&'static str]) -> Result<u64, Failure> {
         let (mut writer, mut agent) = beside_a_stray(b"left");
-        writer.push("gap ".into());
+        writer.push(Bytes::from("gap ").into());
         writer.advance(&mut agent).unwrap();
         agent.resolved.view.marks.edit(ViewVersion(2)).first_frame = 2;
         writer.advance(&mut agent).unwrap();
         for &piece in pieces {
-            writer.push(piece.into());
+            writer.push(Bytes::from(piece).into());
             writer.flush();
             writer.advance(&mut agent)?;
         }
@@ -556,12 +550,23 @@ mod tests {
             let (mut writer, _) = Writer::new(id, BTreeMap::new(), agent.view()).unwrap();
             writer.begin(1);
             writer.released.skip_before(skipped_before);
-            writer.push("ap left new".into());
+            writer.push(Bytes::from("ap left new").into());
             (writer.advance(&mut agent), writer.checked)
         };
         assert_eq!(repeat(0), (Err(Failure::Released { end: 8 }), 1));
         assert_eq!(repeat(7), (Err(Failure::Released { end: 8 }), 4));
         assert_eq!(repeat(8), (Ok(()), 12));
+    }
+
+    #[test]
+    fn found_tokens_keep_their_flags_in_a_longer_block() {
+        let (mut writer, mut agent) = beside_a_stray(b"le");
+        let mut ours = Content::from(Bytes::from("gap left"));
+        ours.flags.push(0..8, FlagRow::new(&[0]));
+        writer.push(ours);
+        writer.advance(&mut agent).unwrap();
+        let flags = writer.copies.tokens(1).unwrap().flags;
+        assert_eq!([0, 1, 2, 3].map(|it| flags.row_at(it).is_some()), [false, false, true, true]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use self::absence::Absences;
 use self::dealer::Dealer;
-use self::gateways::{Gateways, PendingZeros};
+use self::gateways::Gateways;
 use self::inventory_poll::InventoryPolls;
 use self::silence::Silences;
 use crate::model::block::SourceId;
@@ -35,7 +35,6 @@ pub struct Ingest {
     silences: Silences,
     inventory_polls: InventoryPolls,
     gateways: Gateways,
-    zeros: PendingZeros,
 }
 
 impl Ingest {
@@ -47,13 +46,12 @@ impl Ingest {
             silences: Silences::of_new_leader(now),
             inventory_polls: InventoryPolls::default(),
             gateways: Gateways::default(),
-            zeros: PendingZeros::default(),
         }
     }
 
     /// Forgets what belongs to the run that has been stopped. The dealer goes on until the stop is committed.
     pub fn end_run(&mut self) {
-        (self.absences, self.silences, self.inventory_polls, self.gateways, self.zeros) = Default::default();
+        (self.absences, self.silences, self.inventory_polls, self.gateways) = Default::default();
     }
 
     /// Records a source's report. `has_advanced` says that more of its tokens are acknowledged than before.

@@ -139,10 +139,6 @@ impl Controller {
                 let reply = self.ingest.hear_gateway(observed!(self), pending.link, *report)?;
                 return Ok(Reply::Gateway(reply));
             }
-            Request::RealZeros { input, range, zeros } => {
-                let kept = self.ingest.real_zeros(observed!(self), input, &range, zeros)?;
-                return Ok(Reply::RealZeros(kept));
-            }
             Request::Stored { input, range } => {
                 return self.ingest.stored(observed!(self), input, &range, pending);
             }

@@ -49,7 +49,12 @@ pub(in crate::node) struct Held {
 
 impl Held {
     pub fn new(item: Item, body_len: usize) -> Held {
-        Held { item, partner: None, arrived: ViewVersion(0), body_len: body_len.min(item.label.len) }
+        Held {
+            item,
+            partner: None,
+            arrived: ViewVersion(0),
+            body_len: body_len.min(item.label.plain_body_len()),
+        }
     }
 
     /// The partner, if its word still stands.
@@ -67,7 +72,7 @@ struct Writing {
     awaits: Option<Binding>,
 }
 
-/// An earlier block, and how many of its bytes any later one must repeat.
+/// An earlier block, and how many of its bytes any later one must repeat, with their flags.
 #[derive(Clone, Copy)]
 struct Binding {
     label: Label,
@@ -78,12 +83,12 @@ impl Binding {
     /// Goes by lengths and checksums, which is all there is of a block that cannot be read.
     fn may_allow(self, label: Label, body: &Bytes) -> bool {
         label.len >= self.len
-            && (self.len < self.label.len || self.label.describes(&label.unpack(body, 0..self.len)))
+            && (self.len < self.label.len || self.label.describes(&label.content(body, self.len)))
     }
 
     /// Goes by the bytes, since others with the same checksum are easy to make.
     fn allows(self, own_body: &Bytes, label: Label, body: &Bytes) -> bool {
-        label.len >= self.len && self.label.unpack(own_body, 0..self.len) == label.unpack(body, 0..self.len)
+        label.len >= self.len && self.label.content(own_body, self.len) == label.content(body, self.len)
     }
 }
 
@@ -141,7 +146,7 @@ impl BlockIndex {
     /// replaces an unreadable copy.
     pub fn bytes_with(&self, label: Label) -> Option<u64> {
         let mut known = self.all_under(label.key);
-        let total = self.disk_bytes() + self.footprint.on_disk(label.len);
+        let total = self.disk_bytes() + self.footprint.on_disk(label.plain_body_len());
         known.all(|old| label.supersedes(&old.label)).then_some(total)
     }
 
@@ -271,7 +276,7 @@ impl BlockIndex {
         // In place of an unreadable copy it is as old as that, or repair would not wait for its second copy.
         new.arrived = self.quarantine.arrivals(label.key).fold(new.arrived, Ord::min);
         self.held_bytes += self.footprint.on_disk(new.body_len);
-        self.unpacked_bytes += self.footprint.on_disk(label.len);
+        self.unpacked_bytes += self.footprint.on_disk(label.plain_body_len());
         self.held.insert(label.key, new);
         // The store has replaced an unreadable copy of this very block, so that one must not be freed.
         self.quarantine.remove(label);
@@ -293,7 +298,7 @@ impl BlockIndex {
         let body_len = self.held.get(&label.key).filter(|held| held.item.label == label)?.body_len;
         self.uncache(label.key);
         self.held_bytes -= self.footprint.on_disk(body_len);
-        self.unpacked_bytes -= self.footprint.on_disk(label.len);
+        self.unpacked_bytes -= self.footprint.on_disk(label.plain_body_len());
         self.held.remove(&label.key)
     }
 
@@ -331,13 +336,15 @@ impl BlockIndex {
     fn read_for(&mut self, label: Label, purpose: Purpose) {
         let purpose = self.purpose_of_read(label).map_or(purpose, |old| old.max(purpose));
         if self.reading.insert(label, purpose).is_none() {
-            self.reading_bytes += self.footprint.in_memory(label.len);
+            self.reading_bytes += self.footprint.in_memory(label.plain_body_len());
             self.out.push_back(Effect::Read(label));
         }
     }
 
     fn end_read(&mut self, label: Label) -> Option<Purpose> {
-        self.reading.remove(&label).inspect(|_| self.reading_bytes -= self.footprint.in_memory(label.len))
+        self.reading
+            .remove(&label)
+            .inspect(|_| self.reading_bytes -= self.footprint.in_memory(label.plain_body_len()))
     }
 
     pub fn is_cached(&self, key: Key) -> bool {
@@ -411,7 +418,8 @@ impl BlockIndex {
 
     /// What a task reads of the frame where it lies, with no room of its own to unpack it in.
     pub fn cached_plain_in(&self, frame: u64) -> usize {
-        let is_plain = |(key, body): &(&Key, &Bytes)| self.held[key].item.label.len == body.len();
+        let is_plain =
+            |(key, body): &(&Key, &Bytes)| self.held[key].item.label.plain_body_len() == body.len();
         self.cache.range(keys(frame..frame + 1)).filter(is_plain).map(|(_, body)| body.len()).sum()
     }
 
@@ -441,154 +449,4 @@ pub(super) fn keys(frames: Range<u64>) -> Range<Key> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Incarnation;
-    use crate::model::view::RunId;
-
-    const KEY: Key = Key::Input { frame: 0, source: 0 };
-    const SHORT: Bytes = Bytes::from_static(b"sam");
-    const LONG: Bytes = Bytes::from_static(b"samples");
-
-    fn label(bytes: &[u8]) -> Label {
-        Label::new(RunId(1), KEY, Incarnation(1), bytes)
-    }
-
-    fn write(block_index: &mut BlockIndex, bytes: Bytes, is_synced: bool) {
-        let label = label(&bytes);
-        assert_eq!(block_index.put(Item { label, replicated: 0 }, bytes, None), Ok(None));
-        block_index.written(label, is_synced, ViewVersion(0));
-    }
-
-    fn freed(block_index: &mut BlockIndex) -> Vec<Label> {
-        let effects = block_index.out.drain(..);
-        effects.filter_map(|it| if let Effect::Free(label) = it { Some(label) } else { None }).collect()
-    }
-
-    fn with_unreadable(bytes: Bytes) -> BlockIndex {
-        let mut block_index = BlockIndex::default();
-        block_index.recover(vec![(label(&bytes), bytes.len())]);
-        assert!(block_index.read_failed(label(&bytes), ReadError::Checksum, false));
-        block_index
-    }
-
-    #[test]
-    fn a_tiny_block_is_counted_in_pages() {
-        let mut block_index =
-            BlockIndex::new(Footprint { page_bytes: 4096, journal_bytes: 100, index_bytes: 0 });
-        let counts = |it: &BlockIndex| (it.writing_bytes, it.cached_bytes, it.held_bytes);
-        block_index.put(Item { label: label(&LONG), replicated: 0 }, LONG, None).unwrap();
-        assert_eq!(counts(&block_index), (4096, 0, 0));
-        block_index.written(label(&LONG), true, ViewVersion(0));
-        assert_eq!(counts(&block_index), (0, 4096, 4196));
-        block_index.free(label(&LONG));
-        assert_eq!(counts(&block_index), (0, 0, 0));
-    }
-
-    #[test]
-    fn an_unreadable_block_stays_on_disk_and_returns_once_it_reads_well() {
-        let mut block_index = with_unreadable(LONG);
-        assert_eq!(block_index.body(KEY), None);
-        assert_eq!(block_index.retry_reads(Time::ZERO), [label(&LONG)]);
-        assert!(block_index.read_succeeded(label(&LONG), LONG));
-        assert_eq!((block_index.body(KEY), freed(&mut block_index)), (Some(LONG), vec![]));
-    }
-
-    #[test]
-    fn a_rotten_block_that_is_still_in_memory_is_written_again() {
-        let mut block_index = BlockIndex::default();
-        write(&mut block_index, LONG, true);
-        block_index.check(label(&LONG));
-        assert!(block_index.read_failed(label(&LONG), ReadError::Checksum, false));
-        block_index.written(label(&LONG), true, ViewVersion(0));
-        assert_eq!((block_index.body(KEY), block_index.quarantine.is_empty()), (Some(LONG), true));
-    }
-
-    #[test]
-    fn neither_a_failed_write_nor_a_shorter_block_displaces_an_unreadable_one() {
-        let mut block_index = with_unreadable(LONG);
-        write(&mut block_index, LONG, false);
-        write(&mut block_index, SHORT, true);
-        assert_eq!((block_index.quarantine.items().count(), freed(&mut block_index)), (1, vec![]));
-        write(&mut block_index, LONG, true);
-        assert_eq!(
-            (block_index.quarantine.items().count(), freed(&mut block_index)),
-            (0, vec![label(&SHORT)])
-        );
-    }
-
-    #[test]
-    fn an_unreadable_block_refuses_other_bytes_and_is_freed_after_its_successor_is_synced() {
-        let (mut block_index, other) = (with_unreadable(SHORT), Bytes::from_static(b"nonsense"));
-        let refusal = block_index.put(Item { label: label(&other), replicated: 0 }, other, None);
-        assert_eq!(refusal, Err(Refusal::Different));
-        write(&mut block_index, LONG, true);
-        assert_eq!(freed(&mut block_index), [label(&SHORT)]);
-    }
-
-    /// Has the checksum of `bytes`, since the two differ by the polynomial of CRC-32C.
-    fn forged(bytes: &[u8]) -> Vec<u8> {
-        let difference = [0xf1, 0x76, 0xec, 0x05, 0x01].into_iter().chain(std::iter::repeat(0));
-        bytes.iter().zip(difference).map(|(byte, bits)| byte ^ bits).collect()
-    }
-
-    #[test]
-    fn other_bytes_with_the_same_checksum_replace_no_block_in_memory_or_on_disk() {
-        let other = Bytes::from([forged(&LONG), b" and more".into()].concat());
-        let (item, from) = (Item { label: label(&other), replicated: 0 }, Link::Caller(1));
-        assert!(label(&LONG).describes(&other[..LONG.len()]));
-
-        let mut block_index = BlockIndex::default();
-        block_index.put(Item { label: label(&LONG), replicated: 0 }, LONG, None).unwrap();
-        assert_eq!(block_index.put(item, other.clone(), None), Err(Refusal::Different));
-        block_index.written(label(&LONG), true, ViewVersion(0));
-        assert_eq!(block_index.put(item, other.clone(), None), Err(Refusal::Different));
-
-        block_index.uncache(KEY);
-        block_index.out.clear();
-        assert_eq!(block_index.put(item, other, Some(from)), Ok(None));
-        assert_eq!(block_index.resume_writes(label(&LONG), Some(&LONG)), [(item.label, vec![from])]);
-        assert!(
-            block_index.writing_bytes == 0 && matches!(block_index.out.make_contiguous(), [Effect::Read(_)])
-        );
-    }
-
-    #[test]
-    fn a_new_incarnation_that_needs_digests_replaces_no_block_that_cannot_be_read() {
-        let (mut block_index, other) = (BlockIndex::default(), Bytes::from(forged(&LONG)));
-        block_index.recover(vec![(label(&LONG), LONG.len())]);
-        let new = Label { incarnation: Incarnation(2), ..label(&other) }.with_digest(&other);
-        assert_eq!(block_index.put(Item { label: new, replicated: 0 }, other, None), Ok(None));
-        assert_eq!(block_index.resume_writes(label(&LONG), None), [(new, vec![])]);
-    }
-
-    /// Its jury has not seen a block that only repeats what it found.
-    #[test]
-    fn nor_does_it_replace_one_of_its_own_by_a_longer_one() {
-        let mut block_index = BlockIndex::default();
-        let other = Bytes::from([forged(&LONG), b" and more".into()].concat());
-        let [old, new] = [&LONG, &other].map(|bytes| label(bytes).with_digest(bytes));
-        block_index.recover(vec![(old, LONG.len())]);
-        assert_eq!(block_index.put(Item { label: new, replicated: 0 }, other, None), Ok(None));
-        assert_eq!(block_index.resume_writes(old, None), [(new, vec![])]);
-    }
-
-    #[test]
-    fn a_longer_block_is_written_once_the_one_on_disk_has_been_read() {
-        let mut block_index = BlockIndex::default();
-        block_index.recover(vec![(label(&SHORT), SHORT.len())]);
-        assert_eq!(block_index.put(Item { label: label(&LONG), replicated: 0 }, LONG, None), Ok(None));
-        assert_eq!(block_index.resume_writes(label(&SHORT), Some(&SHORT)), []);
-        assert!(matches!(block_index.out.make_contiguous(), [Effect::Read(_), Effect::Write(..)]));
-    }
-
-    #[test]
-    fn after_a_restart_the_earlier_block_is_kept_until_the_later_has_been_read() {
-        let mut block_index = BlockIndex::default();
-        block_index.recover(vec![(label(&LONG), LONG.len()), (label(&SHORT), SHORT.len())]);
-        block_index.read_failed(label(&LONG), ReadError::Io, false);
-        assert_eq!(freed(&mut block_index), []);
-        block_index.read_succeeded(label(&LONG), LONG);
-        assert_eq!(freed(&mut block_index), [label(&SHORT)]);
-    }
-}
+mod tests;

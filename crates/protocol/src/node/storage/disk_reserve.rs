@@ -96,8 +96,9 @@ impl DiskReserve {
             return true;
         };
         let Some(free) = self.free_bytes(block_index, total) else { return false };
-        let replaced = block_index.latest(label.key).map_or(0, |old| self.footprint.on_disk(old.label.len));
-        if replaced >= self.footprint.on_disk(label.len) {
+        let replaced =
+            block_index.latest(label.key).map_or(0, |old| self.footprint.on_disk(old.label.plain_body_len()));
+        if replaced >= self.footprint.on_disk(label.plain_body_len()) {
             return true;
         }
         // A fill cannot begin or end before the source's strays are on two nodes, so the front waits for those.

@@ -37,7 +37,7 @@ impl Fetches {
     pub fn reading_bytes(&self, block_index: &BlockIndex, footprint: Footprint) -> usize {
         let reads =
             self.0.values().filter_map(|queue| queue.read.filter(|&it| block_index.is_being_read(it)));
-        reads.map(|label| footprint.in_memory(label.len)).sum()
+        reads.map(|label| footprint.in_memory(label.plain_body_len())).sum()
     }
 
     pub fn lost(&mut self, link: Link) {

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use super::Storage;
 use crate::limits::max_standing_requests;
 use crate::model::block::{Key, Label, Refusal, SourceId};
+use crate::model::content::Content;
 use crate::node::Context;
 use crate::settings::MAX_OPEN_BALLOTS;
 use crate::{Incarnation, Link, Message, Secret};
@@ -30,13 +31,13 @@ struct Record {
     incarnation: Incarnation,
     /// Earlier frames have been forgotten, and get no more votes.
     first_frame: u64,
-    /// The last block of each frame, with the hash of its plain bytes if it was shown.
+    /// The last block of each frame, with the hash of its content if it was shown.
     blocks: BTreeMap<u64, (Label, Option<blake3::Hash>)>,
 }
 
 impl Juror {
     /// Whether to vote for a block of the newest incarnation. If so, it is remembered.
-    fn agrees(&mut self, label: Label, plain: Option<&[u8]>) -> bool {
+    fn agrees(&mut self, label: Label, content: Option<&Content>) -> bool {
         let Key::Input { frame, source } = label.key else { return false };
         let record = self.records.entry(source).or_default();
         if label.incarnation > record.incarnation {
@@ -46,15 +47,14 @@ impl Juror {
         let is_consistent = match record.blocks.get(&frame) {
             Some(&(old, _)) if old == label => return true,
             Some(&(old, hash)) => {
-                let beginning = plain.and_then(|bytes| bytes.get(..old.len));
-                beginning.is_some_and(|bytes| hash == Some(blake3::hash(bytes)))
+                content.is_some_and(|it| it.len() >= old.len && hash == Some(hash_of(&it.slice(0..old.len))))
             }
             None => frame >= record.first_frame,
         };
         self.blocks -= record.blocks.len();
         if is_consistent {
             self.voted_until = self.voted_until.max(frame + 1);
-            record.blocks.insert(frame, (label, plain.map(blake3::hash)));
+            record.blocks.insert(frame, (label, content.map(hash_of)));
         }
         if record.blocks.len() > MAX_OPEN_BALLOTS as usize {
             record.first_frame = record.blocks.pop_first().map_or(0, |(oldest, _)| oldest + 1);
@@ -73,6 +73,10 @@ impl Juror {
             self.blocks -= record.blocks.extract_if(..frame, |_, _| true).count();
         }
     }
+}
+
+fn hash_of(Content { bytes, flags }: &Content) -> blake3::Hash {
+    blake3::Hasher::new().update(bytes).update(&postcard::to_stdvec(flags).expect("it encodes")).finalize()
 }
 
 impl Storage {
@@ -105,8 +109,8 @@ impl Storage {
         }
         let (Some(me), Some(jury)) = (cx.agent.me, &entry.jury) else { return };
         if jury.has_seat(me) && entry.is_opened_by(label.incarnation, secret) {
-            let plain = body.map(|body| label.unpack(&body, 0..label.len));
-            if self.juror.agrees(label, plain.as_deref()) {
+            let content = body.map(|body| label.content(&body, label.len));
+            if self.juror.agrees(label, content.as_ref()) {
                 cx.agent.send(from, Message::Voted { label, vote: Some(self.receipt_key.vote(label, me)) });
             }
         }
@@ -124,6 +128,7 @@ impl Storage {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::FlagRow;
     use crate::model::view::RunId;
 
     fn label(frame: u64, bytes: &[u8]) -> Label {
@@ -133,13 +138,26 @@ mod tests {
     #[test]
     fn a_later_block_of_a_frame_must_be_seen_to_begin_with_the_last() {
         let mut juror = Juror::default();
-        let mut shown = |bytes: &[u8]| juror.agrees(label(0, bytes), Some(bytes));
+        let mut shown =
+            |bytes: &'static [u8]| juror.agrees(label(0, bytes), Some(&Bytes::from(bytes).into()));
         assert!(shown(b"sam") && shown(b"sam") && shown(b"sample"));
         assert!(!shown(b"samovar") && !shown(b"sim") && !shown(b"simple"));
         assert!(!juror.agrees(label(0, b"samples"), None));
 
         assert!(juror.agrees(label(1, b"sam"), None) && juror.agrees(label(1, b"sam"), None));
-        assert!(!juror.agrees(label(1, b"sim"), None) && !juror.agrees(label(1, b"simple"), Some(b"simple")));
+        let simple = Bytes::from("simple").into();
+        assert!(!juror.agrees(label(1, b"sim"), None) && !juror.agrees(label(1, b"simple"), Some(&simple)));
+    }
+
+    #[test]
+    fn a_later_block_of_a_frame_must_begin_with_the_same_flags() {
+        let mut juror = Juror::default();
+        let mut shown = |flags: &[u8]| {
+            let mut content = Content::from(Bytes::from(vec![0; flags.len()]));
+            flags.iter().zip(0..).for_each(|(&it, at)| content.flags.push(at..at + 1, FlagRow::new(&[it])));
+            juror.agrees(label(0, &content.bytes), Some(&content))
+        };
+        assert!(shown(&[1]) && !shown(&[0, 0]) && shown(&[1, 0]) && !shown(&[1, 1, 1]) && shown(&[1, 0, 1]));
     }
 
     #[test]

@@ -1,12 +1,8 @@
 //! Answers the reports of SPEAD gateways with the array's clock, their sources' progress and each other's addresses.
 
 mod registry;
-mod zeros;
-
-use retune_graph::Rectangle;
 
 pub(super) use self::registry::Gateways;
-pub(super) use self::zeros::PendingZeros;
 use super::Ingest;
 use super::sources::find_source;
 use crate::Link;
@@ -15,29 +11,13 @@ use crate::controller::progress::reports::Client;
 use crate::model::block::SourceId;
 use crate::model::frames::input_width;
 use crate::model::resolved_view::ResolvedRun;
-use crate::wire::gateway::{GatewayReply, GatewayReport, Progress, RealZeros, SourceProgress};
+use crate::wire::gateway::{GatewayReply, GatewayReport, Progress, SourceProgress};
 use crate::wire::report::ClientReport;
 use crate::wire::request::RequestError;
 
 impl Ingest {
     pub fn gateways(&self) -> &Gateways {
         &self.gateways
-    }
-
-    /// Keeps the real zeros that a gateway tells of. If it tells of none, returns those that are kept.
-    pub fn real_zeros(
-        &mut self,
-        seen: Observed,
-        input: usize,
-        range: &Rectangle,
-        told: Vec<RealZeros>,
-    ) -> Result<Vec<RealZeros>, RequestError> {
-        let Some(source) = find_source(seen, input, range)? else { return Ok(Vec::new()) };
-        if told.is_empty() {
-            return Ok(self.zeros.of(source));
-        }
-        self.zeros.add(source, told, seen.acknowledged(seen.current(None)?, source));
-        Ok(Vec::new())
     }
 
     pub fn hear_gateway(

@@ -1,7 +1,9 @@
-//! The client that reads back what nodes store: stretches of input, and tables.
+//! The client that reads back what nodes store: stretches of input, their blocks, and tables.
 //!
 //! It holds nothing back and tells the controller nothing, so it cannot stall a stream. The price is that what
 //! it asks for may be released first.
+
+mod blocks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,13 +13,15 @@ use retune_buffer::Buffer;
 use retune_compiler::NodeId;
 use retune_graph::{Name, Part, Writer, assemble};
 
+use self::blocks::Blocks;
 use crate::agent::Agent;
 use crate::agent::pull::{Answered, Puller};
 use crate::client::Client;
 use crate::failure::{Failure, check_run};
 use crate::machine::ms;
-use crate::model::block::{Hash, Key, checksum};
-use crate::model::frames::frame_tokens;
+use crate::model::block::{Hash, Key, SourceId, checksum};
+use crate::model::content::Content;
+use crate::model::frames::{frame_tokens, source_token_bytes};
 use crate::model::resolved_view::{Build, ResolvedView};
 use crate::model::route::Origin;
 use crate::model::view::RunId;
@@ -36,6 +40,7 @@ pub struct Retriever {
     /// The stretches that are known to be stored.
     stored: BTreeSet<u64>,
     chunks: BTreeMap<Key, Chunk>,
+    blocks: Blocks,
 }
 
 enum Chunk {
@@ -45,9 +50,9 @@ enum Chunk {
 
 impl Retriever {
     pub fn new(run: RunId, build: Build, seed: u64) -> Retriever {
-        let (stretches, stored, chunks) = Default::default();
+        let (stretches, stored, chunks, blocks) = Default::default();
         let agent = Agent::new(build, seed);
-        Retriever { agent, run, puller: Puller::new(), stretches, next_stretch: 0, stored, chunks }
+        Retriever { agent, run, puller: Puller::new(), stretches, next_stretch: 0, stored, chunks, blocks }
     }
 
     pub fn resolved(&self) -> &ResolvedView {
@@ -93,6 +98,26 @@ impl Retriever {
         self.stored.remove(&ticket);
         let (name, parts) = self.stretches.remove(&ticket).expect("it was just seen");
         Ok(Some(assemble(&parts, &name, Buffer::new)))
+    }
+
+    /// Asks for the first `tokens` of a source's frame, with their flags. The view must have that source.
+    pub fn request_block(&mut self, source: SourceId, frame: u64, tokens: u64) -> Result<(), Failure> {
+        self.is_ready()?;
+        let graph = &self.agent.resolved.run.as_ref().expect("it is ready").graph;
+        let len = tokens as usize * source_token_bytes(graph, &self.agent.view().sources[source]);
+        self.blocks.request(Key::Input { frame, source }, len);
+        Ok(())
+    }
+
+    /// It is `Some(None)` if the nodes have released that block.
+    pub fn take_block(&mut self, source: SourceId, frame: u64) -> Result<Option<Option<Content>>, Failure> {
+        self.is_ready()?;
+        let (key, is_released) = (Key::Input { frame, source }, frame < self.agent.view().marks.first_frame);
+        let content = self.blocks.take(key);
+        if is_released {
+            self.blocks.cancel(key);
+        }
+        Ok((content.is_some() || is_released).then_some(content))
     }
 
     /// Asks for a version of a table, until its chunks are here. It is `Some(None)` if the nodes have let it go.
@@ -152,7 +177,11 @@ impl Client for Retriever {
 
     fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
         match message {
-            Message::Fetched(item) if item.label.describes(&body) => {
+            Message::Fetched(item) if matches!(item.label.key, Key::Input { .. }) => {
+                self.blocks.fetched(&self.agent, self.run, node, item, &body);
+            }
+            Message::Missing { key } => self.blocks.missing(self.agent.now, node, key),
+            Message::Fetched(item) if item.label.describes(&body.clone().into()) => {
                 self.chunks.entry(item.label.key).and_modify(|chunk| *chunk = Chunk::Here(body));
             }
             message => {
@@ -174,6 +203,9 @@ impl Client for Retriever {
         self.puller.grant(&mut self.agent);
         if self.agent.out.is_empty() {
             self.fetch_chunks();
+        }
+        if self.is_ready() == Ok(true) {
+            self.blocks.ask(&mut self.agent, self.run);
         }
     }
 }

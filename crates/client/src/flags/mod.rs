@@ -1,0 +1,116 @@
+//! The flags that say which samples are real.
+//!
+//! A gateway or a feed states them in the samples' own blocks, so the two are stored, adopted and repaired as one. The
+//! input of flags, which programs read, is a copy. It is written once the samples are acknowledged, and whoever follows a
+//! killed source completes it from the blocks.
+//!
+//! A stretch has the flags of its last token, since only the source that completes it knows whether all of it is real.
+
+mod ahead;
+mod fill;
+mod sink;
+mod stored;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use retune_formats::FlagGrid;
+use retune_graph::{Graph, Rectangle};
+use retune_protocol::view::View;
+use retune_protocol::{BlockFlags, FlagRow};
+
+pub(crate) use self::ahead::MissingFlags;
+pub use self::fill::check_fill;
+pub(crate) use self::fill::prepare_fill;
+pub(crate) use self::sink::FlagSink;
+pub(crate) use self::stored::Unstated;
+use crate::record::{Record, SliceId};
+use crate::{Client, Result, Source, SourceOptions};
+
+/// A slice of samples, and the slice of flags that stands for it.
+#[derive(Clone)]
+pub(crate) struct FlagPair {
+    pub client: Client,
+    pub graph: Arc<Graph>,
+    pub samples: SliceId,
+    pub flags: SliceId,
+    pub grid: FlagGrid,
+}
+
+impl FlagPair {
+    /// It is `None` unless the input `flags` can stand for these samples.
+    pub fn new(client: &Client, graph: &Arc<Graph>, samples: SliceId, flags: usize) -> Option<FlagPair> {
+        let grid = FlagGrid::of(graph, samples.input, flags)?;
+        let range = Rectangle::of(grid.flags(), &grid.covering(&samples.range.slice(grid.token())));
+        let flags = SliceId { input: flags, range };
+        Some(FlagPair { client: client.clone(), graph: graph.clone(), samples, flags, grid })
+    }
+
+    /// The pair of these samples, if a gateway or a feed has made their flags.
+    pub fn of_samples(client: &Client, graph: &Arc<Graph>, samples: &SliceId) -> Option<FlagPair> {
+        FlagPair::new(client, graph, samples.clone(), samples.record(&client.view()).flags?)
+    }
+
+    /// The same, given the flags.
+    pub fn of_flags(client: &Client, graph: &Arc<Graph>, flags: &SliceId) -> Option<FlagPair> {
+        let view = client.view();
+        let claimants = view
+            .sources
+            .iter()
+            .filter(|it| it.input != flags.input && Record::parse(&it.note).flags == Some(flags.input));
+        let samples = claimants.map(|it| SliceId { input: it.input, range: it.range.clone() });
+        samples
+            .filter_map(|it| FlagPair::new(client, graph, it, flags.input))
+            .find(|it| it.flags.range == flags.range)
+    }
+
+    pub fn stretch(&self) -> u64 {
+        self.grid.stretch()
+    }
+
+    /// The number of flags in a row.
+    pub fn width(&self) -> usize {
+        self.flags.range.elements(self.grid.flags())
+    }
+
+    pub fn name(&self, slice: &SliceId) -> &str {
+        &self.graph.inputs[slice.input].name
+    }
+
+    /// Opens the source of the flags, given the options of the samples.
+    pub async fn open_flags(&self, options: &SourceOptions) -> Result<Source> {
+        let options =
+            SourceOptions { range: None, slice: self.options(&self.flags).slice, ..options.clone() };
+        self.client.unchecked_source(self.name(&self.flags), options).await
+    }
+
+    /// Those that open one of its two slices.
+    fn options(&self, slice: &SliceId) -> SourceOptions {
+        let whole = &self.graph[self.graph.inputs[slice.input].stream].shape;
+        SourceOptions { slice: slice.range.slice(whole), ..SourceOptions::default() }
+    }
+
+    /// The rows in which zeros stand in for any sample.
+    pub fn filled_rows(&self, view: &View) -> Vec<Range<u64>> {
+        let fills = self.samples.source(view).into_iter().flat_map(|it| view.sources[it].fills.ranges());
+        fills.map(|it| it.start / self.stretch()..it.end.div_ceil(self.stretch())).collect()
+    }
+
+    /// What the block of some `tokens` is to say of them, given the `rows` from that of the first token on. Tokens beyond
+    /// the last row are missing, since their source will not complete their stretch.
+    pub fn block_flags(&self, tokens: Range<u64>, rows: &[u8]) -> BlockFlags {
+        let (stretch, token_bytes, missing) = (self.stretch(), self.token_bytes(), vec![0; self.width()]);
+        let offset =
+            |token: u64| (token.clamp(tokens.start, tokens.end) - tokens.start) as usize * token_bytes;
+        let rows = rows.chunks(missing.len()).chain(std::iter::repeat(&missing[..]));
+        let mut flags = BlockFlags::default();
+        for (number, row) in (tokens.start / stretch..tokens.end.div_ceil(stretch)).zip(rows) {
+            flags.push(offset(number * stretch)..offset((number + 1) * stretch), FlagRow::new(row));
+        }
+        flags
+    }
+
+    fn token_bytes(&self) -> usize {
+        self.samples.range.elements(self.grid.token()) * self.grid.token().elem.bytes()
+    }
+}

@@ -1,0 +1,55 @@
+# Flags in their samples' blocks
+
+## The problem
+
+Flags are a second input, which is written once the samples are acknowledged. A kill in between left samples without flags, and whoever came next had to find them.
+There were four ways to do so, and each had been added for a bug of the one before:
+
+| way | added for | failed |
+|---|---|---|
+| Read them off the samples | [A15](bugs/A15-flags-after-a-fill.md) | for real zeros, and for padding ([A69](bugs/A69-zeros-are-flagged-as-real-and.md)) |
+| A standby remembers the zeros that it heard | A69 | with no standby |
+| A list of real zeros, in the leader's memory and in a file | [A89](bugs/A89-a-killed-gateways-real-zeros.md) | for shared heaps ([A109](bugs/A109-real-zeros-in-a-shared-heap.md)), and if both were lost |
+| A feed logs its flags in the slice's record | [A82](bugs/A82-a-fill-after-a-killed-feed.md) | while no controller answered |
+
+## The design
+
+A block says which of its tokens are real. So its flags are acknowledged, adopted and repaired with it, and no fault can part the two. One reader, [stored.rs](../crates/client/src/flags/stored.rs), copies them for a gateway, a feed, a close and a fill.
+
+- **Flags are runs of bytes,** each with a bitmap of what is missing. Nodes know nothing of stretches, and a block can be cut after any token.
+- **A stretch has the flags of its last token.** The source that completes a stretch knows whether all of it is real. So a stretch may span frames and sources, and no flag has to precede its padding.
+- **The label says "absent", "all real" or "listed".** Only in the last case does the body end with a list. Both checksums and the digest cover that.
+- **A longer block must repeat the flags of a shorter one.** Holders and jurors check that as they check the bytes. A source that sends found tokens again leaves their flags as they were.
+- **The reader fetches whole blocks,** and takes only bytes that are final by the rule by which nodes compute. That needs no new message.
+
+## Options that lost
+
+These were argued, and not built.
+
+| option | why not |
+|---|---|
+| Derive the input of flags on the nodes, with no second source | Users and stored runs feed it directly, so both paths would stay. |
+| A row of bytes for each stretch, between the samples | Kernels read blocks in place, and packing works in whole tokens. |
+| Always a list | Each sound block would be copied to append it, and would take another page. |
+| Flags in the label | A label has 128 bytes at most, and is in many messages. |
+| List only real zeros | A GUPPI block with dropped packets, or half a lost stretch, is not all zeros. |
+| Count blocks without flags as missing | A gateway that follows a `.npy` file would discard all its samples. |
+
+## Blocks that have no flags
+
+Earlier releases stored none, and Python and most formats have none. The log that an earlier feed left in its record is still read. Beyond that:
+
+- On a gateway's slice, a stretch is real unless it is all zeros. A gateway has always zeroed all of a stretch that was not real. Real zeros that an earlier release left without flags count as missing.
+- If a feed was interrupted on a slice that had flags, or a source with flags began the stretch, it is missing.
+- On a feed's slice, a close is refused until the user supplies them, and a fill gives zeros.
+
+## A wrong guess
+
+The plan said that this would also end [A123](bugs/A123-flags-that-were-fed-ahead.md). It does not, since programs read the copy, and a user can write that first.
+
+## Cost
+
+Inputs without flags pay one byte for each label on the wire, and eight in memory. Their stored form has not changed.
+A block with a loss is copied once more at its source, and summed again by a node that sends all of it to another.
+If a program has an input that could be flags, the disks are planned for the longest list in each block, which is usually one more page.
+A list has at most 262,145 runs, so that a hostile one cannot take a node's memory. Later tokens of such a block have no flags.
