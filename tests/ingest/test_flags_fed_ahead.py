@@ -1,6 +1,7 @@
 """Flags that the stream has before their samples never come to call a missing sample real."""
 
 import time
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -79,6 +80,20 @@ def test_a_source_that_stays_away_is_filled_only_under_zeros(bed, flag):
     shell.write("2.vdif", vdif_frames(values[10 * SAMPLES :, 1:], first=10, threads=[1]).values())
     shell.does("feed x --slice antenna=1 --from 2.vdif")
     assert np.array_equal(stored(bed, "x", 0, len(values)), values)
+
+
+@pytest.mark.parametrize("has_rejoined", [False, True])
+def test_ones_are_taken_beyond_a_fill_only_once_it_has_ended(bed, has_rejoined):
+    shell = submit(bed)
+    shell.write("x.vdif", vdif_frames(voltages(10 * SAMPLES, 2)).values())
+    shell.does("feed x --from x.vdif")
+    source = bed.cluster.source("arrived")
+    shell.does("fill x")
+    require(eventually(lambda: mark(bed, "filled"), 20), "a fill")
+    if has_rejoined:
+        source.send(np.zeros((bed.cluster.source("x").position // SAMPLES - 10, 2), np.uint8))
+    with nullcontext() if has_rejoined else pytest.raises(Exception, match="are being filled"):
+        source.send(np.ones((ROWS, 2), np.uint8))
 
 
 @pytest.mark.parametrize("flag", [0, 1])

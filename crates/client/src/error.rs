@@ -116,7 +116,9 @@ pub enum Error {
          must not take its place, so feed those samples first"
     )]
     FlaggedAhead { flags: String, sample: u64 },
-    #[error("these flags call the stretch at sample {sample} real, but its samples were stored as missing")]
+    #[error(
+        "these flags call the stretch at sample {sample} real, but its samples were stored as missing or are being filled with zeros"
+    )]
     FalseFlag { sample: u64 },
     #[error(transparent)]
     Failed(#[from] Failure),

@@ -15,12 +15,11 @@ use crate::{Error, Result, Samples};
 /// The flags that samples will have. Without a file all are 0, since any sample may be lost.
 type Coming<'a> = Option<(&'a Samples, u64)>;
 
-/// The flags of stored samples that the input of flags lacks, as far as any of them is 0.
-#[derive(Default)]
+/// The flags that a user's source must give as 0.
 pub(crate) struct MissingFlags {
-    /// Runs of rows, with the number of the first.
+    pair: FlagPair,
+    /// Those in the samples' blocks, as runs of rows with the number of the first. Runs with no 0 are left out.
     rows: VecDeque<(u64, Vec<u8>)>,
-    stretch: u64,
 }
 
 impl FlagPair {
@@ -93,25 +92,41 @@ impl FlagPair {
         while let Some(run) = stored.next().await? {
             rows.extend(Some(run).filter(|(_, flags)| flags.contains(&0)));
         }
-        Ok(MissingFlags { rows, stretch: self.stretch() })
+        Ok(MissingFlags { pair: self.clone(), rows })
     }
 }
 
 impl MissingFlags {
-    /// Refuses rows of `width` flags, from row `first` on, that call a missing sample real.
-    pub fn check(&mut self, first: u64, flags: &[u8], width: usize) -> Result<()> {
+    /// Refuses rows, from row `first` on, that call a missing sample real.
+    pub async fn check(&mut self, first: u64, flags: &[u8]) -> Result<()> {
+        if self.first_over_a_fill(first, flags).is_some() {
+            // The reply brings the newest view, in which the samples' source may have ended the fill.
+            self.pair.client.status().await?;
+        }
+        let row = self.first_over_a_loss(first, flags).or(self.first_over_a_fill(first, flags));
+        row.map_or(Ok(()), |row| Err(Error::FalseFlag { sample: row * self.pair.stretch() }))
+    }
+
+    /// A fill may have begun since the source opened, and its zeros may be yet to come.
+    fn first_over_a_fill(&self, first: u64, flags: &[u8]) -> Option<u64> {
+        let filled = self.pair.filled_rows(&self.pair.client.view());
+        let real =
+            (first..).zip(flags.chunks(self.pair.width())).filter(|(_, row)| row.iter().any(|&it| it != 0));
+        real.map(|(number, _)| number).find(|number| filled.iter().any(|it| it.contains(number)))
+    }
+
+    fn first_over_a_loss(&mut self, first: u64, flags: &[u8]) -> Option<u64> {
+        let width = self.pair.width();
         let rows_of = |first: u64, flags: &[u8]| first..first + (flags.len() / width) as u64;
         while self.rows.pop_front_if(|(at, ours)| rows_of(*at, ours).end <= first).is_some() {}
         for (at, ours) in &self.rows {
             let Some(both) = overlap(&rows_of(first, flags), &rows_of(*at, ours)) else { break };
             let offset = |start: u64| (both.start - start) as usize * width;
             if let Some(index) = first_false(&flags[offset(first)..], &ours[offset(*at)..]) {
-                return Err(Error::FalseFlag {
-                    sample: (both.start + (index / width) as u64) * self.stretch,
-                });
+                return Some(both.start + (index / width) as u64);
             }
         }
-        Ok(())
+        None
     }
 }
 
