@@ -53,3 +53,12 @@ Inputs without flags pay one byte for each label on the wire, and eight in memor
 A block with a loss is copied once more at its source, and summed again by a node that sends all of it to another.
 If a program has an input that could be flags, the disks are planned for the longest list in each block, which is usually one more page.
 A list has at most 262,145 runs, so that a hostile one cannot take a node's memory. Later tokens of such a block have no flags.
+
+`feed` was timed three times in turn with the build before, both unreleased `dev` builds, with two nodes on four cores of a busy machine. The large files have 131 MB. The spread hides any difference. The gateway's rate was not measured.
+
+| file | before, s | after, s | the feed's core-seconds before | after |
+|---|---|---|---|---|
+| `.npy`, no flags | 0.56, 0.78, 0.67 | 0.84, 0.41, 1.08 | 0.18, 0.28, 0.19 | 0.27, 0.19, 0.46 |
+| sound VDIF | 0.51, 0.73, 0.50 | 0.65, 0.62, 0.56 | 0.36, 0.49, 0.32 | 0.49, 0.38, 0.40 |
+| VDIF that lacks 2% of its frames | 0.68, 0.78, 0.76 | 0.70, 0.59, 0.59 | 0.40, 0.38, 0.46 | 0.54, 0.38, 0.38 |
+| VDIF of 256 kB | 0.22, 0.20, 0.24 | 0.24, 0.19, 0.21 | 0.04 each | 0.04, 0.03, 0.04 |
