@@ -14,6 +14,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Subgraphs and wide vectors](subgraphs.md): small stages become one loop over their static schedule, with a back end of our own for AVX2 and AVX-512, and loops over time go by rows.
 - [What programs could not say](saying-more.md): a count is an ordinary input, and a table is computed by the interpreter.
 - [The chain's kernels](kernels.md): beamforming and the filter bank, fast and to the same bits on every processor.
+- [One stage finds bursts](one-stage-finds-bursts.md): each excess is explained once, drifting ripples, trains of pulses, and a trigger with no state.
 - [Candidates that survive a restart](candidates.md): what the trigger holds, suppression in place of clusters, and what `boxcar` hides.
 - [The burst search](burst-search.md): dedispersion without state, keeping three stages together, and clustering.
 - [The correlator](correlate.md): its kernel, windows that skip spectra, and calibration.

@@ -1,5 +1,7 @@
 # Candidates that survive a restart
 
+This is the trigger that read a `boxcar`, up to c374c22e, which also has the scripts named here. [One stage](one-stage-finds-bursts.md) has replaced it.
+
 Unless the disks fill, the trigger's only lasting state is its confirmed output. At d8f0b98b that was the first hit of an open cluster, which forgot excesses and released sweeps (B54, B61).
 
 ## Suppression in place of clusters

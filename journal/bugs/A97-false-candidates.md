@@ -2,7 +2,9 @@
 
 ## Status
 
-Open for one or two beams, and for wide bursts in an excess, which can be misplaced. A burst of 100 spectra can give two candidates, as 1 of 8 did.
+Fixed by [the stage `bursts`](../one-stage-finds-bursts.md). Dropouts and pulses are fitted away, and widths are fitted up to 128 spectra. The fixes below came before that, and left it so:
+
+> Open for one or two beams, and for wide bursts in an excess, which can be misplaced. A burst of 100 spectra can give two candidates, as 1 of 8 did.
 
 ## Who found it
 
@@ -23,4 +25,4 @@ B61's fix took false or misplaced candidates among fresh injections from 25 to 7
 ## Tests
 
 - [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py)
-- [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py)
+- [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py)

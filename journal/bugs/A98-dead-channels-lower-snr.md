@@ -2,7 +2,9 @@
 
 ## Status
 
-Open.
+Fixed by [the stage `bursts`](../one-stage-finds-bursts.md). Zeros are absent, and the noise is measured in each channel, so `snr` counts only live powers. The fixes below came before that, and left it so:
+
+> Open.
 
 ## Who found it
 
@@ -23,4 +25,4 @@ With those channels masked, `snr` is right. See [the design](../candidates.md).
 
 ## Tests
 
-- [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py)
+- [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py)

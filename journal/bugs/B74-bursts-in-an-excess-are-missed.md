@@ -2,7 +2,9 @@
 
 ## Status
 
-Open for bursts in an excess, and for those of the widest boxcar beside a bright one. A brief pulse is an excess too: it hid 5 of 8 wide bursts of `snr` 20 that all beams saw.
+Fixed by [the stage `bursts`](../one-stage-finds-bursts.md). A step or a pulse is fitted away before the next excess is judged, so it hides no burst. The fixes below came before that, and left it so:
+
+> Open for bursts in an excess, and for those of the widest boxcar beside a bright one. A brief pulse is an excess too: it hid 5 of 8 wide bursts of `snr` 20 that all beams saw.
 
 ## Who found it
 
@@ -28,4 +30,4 @@ B61's fix took misses among fresh injections from 391 to 227. See [the design](.
 ## Tests
 
 - [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py)
-- [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py)
+- [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py)

@@ -2,7 +2,9 @@
 
 ## Status
 
-Open for a trigger that restarts where it cannot see the checkpoint, as on another machine with no shared folder, or if [no disk took it](C108-the-triggers-full-disk-stopped-the-stream.md).
+Fixed by [the stage `bursts`](../one-stage-finds-bursts.md). The window is the runtime's state, and each token repeats the events of the window before. So the trigger has nothing to save, and the checkpoint is gone. The fixes below came before that, and left it so:
+
+> Open for a trigger that restarts where it cannot see the checkpoint, as on another machine with no shared folder, or if [no disk took it](C108-the-triggers-full-disk-stopped-the-stream.md).
 
 ## Who found it
 
@@ -18,7 +20,7 @@ It saves [a checkpoint](../candidates.md#full-disks) before it confirms such sco
 
 ## Tests
 
-[test_trigger_faults.py](../../tests/clients/test_trigger_faults.py), and for what is open [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py)
+[test_trigger_faults.py](../../tests/clients/test_trigger_faults.py)
 
 ## Cost
 

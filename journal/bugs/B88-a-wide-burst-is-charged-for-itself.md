@@ -2,8 +2,10 @@
 
 ## Status
 
-Open for faint bursts whose sweep is at most a few times their width, with one beam or if most beams see them.
-Such a burst differs little from an undispersed pulse, which must give no candidate: see [A83](A83-a-brief-return-with-few-beams.md).
+Fixed by [the stage `bursts`](../one-stage-finds-bursts.md). A burst is compared with the undispersed pulse that fits best, and is not charged for it. One that is nearly such a pulse stays its twin. The fixes below came before that, and left it so:
+
+> Open for faint bursts whose sweep is at most a few times their width, with one beam or if most beams see them.
+> Such a burst differs little from an undispersed pulse, which must give no candidate: see [A83](A83-a-brief-return-with-few-beams.md).
 
 ## Who found it
 
@@ -21,7 +23,7 @@ Among 1,440 harder ones in clean noise, misses fell from 398 to 182. See [the nu
 ## Tests
 
 - [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py)
-- [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) shows what is open.
+- [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) shows what is open.
 
 ## Cost
 

@@ -10,11 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [B74](B74-bursts-in-an-excess-are-missed.md) | Bursts inside an excess of power, or faint beside bright ones, are missed |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
-| [B88](B88-a-wide-burst-is-charged-for-itself.md) | A lone wide burst is charged for its own trial 0, and can be missed |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | A charge in quadrature about halved the misses in clean noise. A smaller one gave more false alarms |
-| [B80](B80-a-kill-on-full-disks.md) | On full disks, a kill of the trigger during a sweep loses the burst |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | Fixed where the next trigger sees the checkpoint |
-| [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | No fix was tried |
-| [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates |  | [test_remainders_bursts.py](../../checks/finds/remainders/test_remainders_bursts.py) | The fix of B61 made them fewer |
 | [B93](B93-repeated-packets-of-long-heaps.md) | Repeated packets of heaps that outlast `--wait` cost timely ones |  | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | No fix was tried. The fix of B90 or B91 made it worse |
 | [B90](B90-a-wrong-clock-beside-long-heaps.md) | One wrong clock costs the other antennas samples if heaps outlast `--wait` | with its tests | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | Fixed for a clock two heaps ahead. Half a heap ahead costs less than it did |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
@@ -70,18 +65,20 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [B74](B74-bursts-in-an-excess-are-missed.md) | Bursts inside an excess of power, or faint beside bright ones, are missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
+| [B88](B88-a-wide-burst-is-charged-for-itself.md) | A lone wide burst is charged for its own trial 0, and can be missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
+| [B80](B80-a-kill-on-full-disks.md) | On full disks, a kill of the trigger during a sweep loses the burst | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | A search needs the stage `bursts`, and more cores |
+| [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
+| [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
 | [A95](A95-unheard-descriptors.md) | A gateway misread senders whose descriptors it had not heard or had forgotten | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Senders without descriptors need `--layout` |
 | [B89](B89-a-kill-while-descriptors-are-awaited.md) | A lone gateway that was killed while it waited for descriptors lost up to 2.5 s | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | as for A95 |
-<<<<<<< HEAD
 | [C131](C131-a-silent-name-server.md) | One silent name server of two stopped the cluster | with its tests | [test_host_names.py](../../tests/operating/test_host_names.py) | A new process still waits 5 s for the first look-up of each name |
 | [C132](C132-a-silent-first-address.md) | A name's second address was never tried | with its tests | [test_host_names.py](../../tests/operating/test_host_names.py) | Such a dial takes 250 ms longer than one whose first address answers |
 | [C133](C133-limits-of-control-groups-and-slurm.md) | Limits of cgroup v1 and of Slurm were ignored | with its tests | [test_containers.py](../../tests/operating/test_containers.py) | Nodes that relied on the larger defaults get less |
 | [C134](C134-a-node-in-a-container.md) | A node ignored SIGTERM as process 1, and was silent if its name was taken | with its tests | [test_containers.py](../../tests/operating/test_containers.py) | One more message in the protocol |
 | [D29](D29-an-unguarded-port-of-etcd.md) | `retune etcd` let an unguarded port for HTTP through | with its tests | [etcd_ports.rs](../../crates/cli/src/etcd_ports.rs) | A port for metrics beyond loopback needs HTTPS and certificates |
-=======
 | [A123](A123-flags-that-were-fed-ahead.md) | Flags that were fed ahead called a damaged frame real | with its tests | [test_flags_fed_ahead.py](../../tests/ingest/test_flags_fed_ahead.py) | Such a feed, gateway or fill is refused |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway was killed, real zeros were flagged as missing | with its tests | [test_real_zeros.py](../../tests/gateway/test_real_zeros.py) | format; a block with a loss is copied once more |
->>>>>>> 8d1aab8e (Store flags in their samples' blocks)
 | [A125](A125-calibrate-without-the-delays.md) | `calibrate` set useless gains on a tracking run if it was not given the delays | with its tests | [test_calibrating_while_tracking.py](../../tests/python/test_calibrating_while_tracking.py) | It waits for delays that were just set |
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source took sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A noisy antenna among three takes `leave_out` |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` let a blind majority set the gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Solving takes 3 to 7 times as long with 512 antennas |

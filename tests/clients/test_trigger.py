@@ -5,7 +5,6 @@ import json
 import numpy as np
 import pytest
 from array_site import ANTENNAS, CHANNELS, INTEGRATE
-from burst_kit import both_searches
 
 import retune
 
@@ -58,9 +57,8 @@ def test_noise_gives_no_candidate_and_python_can_dump_it(site):
         cluster.dump(path, 0)
 
 
-@both_searches
-def test_outages_give_no_candidate_and_do_not_hide_a_burst_between_them(site, settings, flags):
-    site.submit("frb", trials=200, **{name: json.dumps(value) for name, value in settings.items()})
+def test_outages_give_no_candidate_and_do_not_hide_a_burst_between_them(site):
+    site.submit("frb", trials=200)
     samples = retune.Sky(ANTENNAS, 1, [BURST]).samples(3 * LENGTH).copy()
     for start, end, antennas in [
         (300, 400, 8),
@@ -72,7 +70,7 @@ def test_outages_give_no_candidate_and_do_not_hide_a_burst_between_them(site, se
         samples[start * SPECTRUM : end * SPECTRUM, :antennas] = 0
     retune.Cluster(site.folder / site.cluster_file).feed("antennas", samples, close=True)
 
-    line, _warning = site.retune(" ".join(["trigger", *flags])).splitlines()
+    line, _warning = site.retune("trigger").splitlines()
     assert_is_the_burst(json.loads(line))
 
 
@@ -101,7 +99,6 @@ def test_an_open_candidate_does_not_stop_a_stream_whose_disks_are_small(site):
 def test_an_open_candidate_is_printed_before_full_disks_let_its_scores_go(site):
     site.submit("frb", nodes=2, disk="64MiB", frame=65_536, integrate=128)
     trigger = site.start("trigger")
-    # No verdict is final before sample 10,000,000.
     site.retune(f"{FEED.replace('dm=1.4', 'dm=10')} --until 9000000")
     trigger.kill()
     printed, warnings = trigger.communicate()
@@ -111,8 +108,9 @@ def test_an_open_candidate_is_printed_before_full_disks_let_its_scores_go(site):
 
 def test_what_cannot_work_is_refused(site):
     site.submit("kestrel", nodes=2)
-    assert "holds no scores" in site.refusal("trigger beams")
-    assert "above zero" in site.refusal("trigger beams --threshold nan")
+    assert "holds no events" in site.refusal("trigger beams")
+    for threshold in "nan", 0, 5.9:
+        assert "at least 6" in site.refusal(f"trigger beams --threshold {threshold}")
     assert "from -1 to 1" in site.refusal(FEED.replace("0.25", "25"))
 
 

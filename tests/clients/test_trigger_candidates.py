@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 import pytest
-from burst_kit import BLOCK, SIZES, SPECTRUM, Trigger, both_searches, brief, burst, is_of, search
+from burst_kit import BLOCK, SIZES, SPECTRUM, Trigger, brief, burst, is_of, search
 from testbed import require
 
 import retune
@@ -14,18 +14,17 @@ TRAIN = [burst(3400 + 270 * n, trial=300, amplitude=1.6 + 0.2 * n) for n in rang
 BURSTS = [burst(1950, 80, 1.3), *TRAIN, burst(7900, 450, 0.7), burst(10_000, 150, 2.5)]
 
 
-@both_searches
-def test_a_restart_every_256_spectra_gives_the_candidates_and_dumps_of_an_unbroken_run(bed, settings, flags):
+def test_a_restart_every_256_spectra_gives_the_candidates_and_dumps_of_an_unbroken_run(bed):
     cluster = bed.start(3, memory="512MiB", disk="1GiB")
-    cluster.submit(search(trials=512, **settings), subscriptions=["default", "unbroken", "watcher"], keep=600)
+    cluster.submit(search(trials=512), subscriptions=["default", "unbroken", "watcher"], keep=600)
     cluster.set_table("gains", np.full((SIZES["antennas"], SIZES["channels"]), 1.25), at=1250 * SPECTRUM)
     samples = retune.Sky(SIZES["antennas"], 1, BURSTS).samples(BLOCKS * BLOCK)
     samples[5300 * SPECTRUM : 5700 * SPECTRUM, :3] = 0
-    options, printed = ["--dump", "dumps", "--slices", "1", *flags], []
+    options, printed = ["--dump", "dumps", "--slices", "1"], []
     watcher, seen = cluster.read("scores", subscription="watcher"), 0
     for block, piece in enumerate(np.split(samples, BLOCKS)):
         cluster.feed("antennas", piece)
-        while seen < 256 // settings.get("block", 32) * block:
+        while seen < block:
             seen += len(next(watcher))
         trigger = Trigger(bed, *options)
         time.sleep(0.5)
@@ -41,7 +40,7 @@ def test_a_restart_every_256_spectra_gives_the_candidates_and_dumps_of_an_unbrok
     assert len(unbroken) == len(BURSTS) and all(map(is_of, unbroken, BURSTS)), brief(unbroken)
 
 
-def test_a_sidelobe_of_a_clipped_burst_is_no_second_candidate(bed):
+def test_a_sidelobe_of_a_bright_burst_is_no_second_candidate(bed):
     cluster = bed.start(3)
     cluster.submit(search(antennas=6, trials=160))
     sky = retune.Sky(6, 93, [retune.Burst(at=1_100_000, dm=1.1, direction=-0.5, amplitude=2.5)])
@@ -49,11 +48,12 @@ def test_a_sidelobe_of_a_clipped_burst_is_no_second_candidate(bed):
     assert [it["beam"] for it in Trigger(bed).finish()] == [2]
 
 
-def test_a_guest_with_short_blocks_finds_a_burst_just_after_a_rise_and_one_just_after_another(bed):
+def test_a_guest_finds_a_burst_just_after_a_rise_and_one_just_after_another(bed):
     guest, cluster = retune.Program(), bed.start(3)
-    white = guest.stage("whiten", guest.input("detect", "f32[beam=8, channel=64]"), block=256, fft_order=True)
-    sums = guest.stage("dedisperse", white.delayed(199), trials=200, highest=618.92e6, lowest=580.47e6)
-    guest.output("scores", guest.stage("boxcar", sums.delayed(31), block=32))
+    powers = guest.input("detect", "f32[beam=8, channel=64]")
+    guest.output(
+        "scores", guest.stage("bursts", powers, fft_order=True, trials=200, highest=618.92e6, lowest=580.47e6)
+    )
     cluster.submit(search())
     (output,) = cluster.add(guest, "fine").outputs
     cluster.set_table("gains", np.full((SIZES["antennas"], SIZES["channels"]), 1.1), at=1250 * SPECTRUM)
@@ -63,14 +63,14 @@ def test_a_guest_with_short_blocks_finds_a_burst_just_after_a_rise_and_one_just_
     assert len(found) == 3 and all(map(is_of, found, bursts)), brief(found)
 
 
-def after_outages(bed, outages, blocks, flags, **settings):
+def after_outages(bed, outages, blocks, **settings):
     samples = retune.Sky(SIZES["antennas"], 1, []).samples(blocks * BLOCK + SPECTRUM)
     for start, end, antennas in outages:
         samples[start * SPECTRUM : end * SPECTRUM, :antennas] = 0
     cluster = bed.start(3)
     cluster.submit(search(**settings))
     cluster.feed("antennas", samples, close=True)
-    return brief(Trigger(bed, *flags).finish())
+    return brief(Trigger(bed).finish())
 
 
 OUTAGES = {
@@ -82,9 +82,8 @@ OUTAGES = {
 
 @pytest.mark.parametrize("beams", [1, 2, 8])
 @pytest.mark.parametrize("case", OUTAGES)
-@both_searches
-def test_an_outage_gives_no_candidate(bed, case, beams, settings, flags):
-    assert after_outages(bed, *OUTAGES[case], flags, beams=beams, **settings) == []
+def test_an_outage_gives_no_candidate(bed, case, beams):
+    assert after_outages(bed, *OUTAGES[case], beams=beams) == []
 
 
 def test_a_burst_in_a_clean_block_is_found_after_a_small_rise_in_gain(bed):

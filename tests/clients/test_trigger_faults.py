@@ -15,7 +15,7 @@ LONG_SPECTRUM = SIZES["channels"] * 128
 
 
 def killed_on_full_disks(bed, end, first, second):
-    """The candidates of two triggers. The first is killed with scores up to spectrum 1,536, near a burst's `end`."""
+    """The candidates of two triggers. The first is killed with events up to spectrum 1,536, near a burst's `end`."""
     search(integrate=128, trials=1024).save(file := bed.folder / "search.toml")
     file.write_text(f"frame = 65536\n{file.read_text()}")
     cluster = bed.start(2, disk="64MiB")
@@ -37,11 +37,16 @@ def with_home(bed, folder):
     return lambda: Trigger(bed, before=["env", f"XDG_STATE_HOME={bed.folder / folder}"])
 
 
-@pytest.mark.parametrize("end, home", [(1500, "home"), (1560, "home"), (1500, "/dev/null")])
-def test_a_kill_on_full_disks_loses_no_burst(bed, end, home):
-    found = killed_on_full_disks(bed, end, with_home(bed, home), with_home(bed, home))
+@pytest.mark.parametrize("end", [1500, 1560])
+def test_a_kill_on_full_disks_loses_no_burst(bed, end):
+    """The triggers share no folder, as on two machines."""
+    found = killed_on_full_disks(bed, end, with_home(bed, "home"), with_home(bed, "other"))
     assert [(it["beam"], it["time"]) for it in found] == [(5, pytest.approx(end, abs=16))]
-    assert not list(bed.folder.rglob("trigger-*"))
+
+
+def test_a_candidate_that_was_printed_before_a_kill_on_full_disks_is_at_most_repeated(bed):
+    first, *repeats = killed_on_full_disks(bed, 1300, with_home(bed, "home"), with_home(bed, "other"))
+    assert (first["beam"], first["time"]) == (5, pytest.approx(1300, abs=16)) and repeats in ([], [first])
 
 
 def test_candidates_go_on_with_no_controller(bed):
@@ -70,7 +75,7 @@ def test_a_dump_gives_up_and_leaves_no_file_if_all_nodes_are_dead(bed):
     assert not list(bed.folder.glob("some.npy*"))
 
 
-def test_a_kill_loses_no_burst_if_no_disk_takes_the_checkpoint(bed):
+def test_a_kill_loses_no_burst_if_the_trigger_has_no_folder_to_write_to(bed):
     def trigger():
         return Trigger(bed, before=["env", "-C", "/proc", "XDG_STATE_HOME=/dev/null"])
 
@@ -90,18 +95,18 @@ def on_small_disks(bed, ends):
 def test_the_stream_goes_on_if_the_trigger_can_write_no_file(bed):
     cluster, samples = on_small_disks(bed, ends := [700, 7000])
     unable = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
-    command = [*unable, *bed.command("trigger", "--dump", "dumps", "--checkpoints", "checkpoints")]
+    command = [*unable, *bed.command("trigger", "--dump", "dumps")]
     trigger = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, cwd=bed.folder)
     bed.processes["trigger"] = trigger
     assert Call(cluster.feed, "antennas", samples, close=True).ends_within(90), "the stream is stuck"
     lines, warnings = trigger.communicate(timeout=90)
     assert [json.loads(it)["time"] for it in lines.splitlines()] == pytest.approx(ends, abs=8)
-    assert trigger.returncode == 1 and b"no checkpoint can be saved" in warnings
+    assert trigger.returncode == 1 and b"2 of the dumps" in warnings
 
 
-def test_a_dump_that_was_lost_before_a_kill_still_fails_the_trigger(bed):
+def test_a_dump_that_is_lost_is_told_of_at_once_and_fails_the_trigger(bed):
     cluster, samples = on_small_disks(bed, [700])
-    arguments = ["--dump", dumps := bed.folder / "dumps", "--checkpoints", "checkpoints"]
+    arguments = ["--dump", dumps := bed.folder / "dumps"]
     trigger = Trigger(bed, *arguments)
     require(eventually(dumps.exists, 30), "the trigger to start")
     time.sleep(2)
@@ -109,21 +114,9 @@ def test_a_dump_that_was_lost_before_a_kill_still_fails_the_trigger(bed):
     dumps.touch()
     cluster.feed("antennas", samples)
     require(eventually(lambda: "were released before" in trigger.warnings(), 60), "the dump to be lost")
-    time.sleep(2)
-    trigger.kill()
+    assert [it["files"] for it in trigger.printed()] == [[]]
     dumps.unlink()
-    trigger = Trigger(bed, *arguments)
     cluster.source("antennas").close()
     trigger.finish(status=None)
     assert trigger.process.returncode == 1 and "1 of the dumps" in trigger.warnings()
-    assert "scores and samples are let go" in trigger.warnings()
-    assert not list(bed.folder.rglob("trigger-*"))
-
-
-def test_a_folder_for_checkpoints_that_cannot_be_written_is_refused_at_the_start(bed):
-    cluster = bed.start(2)
-    cluster.submit(search())
-    cluster.source("antennas").close()
-    trigger = Trigger(bed, "--checkpoints", "/dev/null/checkpoints")
-    trigger.finish(status=None)
-    assert trigger.process.returncode == 1 and "cannot write to" in trigger.warnings()
+    assert "samples are let go" in trigger.warnings()

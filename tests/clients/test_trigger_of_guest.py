@@ -14,6 +14,6 @@ def test_the_host_goes_on_after_a_fault_of_a_searching_guest(bed):
     beams = Reader(bed.cluster, "beams")
     bed.processes["feed"] = shell.start("feed antennas --sky 1 --until 25000000 --close")
     for _ in range(2):
-        succeeded, said = shell.tries("trigger g.scores --noise 12")
+        succeeded, said = shell.tries("trigger g.scores")
         assert not succeeded and "failed at position" in said, said
     assert eventually(lambda: beams.tokens > 24000, 60), (beams.tokens, bed.waiting_for())

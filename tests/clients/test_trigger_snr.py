@@ -9,12 +9,8 @@ import retune
 
 BEAMS, SPECTRA, TRIALS, END, SWEEP = 3, 1800, 200, 1400, 150
 
-pytestmark = pytest.mark.parametrize("block", [32, 256])
 
-
-def searched(
-    bed, block, *, channels, integrate, between=lambda program, powers: powers, snr=0, width=1, status=0
-):
+def searched(bed, *, channels, integrate, between=lambda program, powers: powers, snr=0, width=1):
     """Each beam is one antenna. Beam 1 has a burst of this `snr`, which a matched filter on the powers confirms."""
     program = retune.Program()
     spectra = program.input("spectra", f"ci8[antenna={BEAMS}, channel={channels}]")
@@ -22,11 +18,8 @@ def searched(
         np.eye(BEAMS, dtype=np.int8)[..., None] * np.int8([1, 0]), (channels, BEAMS, BEAMS, 2)
     )
     beams = program.stage("beamform", spectra, beams=BEAMS, weights=weights)
-    white = program.stage(
-        "whiten", between(program, program.stage("detect", beams, integrate=integrate)), block=256
-    )
-    sums = program.stage("dedisperse", white.delayed(TRIALS - 1), trials=TRIALS, highest=620e6, lowest=580e6)
-    program.output("scores", program.stage("boxcar", sums.delayed(31), block=block))
+    powers = between(program, program.stage("detect", beams, integrate=integrate))
+    program.output("scores", program.stage("bursts", powers, trials=TRIALS, highest=620e6, lowest=580e6))
 
     lag = np.linspace(620, 580, channels) ** -2.0
     last = END - SWEEP + np.rint(SWEEP * (lag - lag[0]) / np.ptp(lag)).astype(int)
@@ -40,14 +33,13 @@ def searched(
 
     cluster = bed.start(3, memory="1GiB", disk="2GiB")
     cluster.submit(program)
-    trigger = Trigger(bed, "--long-blocks") if block > 32 else Trigger(bed)
+    trigger = Trigger(bed)
     cluster.feed(
         "spectra",
         np.rint(voltages).clip(-127, 127).astype(np.int8).reshape(-1, BEAMS, channels, 2),
         close=True,
     )
-    found = brief(trigger.finish(status))
-    return trigger.warnings() if status else found
+    return brief(trigger.finish())
 
 
 def sum_of_four_channels(program, powers):
@@ -55,27 +47,26 @@ def sum_of_four_channels(program, powers):
     return program.stage("sum", fours, axis="fine")
 
 
-def test_a_burst_is_found_after_channels_were_summed(bed, block):
-    found = searched(bed, block, channels=256, integrate=16, between=sum_of_four_channels, snr=13, width=8)
+def test_a_burst_is_found_after_channels_were_summed(bed):
+    found = searched(bed, channels=256, integrate=16, between=sum_of_four_channels, snr=13, width=8)
     assert [it["snr"] for it in found] == [pytest.approx(13, rel=0.25)]
 
 
-def test_a_bright_burst_has_its_snr_after_channels_were_summed(bed, block):
-    found = searched(bed, block, channels=256, integrate=16, between=sum_of_four_channels, snr=40, width=8)
+def test_a_bright_burst_has_its_snr_after_channels_were_summed(bed):
+    found = searched(bed, channels=256, integrate=16, between=sum_of_four_channels, snr=40, width=8)
     assert [it["snr"] for it in found] == [pytest.approx(40, rel=0.25)]
 
 
 @pytest.mark.parametrize("snr", [13, 40])
-def test_a_burst_has_its_snr_in_all_the_channels(bed, block, snr):
-    found = searched(bed, block, channels=256, integrate=16, snr=snr, width=8)
+def test_a_burst_has_its_snr_in_all_the_channels(bed, snr):
+    found = searched(bed, channels=256, integrate=16, snr=snr, width=8)
     assert [it["snr"] for it in found] == [pytest.approx(snr, rel=0.25)]
 
 
-def test_noise_gives_no_candidate_after_spectra_were_decimated(bed, block):
+def test_noise_gives_no_candidate_after_spectra_were_decimated(bed):
     assert (
         searched(
             bed,
-            block,
             channels=256,
             integrate=16,
             between=lambda it, powers: it.stage("decimate", powers, by=6),
@@ -84,30 +75,23 @@ def test_noise_gives_no_candidate_after_spectra_were_decimated(bed, block):
     )
 
 
-def test_noise_gives_no_candidate_after_spectra_were_summed(bed, block):
+def test_noise_gives_no_candidate_after_spectra_were_summed(bed):
     assert (
-        searched(
-            bed, block, channels=256, integrate=16, between=lambda it, powers: it.stage("sum", powers, over=6)
-        )
+        searched(bed, channels=256, integrate=16, between=lambda it, powers: it.stage("sum", powers, over=6))
         == []
     )
 
 
-def test_noise_that_cannot_be_worked_out_is_asked_for(bed, block):
-    said = searched(
-        bed,
-        block,
-        channels=64,
-        integrate=16,
-        between=lambda it, powers: it.stage("max", powers, over=2),
-        status=1,
+def test_noise_gives_no_candidate_after_a_stage_that_makes_it_no_sum_of_powers(bed):
+    assert (
+        searched(bed, channels=64, integrate=16, between=lambda it, powers: it.stage("max", powers, over=2))
+        == []
     )
-    assert "`max`" in said and "--noise" in said
 
 
-def test_a_wide_burst_is_found_with_a_short_integration(bed, block):
-    assert len(searched(bed, block, channels=1024, integrate=4, snr=16, width=32)) == 1
+def test_a_wide_burst_is_found_with_a_short_integration(bed):
+    assert len(searched(bed, channels=1024, integrate=4, snr=16, width=32)) == 1
 
 
-def test_a_wide_burst_is_found_with_a_longer_integration(bed, block):
-    assert len(searched(bed, block, channels=1024, integrate=16, snr=16, width=32)) == 1
+def test_a_wide_burst_is_found_with_a_longer_integration(bed):
+    assert len(searched(bed, channels=1024, integrate=16, snr=16, width=32)) == 1

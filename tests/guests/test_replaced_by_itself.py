@@ -85,7 +85,7 @@ def observe(site, path, replace_at):
         replay += "".join(f" --input {name}={name}.npy" for name in inputs)
         for name in program.outputs:
             answers["labels", name] = labels(cluster, prefix + name)
-            answers["trigger", name] = answer(site, f"trigger {prefix}{name} --threshold 3 --subscription t")
+            answers["trigger", name] = answer(site, f"trigger {prefix}{name} --threshold 6 --subscription t")
             for kind in "npy", "fil", "dada":
                 read = (
                     f"read {prefix}{name} --subscription {kind} --to made{'{beam}' * (kind != 'npy')}.{kind}"

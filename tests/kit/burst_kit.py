@@ -4,7 +4,6 @@ import json
 import subprocess
 from pathlib import Path
 
-import pytest
 from testbed import require
 
 import retune
@@ -14,18 +13,11 @@ SIZES = dict(antennas=8, channels=64, beams=8, integrate=16, trials=200)
 SPECTRUM = SIZES["channels"] * SIZES["integrate"]
 """The samples in one token of `detect`."""
 BLOCK = 256 * SPECTRUM
-"""The samples in one block of `whiten`."""
+"""The samples in one firing of `bursts`."""
 
 
 def search(**settings):
     return retune.Program.load(PROGRAMS / "frb.toml", **(SIZES | settings))
-
-
-LONG_BLOCKS = dict(block=256, recover=False)
-"""The settings of a search that d8f0b98b began."""
-both_searches = pytest.mark.parametrize(
-    "settings, flags", [({}, []), (LONG_BLOCKS, ["--long-blocks"])], ids=["short_blocks", "long_blocks"]
-)
 
 
 def defines(**settings):

@@ -4,11 +4,9 @@ SEARCH = """[inputs]
 detect = "f32[beam=8, channel=64]"
 [stages]
 clean = { kind = "clean.py", from = "detect" }
-whiten = { from = "clean", block = 256, fft_order = true }
-dedisperse = { from = { stream = "whiten", delay = 199 }, trials = 200, highest = 618.92e6, lowest = 580.47e6 }
-boxcar = { from = { stream = "dedisperse", delay = 31 }, block = 32 }
+bursts = { from = "clean", fft_order = true, trials = 200, highest = 618.92e6, lowest = 580.47e6 }
 [outputs]
-scores = "boxcar"
+scores = "bursts"
 """
 CLEAN = """from retune.language import *
 @stage

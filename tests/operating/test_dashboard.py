@@ -131,12 +131,10 @@ def test_privileged_it_lists_the_candidates_of_a_burst_search(site, visit):
     page.screenshot(path=site.folder / "candidates.png", full_page=True)
 
 
-def test_privileged_it_asks_for_the_noise_of_a_search_with_a_written_stage(site, visit):
+def test_privileged_it_follows_a_search_with_a_written_stage(site, visit):
     site.up_with_credentials("--nodes", 2)
     site.run("submit", write_cleaned_search(site.folder))
     page = visit("watch")
-    expect(page.locator("#candidates small")).to_contain_text("?noise=RMS")
-    page.goto(f"{site.urls[0]}?noise=12")
     expect(page.locator("#candidates small")).to_contain_text("in scores")
 
 

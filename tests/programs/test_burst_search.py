@@ -9,7 +9,7 @@ from array_site import RETUNE, ROOT, SMALL
 
 import retune
 
-FRB = ROOT / "programs/frb.toml"
+SCORES = ROOT / "programs/scores.toml"
 
 
 def whiten(powers, block):
@@ -152,7 +152,7 @@ def test_the_program_matches_numpy_on_a_cluster_while_its_mask_and_lag_change(si
     spectra[512:, :, mask] = 0
     before, after = (dedisperse(delayed(spectra[..., np.argsort(-frequencies)], 299), it, 300) for it in lags)
 
-    site.submit("frb", frame=8192, trials=300)
+    site.submit("scores", frame=8192, trials=300)
     cluster = retune.Cluster(site.folder / site.cluster_file)
     cluster.set_table("mask", mask.astype(np.uint8), at=300 * 1024)
     cluster.set_table("lag", lags[1], at=750 * 1024)
@@ -162,7 +162,7 @@ def test_the_program_matches_numpy_on_a_cluster_while_its_mask_and_lag_change(si
 
 
 def test_the_whole_arrays_search_is_one_piece_that_is_split_by_beam(tmp_path):
-    command = [RETUNE, "plan", FRB, "--nodes=200", "--cores=4", "--save=plan.toml"]
+    command = [RETUNE, "plan", SCORES, "--nodes=200", "--cores=4", "--save=plan.toml"]
     subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
     search = tomllib.loads((tmp_path / "plan.toml").read_text())["pieces"][-1]
     assert search["stages"] == ["whiten:held", "whiten", "dedisperse", "boxcar"]

@@ -150,6 +150,8 @@ MISTAKES = [
         RISING,
         dict(whiten=WHITEN | dict(fft_order=True), dedisperse=dict(trials=4)),
     ),
+    ("highest frequency down", POWERS, RISING, dict(bursts=dict(trials=4, fft_order=True))),
+    ("`highest` is 750000000", POWERS, RISING, dict(bursts=dict(trials=4, highest=8e8, lowest=4e8))),
     (
         "`highest` is 750000000",
         POWERS,

@@ -1,4 +1,5 @@
 """Stores a burst search whose trigger was killed on full disks, in the middle of a sweep. Run it as `stored_run.py`.
+It needs the command and the frb.toml of c374c22e, the last release whose trigger had checkpoints.
 
 The sky is made of a few spectra's worth of samples, each used many times, so that the archive is small.
 """
@@ -18,6 +19,8 @@ STEP = 12
 ENDS = [700, 1300, 1700, 2100]
 """The spectra in which the bursts end. The first is printed before the cut, and the second is under way."""
 FED, SPECTRA = 1312, 2560
+SIZES = dict(antennas=ANTENNAS, channels=CHANNELS, integrate=INTEGRATE, trials=TRIALS, beams=BEAMS, taps=1)
+DEFINES = " ".join(f"-D {name}={value}" for name, value in SIZES.items())
 TRIGGER = "trigger --checkpoints checkpoints"
 
 
@@ -46,10 +49,7 @@ def first_half(site, options):
     )
     (site.folder / "out").mkdir()
     site.up(f"--nodes 2 --cores 1 --memory 256MiB --disk 32MiB {options}")
-    sizes = dict(
-        antennas=ANTENNAS, channels=CHANNELS, integrate=INTEGRATE, trials=TRIALS, beams=BEAMS, taps=1
-    )
-    site.retune("submit program.toml" + "".join(f" -D {name}={value}" for name, value in sizes.items()))
+    site.retune(f"submit program.toml {DEFINES}")
     trigger = site.start(TRIGGER)
     feed(site, 0, FED)
     wait_for("a checkpoint", lambda: any(site.folder.glob("checkpoints/*.json")))

@@ -19,9 +19,11 @@ import stored_gateway
 import stored_scans
 import stored_tracking
 import stored_trigger
-from array_site import wait_for
+from array_site import ROOT, wait_for
 from stored_run import PROGRAM, QUIET, etcd, second_half
 from testbed import RETUNE
+
+import retune
 
 ARCHIVES = sorted(path.name for path in Path(__file__).parent.glob("*.tar.xz"))
 OLDEST = "bccd3e95-embedded.tar.xz"
@@ -127,16 +129,30 @@ def test_a_gateways_slice_keeps_its_flags_its_origin_and_its_salvage(site, archi
 
 
 @archives_in("trigger")
-def test_a_trigger_that_was_killed_during_a_sweep_misses_no_burst(site, archive):
+def test_a_search_with_a_boxcar_keeps_its_bits_and_is_replaced_by_one_that_the_trigger_reads(site, archive):
     restore(site, archive)
-    assert any(site.folder.glob("checkpoints/*.json"))
     site.up()
-    stored_trigger.second_half(site)
-    lines = "".join(
-        (site.folder / f"out/{half}.json").read_text() for half in ("first", "second")
-    ).splitlines()
-    found = sorted({(it["beam"], it["time"]) for it in map(json.loads, lines)})
-    assert found == [(2, pytest.approx(end, abs=stored_trigger.STEP)) for end in stored_trigger.ENDS]
+    assert "[stages.bursts]" in (refusal := site.refusal("trigger")) and 'from = "detect"' in refusal
+    site.retune(f"replace {ROOT}/programs/frb.toml --name new {stored_trigger.DEFINES}")
+    readers = [site.start("read scores --to scores.npy"), site.start("trigger new.scores")]
+    # The archive's sky repeats its noise, which the new search takes for interference.
+    fed, spectrum = stored_trigger.FED, stored_trigger.SPECTRUM
+    bursts = [retune.Burst(end * spectrum, 25, 0, 0.8) for end in stored_trigger.ENDS[2:]]
+    sky = retune.Sky(stored_trigger.ANTENNAS, 1, bursts)
+    site.save("rest.npy", rest := sky.samples((stored_trigger.SPECTRA - fed) * spectrum, fed * spectrum))
+    site.retune("feed antennas --from rest.npy --close")
+    _, lines = map(site.finish, readers)
+    found = [json.loads(it) for it in lines.splitlines() if it.startswith("{")]
+    ends = [(it["beam"], it["sample"] / spectrum) for it in found]
+    assert ends == [(2, pytest.approx(end, abs=stored_trigger.STEP)) for end in stored_trigger.ENDS[2:]]
+
+    stored_trigger.save_sky(site, 0, fed)
+    site.save("sky.npy", np.concatenate([site.load("sky.npy"), rest]))
+    site.retune(
+        f"reference program.toml {stored_trigger.DEFINES} --input antennas=sky.npy --output scores=all.npy"
+    )
+    scores = site.load("scores.npy")
+    assert len(scores) and scores.tobytes() in site.load("all.npy").tobytes()
 
 
 def test_an_old_tracking_guest_keeps_its_bits_beside_a_new_one(site):

@@ -45,7 +45,9 @@ mod submit;
 mod viewer;
 
 pub use amend::{AddOptions, Added};
-pub use candidates::{Candidate, CandidateFinder, CandidateOptions, DEFAULT_THRESHOLD, FinderState};
+pub use candidates::{
+    Candidate, CandidateFinder, CandidateOptions, CrowdedWindow, DEFAULT_THRESHOLD, Findings,
+};
 pub use client::Client;
 pub use consumer::{Consumer, ConsumerOptions};
 pub use endpoint::{check_slice, find_input, find_output};

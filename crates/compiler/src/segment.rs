@@ -127,7 +127,9 @@ impl Segment {
             Some(recipe) => recipe.scratch_bytes(firings),
             None => {
                 let reads = graph[self.first()].reads.iter();
-                reads.map(|read| bytes(read.stream, read.items(&(0..firings)).end - read.first_item(0))).sum()
+                let gathered =
+                    reads.map(|read| bytes(read.stream, read.items(&(0..firings)).end - read.first_item(0)));
+                gathered.fold(graph[self.first()].op.working_bytes(), usize::saturating_add)
             }
         };
         let tapes = graph[self.last()].writes.iter().map(|write| {

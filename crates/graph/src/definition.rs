@@ -62,22 +62,6 @@ pub struct Lineage {
     /// Whether each element is the one that has the same place on the read's axes of the same names, converted to this
     /// stream's type. If this stream lacks the read's first axis, that has become time.
     pub keeps_values: bool,
-    pub statistics: Statistics,
-}
-
-/// What a stage makes of independent noise in the elements that it reads.
-#[derive(Clone, Copy, Debug, Default)]
-pub enum Statistics {
-    #[default]
-    Unknown,
-    /// Each element is one that was read.
-    Kept,
-    /// Each is the sum of so many.
-    Sum(usize),
-    /// The same, times a constant.
-    ScaledSum(usize),
-    /// Each is the sum of the powers of so many complex voltages.
-    Powers(usize),
 }
 
 /// Makes a table's contents. It is called only where they are needed, since they may be large.
@@ -147,11 +131,6 @@ impl Definition {
     /// See [`Lineage::keeps_values`].
     pub fn keeping_values(mut self) -> Definition {
         self.writes.iter_mut().for_each(|write| write.lineage.keeps_values = true);
-        self
-    }
-
-    pub fn with_statistics(mut self, statistics: Statistics) -> Definition {
-        self.writes.iter_mut().for_each(|write| write.lineage.statistics = statistics);
         self
     }
 

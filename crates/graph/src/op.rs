@@ -16,6 +16,11 @@ pub trait Op: Any + Debug + Send + Sync {
     /// A rough guess at the seconds that one whole firing takes on one core, alone in its best kernel.
     fn seconds(&self) -> f64;
 
+    /// The memory that `fire` allocates while it runs, if that is enough to matter to a plan.
+    fn working_bytes(&self) -> usize {
+        0
+    }
+
     /// Whether it divides a band into the axis `channel`, in FFT order. Only such channels have frequencies.
     fn is_channelizer(&self) -> bool {
         false

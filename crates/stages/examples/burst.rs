@@ -1,6 +1,6 @@
 //! The speed of each variant of the burst search's kernels on one core, in processor time, from memory to memory.
 //!
-//! `cargo run --release -p retune-stages --example burst -- [PARAMETER=VALUE]...`, with those of `programs/frb.toml`.
+//! `cargo run --release -p retune-stages --example burst -- [PARAMETER=VALUE]...`, with those of `programs/scores.toml`.
 
 mod timing;
 
@@ -14,7 +14,7 @@ use retune_stages::chain::Variant;
 fn main() {
     let settings =
         std::env::args().skip(1).filter_map(|it| it.split_once('=').map(|(a, b)| (a.into(), b.into())));
-    let text = include_str!("../../../programs/frb.toml").into();
+    let text = include_str!("../../../programs/scores.toml").into();
     let program = Program { text, defines: settings.collect(), ..Program::default() };
     let checked = program.check(&retune_stages::define).unwrap();
     let (graph, mut rng) = (checked.graph.as_written(), ChaCha8Rng::seed_from_u64(0));

@@ -31,7 +31,7 @@ pub fn check_bands(graph: &Graph, stated: &Stated, guest: Option<u64>) -> Result
                 let message = format!(
                     "`{name}` cannot take the input's band, since its channels may not be all of those"
                 );
-                let help = "give `whiten` its `order`, and `dedisperse` its `highest` and `lowest`";
+                let help = "give the search its `order`, `highest` and `lowest`";
                 return Err(Diagnostic::new(message).help(help));
             }
             None => {}
@@ -89,7 +89,7 @@ fn check_search(name: &str, assumed: &AssumedChannels, band: &Band) -> Result<()
         let message =
             format!("`{name}` needs channels from the highest frequency down, and would not get them so");
         let help = format!(
-            "they come in {order} order, of the {sideband} sideband; a `whiten` with no `order` or `fft_order` sorts those of the declared band"
+            "they come in {order} order, of the {sideband} sideband; a `bursts` or `whiten` with no `order` or `fft_order` sorts those of the declared band"
         );
         return Err(Diagnostic::new(message).help(help));
     }

@@ -1,6 +1,6 @@
 //! Every kind of stage, by the name that programs give it.
 
-use retune_graph::{Definition, Diagnostic, Graph, Program, Site, Statistics, suggest};
+use retune_graph::{Definition, Diagnostic, Graph, Program, Site, suggest};
 
 use crate::general::combine::{self, Combine};
 use crate::general::reduce::Reduce;
@@ -18,6 +18,7 @@ const KINDS: &[(&str, Kind)] = &[
     ("baseline", chain::baseline),
     ("peak", chain::peak),
     ("correlate", chain::correlate),
+    ("bursts", chain::bursts),
     ("whiten", chain::whiten),
     ("dedisperse", chain::dedisperse),
     ("boxcar", chain::boxcar),
@@ -30,7 +31,7 @@ const KINDS: &[(&str, Kind)] = &[
     ("decimate", movement::decimate),
     ("divide", |site| Combine::Divide.define(site)),
     ("fir", filter::fir),
-    ("gain", |site| Ok(combine::gain(site)?.with_statistics(Statistics::ScaledSum(1)))),
+    ("gain", combine::gain),
     ("imag", |site| map::part(site, 1)),
     ("join", movement::join),
     ("magnitude", map::magnitude),
@@ -83,10 +84,6 @@ const KEEP_FREQUENCIES: &[&str] = &[
 /// The kernels of `correct` and `beamform` can look through these. See [`retune_graph::Lineage::keeps_values`].
 const KEEP_VALUES: &[&str] = &["cast", "transpose", "unstack"];
 
-/// These only move or pick elements. See [`Statistics::Kept`].
-const KEEP_STATISTICS: &[&str] =
-    &["cast", "copy", "decimate", "join", "reshape", "select", "split", "stack", "transpose", "unstack"];
-
 /// The graph of a program. It reads no file, so every process that is sent the program builds the same.
 pub fn build(program: &Program) -> Result<Graph, Diagnostic> {
     Ok(program.check(&define)?.graph)
@@ -101,15 +98,6 @@ pub fn kinds() -> impl Iterator<Item = &'static str> {
 pub fn define(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     if let Some((_, kind)) = KINDS.iter().find(|(name, _)| *name == site.kind) {
         return kind(site)
-            .map(
-                |it| {
-                    if KEEP_STATISTICS.contains(&site.kind) {
-                        it.with_statistics(Statistics::Kept)
-                    } else {
-                        it
-                    }
-                },
-            )
             .map(|it| if KEEP_FREQUENCIES.contains(&site.kind) { it.keeping_frequencies() } else { it })
             .map(|it| if KEEP_VALUES.contains(&site.kind) { it.keeping_values() } else { it });
     }

@@ -5,7 +5,6 @@ import { $, address, html } from "./common.js";
 const MAX_ROWS = 100;
 
 const rows = $("#candidates tbody");
-const options = [...new URLSearchParams(location.search)].filter(([key]) => ["noise", "long_blocks"].includes(key));
 let watched, events, refusal;
 
 function addRow({ utc, sample, beam, dm, trial, width, snr }) {
@@ -23,8 +22,7 @@ async function explainRefusal(url) {
   const response = await fetch(url);
   if (response.ok) return response.body.cancel();
   const { error } = await response.json();
-  const inAddress = { "--noise": "noise=RMS", "--long-blocks": "long_blocks=true" };
-  refusal = `: ${error.replace(/--noise|--long-blocks/, flag => `?${inAddress[flag]} after this page's address`)}`;
+  refusal = `: ${error}`;
 }
 
 export function showCandidates(program, { run, state }) {
@@ -41,7 +39,6 @@ export function showCandidates(program, { run, state }) {
   $("#candidates small").textContent = isFollowing ? `in ${output.name}, since this page was opened` : `not following ${output.name} now${refusal}`;
   if (state !== "ended" && (!events || events.readyState === EventSource.CLOSED)) {
     const url = address(`outputs/${encodeURIComponent(output.name)}/candidates`);
-    for (const [key, value] of options) url.searchParams.set(key, value);
     events = new EventSource(url);
     events.onopen = () => (refusal = "");
     events.onmessage = event => addRow(JSON.parse(event.data));

@@ -1,11 +1,11 @@
-//! The candidates of a burst search, found as its scores pass.
+//! The candidates of a burst search, found as its events pass.
 
 use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query};
 use axum::response::Response;
 use retune_client::{CandidateFinder, CandidateOptions, Viewer};
-use retune_graph::Slice;
+use retune_graph::{Position, Slice};
 use retune_net::Right;
 
 use crate::problem::{Answer, Problem};
@@ -30,8 +30,8 @@ async fn relay(mut viewer: Viewer, mut finder: CandidateFinder, events: Events) 
     loop {
         let delivery = viewer.next().await.ok()?;
         let found = match &delivery {
-            Some(scores) => finder.push(scores).await.ok()?,
-            None => finder.pending(),
+            Some(tokens) => finder.push(tokens).candidates,
+            None => finder.take_pending(Position(u64::MAX)),
         };
         for candidate in found {
             events.send(candidate).await?;

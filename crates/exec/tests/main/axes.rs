@@ -20,8 +20,9 @@ use crate::subgraphs::{noise, run};
 /// These fix their own axes, and `chain.rs` tests them. `random.rs` tests `scramble`.
 const OTHER_KINDS: [&str; 9] =
     ["unpack", "channelize", "correct", "beamform", "detect", "baseline", "peak", "correlate", "scramble"];
-/// These fix their own axes too, and have a test of their own below.
-const BURST_KINDS: [&str; 3] = ["whiten", "dedisperse", "boxcar"];
+/// These fix their own axes too, and have a test of their own below. That of `bursts` needs far more input, and is in
+/// `tests/programs`.
+const BURST_KINDS: [&str; 4] = ["bursts", "whiten", "dedisperse", "boxcar"];
 const WRITTEN: &str = "written";
 
 const SHORT: [usize; 4] = [2, 3, 4, 4];

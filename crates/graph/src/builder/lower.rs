@@ -12,10 +12,7 @@
 //! them part of the carry, so snapshots keep them in place of the much larger input that they came from.
 
 use super::{Builder, Declared, Edge, frame};
-use crate::{
-    Definition, Fault, Firing, Fold, Graph, Op, Parts, Read, ReadPort, Shape, Stage, Statistics, Stride,
-    Terms,
-};
+use crate::{Definition, Fault, Firing, Fold, Graph, Op, Parts, Read, ReadPort, Shape, Stage, Stride, Terms};
 
 /// A firing that reaches over more frames than this would hold the floor back for longer than snapshots do.
 const MAX_FRAMES: u64 = 16;
@@ -92,8 +89,6 @@ fn hold(graph: &Graph, stage: &Stage, whole: &Declared) -> Vec<Declared> {
 /// A stage that serves `whole`, and reads `edge`. Afterwards `edge` leads from the new stage.
 fn helper(whole: &Declared, role: &str, definition: Definition, edge: &mut Edge) -> Declared {
     let (name, span) = (format!("{}:{role}", whole.name), whole.span.clone());
-    // The last of the stages has the lineage of them all.
-    let definition = definition.with_statistics(Statistics::Kept);
     let onward = Edge { span: edge.span.clone(), ..Edge::new(&name) };
     Declared { name, definition, edges: vec![std::mem::replace(edge, onward)], tables: vec![], span }
 }
@@ -105,7 +100,6 @@ pub(crate) fn copy(shape: &Shape) -> Definition {
         .write(1, shape.clone())
         .independent(axes)
         .keeping_frequencies()
-        .with_statistics(Statistics::Kept)
 }
 
 #[derive(Debug)]

@@ -5,8 +5,7 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use retune_graph::{
-    Chain, Definition, Diagnostic, Elem, Fault, Firing, Fold, Op, Parts, Recipe, Shape, Site, Statistics,
-    Terms, Tokens,
+    Chain, Definition, Diagnostic, Elem, Fault, Firing, Fold, Op, Parts, Recipe, Shape, Site, Terms, Tokens,
 };
 
 use super::kernels::SWEEP;
@@ -35,7 +34,6 @@ pub fn detect(site: &Site) -> Result<Definition, Diagnostic> {
         .read(integrate as u64, integrate as u64)
         .write(1, fold.powers())
         .independent(AXES)
-        .with_statistics(Statistics::Powers(integrate.saturating_mul(pols)))
         .folding(fold))
 }
 

@@ -24,7 +24,7 @@ mod unpack;
 pub use baseline::baseline;
 pub use beamform::beamform;
 pub(crate) use burst::AssumedChannels;
-pub use burst::{BurstSearch, ChannelNoise, SnrScale, boxcar, dedisperse, unmasked_parts, whiten, whiteners};
+pub use burst::{BurstSearch, Event, EventKind, boxcar, bursts, dedisperse, whiten};
 pub use channelize::channelize;
 pub use correct::correct;
 pub use correlate::correlate;

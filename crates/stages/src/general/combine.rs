@@ -1,7 +1,7 @@
 //! Element by element across streams: `add`, `subtract`, `multiply`, `divide`, `maximum` and `minimum`;
 //! and `gain`, which multiplies by a table.
 
-use retune_graph::{Definition, Diagnostic, Elem, Interval, Shape, Site, Statistics};
+use retune_graph::{Definition, Diagnostic, Elem, Interval, Shape, Site};
 
 use super::axes::Pairing;
 use super::numeric::{Arithmetic, Array, Numbers, Typing, floating, parts, width};
@@ -30,11 +30,7 @@ impl Combine {
         let (exact, _) =
             operands.reduce(|a, b| (self.bounds(a.0, b.0, a.1 && b.1), a.1 || b.1)).expect("two reads");
         let definition = typing.define(self, (1, &shape.axes), exact, 2.0 * site.reads.len() as f64)?;
-        let statistics = if self == Add { Statistics::Sum(site.reads.len()) } else { Statistics::Unknown };
-        Ok(site
-            .reads
-            .iter()
-            .fold(definition.with_statistics(statistics), |definition, _| definition.read(1, 1)))
+        Ok(site.reads.iter().fold(definition, |definition, _| definition.read(1, 1)))
     }
 
     /// The shape of the read with most axes. The others are repeated along the axes that they lack.

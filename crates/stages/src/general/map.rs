@@ -1,6 +1,6 @@
 //! One element in, one out: `cast`, `scale`, `clamp`, `conjugate`, `real`, `imag`, `power` and `magnitude`.
 
-use retune_graph::{Definition, Diagnostic, Elem, Interval, Number, Signal, Site, Statistics};
+use retune_graph::{Definition, Diagnostic, Elem, Interval, Number, Signal, Site};
 
 use super::numeric::{Arithmetic, Numbers, Typing, floating, parts};
 use super::scalar::Scalar;
@@ -48,8 +48,7 @@ pub(crate) fn scale(site: &Site<'_>) -> Result<Definition, Diagnostic> {
         }
         _ => (floating(read.shape.elem), Interval::ANY),
     };
-    let statistics = if plus.is_none() { Statistics::ScaledSum(1) } else { Statistics::Unknown };
-    Ok(define(site, Map::Scale { by, plus }, natural, exact)?.with_statistics(statistics))
+    define(site, Map::Scale { by, plus }, natural, exact)
 }
 
 pub(crate) fn clamp(site: &Site<'_>) -> Result<Definition, Diagnostic> {
@@ -89,9 +88,8 @@ pub(crate) fn part(site: &Site<'_>, part: usize) -> Result<Definition, Diagnosti
 
 pub(crate) fn power(site: &Site<'_>) -> Result<Definition, Diagnostic> {
     let read = only(site)?;
-    let statistics = if read.shape.elem.is_complex() { Statistics::Powers(1) } else { Statistics::Unknown };
     let exact = read.bounds.squared().times(parts(read.shape.elem));
-    Ok(define(site, Map::Power, read.shape.elem.real(), exact)?.with_statistics(statistics))
+    define(site, Map::Power, read.shape.elem.real(), exact)
 }
 
 pub(crate) fn magnitude(site: &Site<'_>) -> Result<Definition, Diagnostic> {

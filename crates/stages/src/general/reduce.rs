@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use retune_graph::{Definition, Diagnostic, Fold, Number, Shape, Site, Statistics};
+use retune_graph::{Definition, Diagnostic, Fold, Number, Shape, Site};
 
 use super::axes::{Pairing, find_axis};
 use super::numeric::{Arithmetic, Array, Numbers, Typing, floating, parts, width};
@@ -39,13 +39,8 @@ impl Reduce {
             if self == Reduce::Mean { floating(read.shape.elem) } else { read.shape.elem },
         )?;
         let exact = if self == Reduce::Sum { read.bounds.times(terms) } else { read.bounds };
-        let statistics = match self {
-            Reduce::Sum => Statistics::Sum(terms),
-            Reduce::Mean => Statistics::ScaledSum(terms),
-            Reduce::Max | Reduce::Min => Statistics::Unknown,
-        };
         let definition = typing.define(self, (1, &kept), exact, 2.0 * terms as f64)?;
-        Ok(definition.read(over as u64, over as u64).with_statistics(statistics))
+        Ok(definition.read(over as u64, over as u64))
     }
 
     /// The running value before any term.

@@ -7,28 +7,18 @@ use retune_graph::{Graph, Position, StreamId};
 
 use crate::log::note;
 
-/// It holds all that the trigger needs, unless that leaves no room for the input of the next scores.
+/// It holds all that the trigger needs, unless that leaves no room for the input of the next events.
 pub(super) struct Hold {
     client: Client,
     graph: Arc<Graph>,
-    scores: StreamId,
+    events: StreamId,
     /// Whether it has ever stopped the stream. From then on it takes at most half of the room.
     is_rationed: bool,
 }
 
 impl Hold {
-    pub async fn new(client: &Client, scores: StreamId) -> Result<Hold> {
-        Ok(Hold { client: client.clone(), graph: client.graph().await?, scores, is_rationed: false })
-    }
-
-    pub fn is_rationed(&self) -> bool {
-        self.is_rationed
-    }
-
-    pub fn ration(&mut self) {
-        if !std::mem::replace(&mut self.is_rationed, true) {
-            note!("warning: the disks are full, so scores and samples are let go ahead of their candidates");
-        }
+    pub async fn new(client: &Client, events: StreamId) -> Result<Hold> {
+        Ok(Hold { client: client.clone(), graph: client.graph().await?, events, is_rationed: false })
     }
 
     pub fn oldest_stored(&self) -> Position {
@@ -37,9 +27,11 @@ impl Hold {
 
     /// From where input can be held while output `next` is awaited. That is `needed`, unless the disks are too small.
     pub fn first_affordable(&mut self, needed: Position, next: u64, is_stalled: bool) -> Position {
-        let awaited = self.graph.position_of(self.scores, next);
+        let awaited = self.graph.position_of(self.events, next);
         if is_stalled && needed < awaited && self.lacks_room_for(awaited) && self.holds_most(needed, next) {
-            self.ration();
+            if !std::mem::replace(&mut self.is_rationed, true) {
+                note!("warning: the disks are full, so samples are let go ahead of their candidates");
+            }
             return awaited.max(needed);
         }
         if !self.is_rationed {
@@ -65,7 +57,7 @@ impl Hold {
     /// Whether no subscription is further back than one that holds `needed`. If one is, to let go would free nothing.
     fn holds_most(&self, needed: Position, next: u64) -> bool {
         let Some(plan) = self.client.plan() else { return true };
-        let ours = self.graph.position_of(self.scores, self.outputs_before(needed, next));
+        let ours = self.graph.position_of(self.events, self.outputs_before(needed, next));
         self.client.view().subscriptions.iter().filter(|it| !it.is_best_effort).all(|it| {
             let output = plan.graph.outputs.get(it.output).filter(|output| !output.life.is_over(ours));
             output.is_none_or(|output| plan.graph.position_of(output.stream, it.confirmed) >= ours)
@@ -78,7 +70,7 @@ impl Hold {
         let (mut low, mut high) = (0, delivered);
         while low < high {
             let middle = (low + high).div_ceil(2);
-            if self.graph.position_of(self.scores, middle) <= position {
+            if self.graph.position_of(self.events, middle) <= position {
                 low = middle
             } else {
                 high = middle - 1

@@ -4,9 +4,9 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use miette::{IntoDiagnostic, Report, Result, WrapErr, ensure};
-use retune_client::{Candidate, CandidateFinder};
+use retune_client::Candidate;
 use retune_graph::Position;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::task::spawn_blocking;
 
 use super::dumper::Dumper;
@@ -23,81 +23,53 @@ struct Line<'a> {
     files: Vec<String>,
 }
 
-/// The candidates that have been printed, but are not done with.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Backlog {
-    /// Candidates with a file missing. Each stays only for as long as the nodes hold its samples.
-    unsaved: Vec<Candidate>,
-    /// Candidates that were printed while they were pending, and still are.
-    early: Vec<Candidate>,
-    /// How many dumps were given up. The exit status has yet to tell of them.
-    #[serde(default)]
-    pub lost_dumps: usize,
-}
-
 pub(super) struct Reporter {
     dumper: Option<Dumper>,
-    pub backlog: Backlog,
+    /// Candidates with a file missing. Each stays only for as long as the nodes hold its samples.
+    unsaved: Vec<Candidate>,
+    /// How many dumps were given up. The exit status has yet to tell of them.
+    lost_dumps: usize,
     retry_at: Instant,
 }
 
 impl Reporter {
     pub fn new(dumper: Option<Dumper>) -> Reporter {
-        Reporter { dumper, backlog: Backlog::default(), retry_at: Instant::now() }
+        Reporter { dumper, unsaved: vec![], lost_dumps: 0, retry_at: Instant::now() }
     }
 
     /// Dumps a candidate and prints it. A dump that fails must not stop the search.
     pub async fn report(&mut self, candidate: Candidate) -> Result<()> {
-        if self.backlog.early.contains(&candidate) {
-            return Ok(());
-        }
         let (line, errors) = self.save(&candidate).await;
         for error in &errors {
             note!("warning: cannot dump samples {:?}: {error:#}", candidate.samples);
         }
         print(line).await?;
         if !errors.is_empty() {
-            self.backlog.unsaved.push(candidate);
+            self.unsaved.push(candidate);
         }
         Ok(())
     }
 
-    /// Reports the pending candidates that begin before `held`, since their samples are about to be released.
-    /// One that may still grow is only dumped. If it becomes certain, [`Self::report`] finds its files.
-    pub async fn report_early(&mut self, finder: &CandidateFinder, held: Position) -> Result<()> {
-        let pending = finder.pending();
-        self.backlog.early.retain(|it| pending.contains(it));
-        for candidate in pending.into_iter().filter(|it| it.samples.start < held.0) {
-            if !finder.has_peaked(&candidate) {
-                self.save(&candidate).await;
-            } else if !self.backlog.early.contains(&candidate) {
-                self.report(candidate.clone()).await?;
-                self.backlog.early.push(candidate);
-            }
-        }
-        Ok(())
-    }
-
-    pub fn has_unsaved(&self) -> bool {
-        !self.backlog.unsaved.is_empty()
+    pub fn dumps(&self) -> bool {
+        self.dumper.is_some()
     }
 
     pub fn is_retry_due(&self) -> bool {
-        self.has_unsaved() && Instant::now() >= self.retry_at
+        !self.unsaved.is_empty() && Instant::now() >= self.retry_at
     }
 
     /// Prints again each candidate whose dump is now whole. The nodes have released the input before `oldest`.
     pub async fn retry(&mut self, oldest: Position) -> Result<()> {
         let began = Instant::now();
-        for candidate in std::mem::take(&mut self.backlog.unsaved) {
+        for candidate in std::mem::take(&mut self.unsaved) {
             let (line, errors) = self.save(&candidate).await;
             if errors.is_empty() {
                 print(line).await?;
             } else if candidate.samples.start < oldest.0 {
                 note!("warning: samples {:?} were released before they could be dumped", candidate.samples);
-                self.backlog.lost_dumps += 1;
+                self.lost_dumps += 1;
             } else {
-                self.backlog.unsaved.push(candidate);
+                self.unsaved.push(candidate);
             }
         }
         self.retry_at = Instant::now() + RETRY_PAUSE.max(began.elapsed() * RETRY_BACKOFF);
@@ -106,17 +78,14 @@ impl Reporter {
 
     /// The first sample of any dump that is to be tried again.
     pub fn first_needed(&self) -> Position {
-        Position(self.backlog.unsaved.iter().map(|it| it.samples.start).min().unwrap_or(u64::MAX))
+        Position(self.unsaved.iter().map(|it| it.samples.start).min().unwrap_or(u64::MAX))
     }
 
     pub fn expect_all_saved(&self) -> Result<()> {
-        let failed = self.backlog.lost_dumps + self.backlog.unsaved.len();
+        let failed = self.lost_dumps + self.unsaved.len();
         ensure!(
-            self.backlog.unsaved.is_empty(),
-            help = format!(
-                "the nodes hold the samples of {}, for a new trigger to save",
-                self.backlog.unsaved.len()
-            ),
+            self.unsaved.is_empty(),
+            help = format!("the nodes hold the samples of {}, for a new trigger to save", self.unsaved.len()),
             "{failed} of the dumps could not be saved"
         );
         ensure!(failed == 0, "{failed} of the dumps could not be saved");

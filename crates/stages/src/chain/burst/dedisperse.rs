@@ -23,20 +23,39 @@ pub fn dedisperse(site: &Site) -> Result<Definition, Diagnostic> {
     let trials: usize = site.get("trials")?;
     let help = "use fewer channels, or narrow the read with `whiten` or `clamp`";
     let sums = site.fit(spectra.bounds.times(channels), Elem::I16, help)?;
-    let given = band(site, channels)?;
-    let band = given.or(site.band.and_then(|band| outer_channels(band, channels)));
-    let is_from_declared_band = given != band;
-    let definition = Definition::new(Dedisperse { beams, channels, trials, band, is_from_declared_band })
+    let outer = OuterChannels::of(site, channels)?;
+    let definition = Definition::new(Dedisperse { beams, channels, trials, outer })
         .read(1, trials as u64)
         .write(1, Shape::new(Elem::I16, &[("beam", beams), ("trial", trials)]))
         .bounded(sums)
         .made_from((trials - 1) as f64..trials as f64, 1)
-        .independent(["beam"])
-        .table("lag", Shape::new(Elem::I32, &[("channel", channels)]));
-    Ok(match band {
-        Some(band) => definition.default_contents(move || dispersion_law(band, channels)),
-        None => definition,
-    })
+        .independent(["beam"]);
+    Ok(outer.with_lag(definition, channels))
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct OuterChannels {
+    /// The middles of the highest and the lowest, if the program gives them.
+    pub hertz: Option<[f64; 2]>,
+    pub is_from_declared_band: bool,
+}
+
+impl OuterChannels {
+    /// From the arguments `highest` and `lowest`, or else from the declared band.
+    pub fn of(site: &Site, channels: usize) -> Result<OuterChannels, Diagnostic> {
+        let given = band(site, channels)?;
+        let hertz = given.or(site.band.and_then(|band| outer_channels(band, channels)));
+        Ok(OuterChannels { hertz, is_from_declared_band: given != hertz })
+    }
+
+    /// Adds the table `lag`, which defaults to the dispersion law between them.
+    pub fn with_lag(self, definition: Definition, channels: usize) -> Definition {
+        let definition = definition.table("lag", Shape::new(Elem::I32, &[("channel", channels)]));
+        match self.hertz {
+            Some(band) => definition.default_contents(move || dispersion_law(band, channels)),
+            None => definition,
+        }
+    }
 }
 
 fn band(site: &Site, channels: usize) -> Result<Option<[f64; 2]>, Diagnostic> {
@@ -69,7 +88,7 @@ fn dispersion_law(band: [f64; 2], channels: usize) -> Vec<u8> {
 }
 
 /// The part of a sweep that has passed when it reaches each channel.
-pub(super) fn parts_of_sweep([highest, lowest]: [f64; 2], channels: usize) -> Vec<f64> {
+fn parts_of_sweep([highest, lowest]: [f64; 2], channels: usize) -> Vec<f64> {
     let delay = |frequency: f64| (highest / frequency) * (highest / frequency) - 1.0;
     let frequency = |channel| highest + (lowest - highest) * channel as f64 / (channels - 1) as f64;
     // A lone channel gives NaN, which `max` turns into 0.
@@ -81,9 +100,7 @@ pub struct Dedisperse {
     pub beams: usize,
     pub channels: usize,
     pub trials: usize,
-    /// The middles of the first and last channels, in hertz.
-    pub band: Option<[f64; 2]>,
-    pub is_from_declared_band: bool,
+    pub outer: OuterChannels,
 }
 
 /// The upper and lower halves of two or more channels.

@@ -1,16 +1,16 @@
-//! The search for dispersed bursts: `whiten`, `dedisperse` and `boxcar`. `docs/bursts.md` defines them in words.
+//! The search for dispersed bursts, which is the stage `bursts`. `whiten`, `dedisperse` and `boxcar` give raw scores
+//! instead. `docs/bursts.md` defines them in words.
 
 pub(super) mod boxcar;
+mod bursts;
 pub(super) mod dedisperse;
-mod noise;
 mod search;
-mod unmasked;
+mod sorting;
 pub(super) mod whiten;
 
 pub use boxcar::boxcar;
+pub use bursts::{Event, EventKind, bursts};
 pub use dedisperse::dedisperse;
-pub use noise::ChannelNoise;
 pub(crate) use search::AssumedChannels;
-pub use search::{BurstSearch, SnrScale};
-pub use unmasked::{unmasked_parts, whiteners};
+pub use search::BurstSearch;
 pub use whiten::whiten;

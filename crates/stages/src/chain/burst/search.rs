@@ -1,92 +1,89 @@
-//! What a reader of scores must know of the stages that made them.
+//! What others must know of a search: a reader of its events, and the check of its band.
 
-use std::iter::successors;
-
+use bytemuck::pod_read_unaligned;
 use retune_graph::{Graph, Stage, StreamId};
 
-use super::boxcar::{Boxcar, HISTORY, SCALES, WIDTH_CODES};
-use super::dedisperse::{Dedisperse, parts_of_sweep};
-use super::noise::ChannelNoise;
+use super::boxcar::Boxcar;
+use super::bursts::{Bursts, Event, FIELDS, FLOOR, HOP, WIDEST};
+use super::dedisperse::{Dedisperse, OuterChannels};
+use super::sorting::Sorting;
 use super::whiten::Whiten;
 use crate::chain::kernels::downcast;
 
-/// A `dedisperse` and the `boxcar` that follows it.
+/// A `bursts` stage.
 #[derive(Clone, Copy, Debug)]
 pub struct BurstSearch {
-    /// What `dedisperse` reads. Times, sweeps and widths count its tokens.
+    /// What it reads. Times, sweeps and widths count those tokens.
     pub spectra: StreamId,
     pub beams: usize,
     pub trials: usize,
-    pub block: usize,
     /// The middles of the highest and lowest channels in hertz, if the program gives them.
     pub band: Option<[f64; 2]>,
-    channels: usize,
-    /// The spectrum that time 0 of output 0 stands for.
-    origin: i64,
+    slots: usize,
+    delay: i64,
 }
 
 impl BurstSearch {
-    pub const MAX_WIDTH: usize = HISTORY + 1;
+    /// The spectra from one token to the next.
+    pub const HOP: usize = HOP;
+    pub const MAX_WIDTH: usize = WIDEST;
+    /// It looks for nothing of a lower `snr`.
+    pub const FLOOR: f64 = FLOOR as f64;
 
-    /// The search that writes `scores`, if one does.
-    pub fn of(graph: &Graph, scores: StreamId) -> Option<BurstSearch> {
-        let writer = |stream| graph.writer(stream).map(|stage| &graph[stage]);
-        let mut upstream = successors(writer(scores), |stage: &&Stage| writer(stage.reads.first()?.stream));
-        let last = upstream.next()?;
-        let &Boxcar { beams, trials, block } = downcast(&*last.op)?;
-        let first = upstream.next()?;
-        let &Dedisperse { channels, band, .. } = downcast(&*first.op)?;
-        let read = first.reads.first()?;
-        let origin = (trials - 1 + HISTORY) as i64 - (read.delay + last.reads[0].delay) as i64;
-        Some(BurstSearch { spectra: read.stream, beams, trials, block, band, channels, origin })
+    /// The search that writes `events`, if one does.
+    pub fn of(graph: &Graph, events: StreamId) -> Option<BurstSearch> {
+        let stage = &graph[graph.writer(events)?];
+        let (op @ &Bursts { beams, trials, outer, .. }, read) = (downcast(&*stage.op)?, stage.reads.first()?);
+        let (slots, delay) = (op.slots(), read.delay as i64);
+        Some(BurstSearch { spectra: read.stream, beams, trials, band: outer.hertz, slots, delay })
     }
 
-    /// The spectrum in which a burst ends in the lowest channel, if an output gives it this time.
-    pub fn spectrum(&self, output: u64, time: i32) -> i64 {
-        self.origin + output as i64 * self.block as i64 + i64::from(time)
+    /// The spectrum after the last of an output's window.
+    pub fn window_end(&self, output: u64) -> i64 {
+        (output as i64 + 1) * HOP as i64 - self.delay
     }
 
-    /// The part of a sweep that has passed when it reaches each channel. Without a band, it is taken to be straight.
-    pub fn parts_of_sweep(&self) -> Vec<f64> {
-        match self.band {
-            Some(band) => parts_of_sweep(band, self.channels),
-            None => (0..self.channels).map(|it| it as f64 / (self.channels - 1).max(1) as f64).collect(),
+    /// The events in an output's own window and in the one before, each with its beam.
+    pub fn events(&self, output: u64, token: &[u8]) -> [Vec<(usize, Event)>; 2] {
+        let mut windows = [vec![], vec![]];
+        for (index, slot) in token.chunks(size_of::<[f32; FIELDS]>()).enumerate() {
+            let (beam, age) = (index / self.slots / 2, index / self.slots % 2);
+            let event =
+                Event::from_fields(pod_read_unaligned(slot), self.window_end(output) - (age * HOP) as i64);
+            windows[age].extend(event.map(|it| (beam, it)));
         }
+        windows
     }
 
-    pub fn snr_scale(&self, noise: ChannelNoise) -> SnrScale {
-        SnrScale(std::array::from_fn(|code| {
-            let (mean, deviation) = noise.of_sum(self.channels, 1 << code);
-            let scale = f64::from(SCALES[code] * WIDTH_CODES);
-            (mean * scale, deviation * scale)
-        }))
-    }
-
-    /// How many spectra were summed for a score.
-    pub fn width(score: i32) -> usize {
-        1 << score.rem_euclid(WIDTH_CODES)
-    }
-}
-
-/// For each width of boxcar, the mean and the standard deviation of what noise scores.
-#[derive(Clone, Copy, Debug)]
-pub struct SnrScale([(f64, f64); SCALES.len()]);
-
-impl SnrScale {
-    /// A score in standard deviations of the noise, if this part of its terms is not masked.
-    #[inline]
-    pub fn snr(&self, score: i32, part: f64) -> f64 {
-        let (mean, deviation) = self.0[score.rem_euclid(WIDTH_CODES) as usize];
-        if part > 0.0 { (f64::from(score) - mean * part) / (deviation * part.sqrt()) } else { 0.0 }
-    }
-
-    /// The least that it can be, if more of the terms are zeros and not noise.
-    pub fn snr_among_zeros(&self, score: i32, part: f64) -> f64 {
-        self.snr(score, part) - self.snr(score.rem_euclid(WIDTH_CODES), part).max(0.0)
+    /// If `scores` come from a `boxcar` that reads a `dedisperse`, the lines of a program that search the same spectra.
+    pub fn lines_in_place_of(graph: &Graph, scores: StreamId) -> Option<String> {
+        let writer = |stream| graph.writer(stream).map(|stage| &graph[stage]);
+        // A name with a colon is that of a stage which the compiler has put between two of the program's.
+        let source = |stage: &Stage| {
+            let reads = |stream: &StreamId| Some(writer(*stream)?.reads.first()?.stream);
+            std::iter::successors(Some(stage.reads.first()?.stream), reads)
+                .find(|&it| !graph[it].name.contains(':'))
+        };
+        let boxcar = writer(scores).filter(|it| downcast::<Boxcar>(&*it.op).is_some())?;
+        let dedisperse = writer(source(boxcar)?)?;
+        let &Dedisperse { trials, outer, .. } = downcast(&*dedisperse.op)?;
+        let mut upstream =
+            std::iter::successors(Some(dedisperse), |it| writer(source(it)?)).take(graph.stages.len());
+        let whiten = upstream.find_map(|it| Some((source(it)?, downcast::<Whiten>(&*it.op)?.sorting)));
+        let from = whiten.map_or("YOUR_POWERS", |(powers, _)| &graph[powers].name);
+        let from = graph.life(scores).guest.and(from.split_once('.')).map_or(from, |(_, own)| own);
+        let mut lines = format!("[stages.bursts]\nfrom = \"{from}\"\ntrials = {trials}\n");
+        if let Some(order) = whiten.and_then(|(_, sorting)| sorting.given_order()) {
+            lines += &format!("order = \"{}\"\n", order.name());
+        }
+        if let Some([highest, lowest]) = outer.hertz.filter(|_| !outer.is_from_declared_band) {
+            lines += &format!("highest = {highest:?}\nlowest = {lowest:?}\n");
+        }
+        Some(lines)
     }
 }
 
-/// What a `dedisperse`, and any `whiten` just before it, take their channels to be.
+/// What a `bursts`, or a `dedisperse` and any `whiten` just before it, take their channels to be.
 pub(crate) struct AssumedChannels {
     /// What the first of them reads.
     pub spectra: StreamId,
@@ -99,16 +96,34 @@ pub(crate) struct AssumedChannels {
 
 impl AssumedChannels {
     pub fn of(graph: &Graph, stage: &Stage) -> Option<AssumedChannels> {
-        let &Dedisperse { channels, band: outer, is_from_declared_band, .. } = downcast(&*stage.op)?;
-        let (spectra, sorted) = (stage.reads.first()?.stream, Vec::from_iter(0..channels));
-        let mut assumed = AssumedChannels { spectra, sorted, outer, is_from_declared_band };
+        let spectra = stage.reads.first()?.stream;
+        if let Some(&Bursts { channels, outer, sorting, .. }) = downcast(&*stage.op) {
+            return Some(AssumedChannels::new(spectra, channels, outer, Some(sorting)));
+        }
+        let &Dedisperse { channels, outer, .. } = downcast(&*stage.op)?;
         if let Some(before) = graph.writer(spectra).map(|stage| &graph[stage])
             && let Some(whiten) = downcast::<Whiten>(&*before.op)
         {
-            whiten.sort(&mut assumed.sorted);
-            assumed.spectra = before.reads.first()?.stream;
-            assumed.is_from_declared_band |= whiten.is_from_declared_band;
+            return Some(AssumedChannels::new(
+                before.reads.first()?.stream,
+                channels,
+                outer,
+                Some(whiten.sorting),
+            ));
         }
-        Some(assumed)
+        Some(AssumedChannels::new(spectra, channels, outer, None))
+    }
+
+    fn new(
+        spectra: StreamId,
+        channels: usize,
+        outer: OuterChannels,
+        sorting: Option<Sorting>,
+    ) -> AssumedChannels {
+        let mut sorted = Vec::from_iter(0..channels);
+        sorting.inspect(|it| it.sort(&mut sorted));
+        let is_from_declared_band =
+            outer.is_from_declared_band || sorting.is_some_and(|it| it.is_from_declared_band);
+        AssumedChannels { spectra, sorted, outer: outer.hertz, is_from_declared_band }
     }
 }

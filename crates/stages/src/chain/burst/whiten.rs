@@ -1,12 +1,10 @@
 //! Divides each power by its channel's recent mean, and rounds the excess to a small integer.
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use retune_graph::{
-    Chain, ChannelOrder, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Shape, Sideband,
-    Site,
-};
+use retune_graph::{Chain, Definition, Diagnostic, Elem, Fault, Firing, Interval, Op, Recipe, Shape, Site};
 
 use super::dedisperse::Dedisperse;
+use super::sorting::Sorting;
 use crate::chain::Variant;
 use crate::chain::kernels::downcast;
 
@@ -22,19 +20,9 @@ pub fn whiten(site: &Site) -> Result<Definition, Diagnostic> {
     let [beams, channels] = site.expect_token(0, Elem::F32, &["beam", "channel"])?;
     let block: usize = site.get("block")?;
     let recover = site.optional("recover")?;
-    let fft_order =
-        site.optional("fft_order")?.map(|it| if it { ChannelOrder::Fft } else { ChannelOrder::Falling });
-    let given = match (site.choice("order", &ChannelOrder::NAMES)?, fft_order) {
-        (Some(_), Some(_)) => {
-            return Err(site.argument_error("fft_order", "`order` is given too", "leave out one"));
-        }
-        (order, fft_order) => order.or(fft_order),
-    };
-    let order = given.or(site.band.map(|band| band.channel_order())).unwrap_or(ChannelOrder::Falling);
-    let sideband = site.band.map(|band| band.sideband).unwrap_or_default();
-    let is_from_declared_band = given.is_none() && site.band.is_some();
+    let sorting = Sorting::of(site)?;
     let spectra = |elem| Shape::new(elem, &[("beam", beams), ("channel", channels)]);
-    Ok(Definition::new(Whiten { beams, channels, block, recover, order, sideband, is_from_declared_band })
+    Ok(Definition::new(Whiten { beams, channels, block, recover, sorting })
         .read(block as u64, block as u64)
         .write(block as u64, spectra(Elem::I8))
         .bounded(Interval::new(-MAX_EXCESS as i128, MAX_EXCESS as i128))
@@ -51,28 +39,10 @@ pub struct Whiten {
     pub channels: usize,
     pub block: usize,
     recover: Option<bool>,
-    /// Of the channels that it reads.
-    order: ChannelOrder,
-    sideband: Sideband,
-    pub is_from_declared_band: bool,
+    pub sorting: Sorting,
 }
 
 impl Whiten {
-    /// Moves one beam's channels from the input's order into the output's.
-    #[inline(always)]
-    pub fn sort<T>(&self, spectrum: &mut [T]) {
-        match (self.order, self.sideband) {
-            (ChannelOrder::Falling, _) | (ChannelOrder::Shifted, Sideband::Lower) => {}
-            (ChannelOrder::Rising, _) | (ChannelOrder::Shifted, Sideband::Upper) => spectrum.reverse(),
-            (ChannelOrder::Fft, Sideband::Lower) => spectrum.rotate_right(self.channels / 2),
-            (ChannelOrder::Fft, Sideband::Upper) => {
-                let (upper, lower) = spectrum.split_at_mut(self.channels.div_ceil(2));
-                upper.reverse();
-                lower.reverse();
-            }
-        }
-    }
-
     /// The state that follows a block that was divided by `mean`, and whose limited powers have this sum.
     #[inline(always)]
     pub fn next_mean(&self, mean: f32, sum: f32) -> f32 {
@@ -104,7 +74,7 @@ impl Op for Whiten {
             }
             *state = self.next_mean(mean, sum);
         }
-        output.chunks_mut(self.channels).for_each(|spectrum| self.sort(spectrum));
+        output.chunks_mut(self.channels).for_each(|spectrum| self.sorting.sort(spectrum));
         Ok(())
     }
 

@@ -57,7 +57,7 @@ impl<S: Simd> Whitener<S> {
             for (beam, spectrum) in row_of(&mut output, time).chunks_mut(channels).enumerate() {
                 let at = beam * channels;
                 whiten(&powers[at..], &means[at..], &gains[at..], &self.mask, &mut sums[at..], spectrum);
-                self.op.sort(spectrum);
+                self.op.sorting.sort(spectrum);
             }
         }
         for ((next, &mean), &sum) in state.iter_mut().zip(&**means).zip(&**sums) {
