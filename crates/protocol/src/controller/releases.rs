@@ -210,6 +210,10 @@ mod tests {
         fn led_by(versions: Versions) -> Cluster {
             let mut view = View::default();
             *view.cluster_version.edit(crate::ViewVersion(1)) = OLD.newest;
+            Cluster::of(view, versions)
+        }
+
+        fn of(view: View, versions: Versions) -> Cluster {
             let leader = Controller::new(
                 view,
                 Default::default(),
@@ -270,6 +274,24 @@ mod tests {
             (cluster.finish(NEW, false), *cluster.0.view().cluster_version),
             (String::new(), NEW.newest)
         );
+    }
+
+    #[test]
+    fn an_older_store_is_raised_at_once_and_its_unread_output_stays_held() {
+        for (stored, held) in [(0, 1), (29, 1), (30, 0)] {
+            let mut view = crate::fixture::view_with_sources(1, 100);
+            *view.cluster_version.edit(view.version()) = ClusterVersion(stored);
+            let mut cluster = Cluster::of(view, Versions::OURS);
+            cluster.start_standby(1, Versions::OURS);
+            assert_eq!(cluster.finish(Versions::OURS, false), "");
+            let view = &cluster.0.log.committed;
+            assert_eq!((*view.cluster_version, view.subscriptions.len()), (Versions::OURS.oldest, held));
+            assert_eq!(
+                cluster.0.releases.callers.len(),
+                1,
+                "a caller that came before that commit was refused"
+            );
+        }
     }
 
     #[test]
