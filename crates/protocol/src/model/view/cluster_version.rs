@@ -1,7 +1,8 @@
 //! The cluster version, which says in what form processes talk to each other and store things.
 //!
 //! A release reads all of [`Versions::OURS`], and writes only what the version in its view allows. So two releases
-//! can share a cluster, and either can replace the other, until the newer version is committed.
+//! can share a cluster, and either can replace the other, until the newer version is committed. Releases with no
+//! version in common cannot, so the cluster is stopped, and the first new leader raises the version of its store.
 
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -77,7 +78,7 @@ impl OtherVersion {
         if self.cluster > self.spoken.newest {
             "run the newer release, since a finished upgrade cannot be undone"
         } else {
-            "first upgrade the cluster to the release in between, and run `retune upgrade --finish`"
+            "first upgrade the cluster, as the changelog says"
         }
     }
 }
