@@ -125,6 +125,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Stored data](stored-data.md): folders that a release made are opened by every later build.
 - [A fingerprint of the graph](fingerprint.md): a build that makes another graph of the program does not take the view.
 - [One committed cluster version](cluster-version.md): two builds share a cluster under the main job, and golden bytes pin the wire.
+- [An upgrade with one stop](one-stop-upgrade.md): the first new leader raises an older store, and old gateways listen until the end.
 - [Keeping a node within `--memory`](true-memory.md): gaps between buffers, unused code, and room by what is really left.
 - [Memory and open files under churn](churn.md): files stay level, and patches in place of whole records keep etcd nearly so.
 - [The protocol's constants](constants.md): how many there are, and what detects a slow node.

@@ -58,6 +58,6 @@ It does not see a change of meaning, or a form that needs two exact bytes at onc
 
 The old command under an old leader said "the cluster is at version 29" and succeeded, while half the nodes were new. The outside check found that a script would take it as finished. It is now refused.
 
-## What is left
+## Later
 
-A controller refuses a store whose version is older than its oldest. That cannot happen yet, but the first release that drops version 29 must offer a way to raise the version of a stopped cluster.
+Version 31 dropped both earlier ones, and is reached [with one stop](one-stop-upgrade.md).
