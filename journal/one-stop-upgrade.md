@@ -43,7 +43,8 @@ The blocks were probably still in the page cache. Nothing was measured on severa
 
 The first draft of the steps stopped the gateways first, so that they could hand over their last samples. Then nobody hears the array during the whole stop.
 An old gateway that is left running keeps what it hears. One SIGTERM does not end it, since it waits for a cluster that it can no longer reach, but a second has it salvage all that it holds.
-In one run at 1.6 MB/s, the stream lacked 1.9 s of samples, and `dump --salvage` only 0.37 s, which was the gateway's own restart. No sample was wrong. So the steps replace gateways last.
+In three runs at 1.6 MB/s, the stream lacked 1.5 to 1.9 s of samples, and `dump --salvage` only 0.27 to 0.45 s, which was the gateway's own restart. So the steps replace gateways last.
+In a fourth, beside eight tests on the same cores, they lacked 3.5 and 1.35 s. That is a second more than the restart, and the cause was not traced. No sample was wrong in any run, nor any flag in the three where flags were checked.
 
 ## What went wrong
 

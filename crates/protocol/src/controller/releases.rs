@@ -245,7 +245,7 @@ mod tests {
         fn finish(&mut self, with: Versions, force: bool) -> String {
             self.1 += 1;
             let version = self.0.view().version();
-            let origin = Origin { client: 1, version, run: None };
+            let origin = Origin { client: 1, version, run: self.0.view().run_id() };
             let request = Box::new(Request::FinishUpgrade { to: with.newest, force });
             self.send(OPERATOR, Message::Request { id: self.1, origin, request });
             loop {
