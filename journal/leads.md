@@ -46,4 +46,3 @@ Suspected faults that were tried, and why they are none.
 - Beyond its usual seeds, the gateway's simulation fails at 6169 ([A120](bugs/A120-elections-widen-the-clock.md)) and 5657 ([A121](bugs/A121-a-lagging-clock-beside-early-heaps.md)). At two more, with heaps of one polarisation, its judge is stricter than the manual, and has not been changed:
   - 4273, "complete": a packet was over `--wait` ahead of the array clock. Its antenna's clock was then put right, and sent the same heap again within half of `--wait`. Those packets are salvaged with the early one, as the manual says.
   - 5825, "nothing from the past": a packet of a clock 0.04 s behind looked delayed, and was believed. A timestamp had come twice 0.45 s before it, which is outside the manual's 0.4 s. The judge takes the network's copy of that packet, 0.09 s later, for a new sign. With copies left out of its signs, the seed passes. The only antenna had also taken the array clock to a wrong time.
-- A report that falls inside the burst of a long heap whose clock is ahead may carry a vote that does not look ahead yet, and so move the front as in B90. By reading.

@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It breaks P102. The default `--wait` of 0.2 s is not affected.
+It is fixed. It broke P102. The default `--wait` of 0.2 s was not affected.
 
 ## Who found it
 
@@ -14,12 +14,12 @@ With `--wait 0.02`, one clock of eight jumped 80 ms ahead for 2 s. All of its sa
 
 ## Cause
 
-`Settings::tolerance` in [settings.rs](../../crates/gateway/src/settings.rs) is at least two intervals between a gateway's reports to the array clock.
+`Settings::tolerance` in [settings.rs](../../crates/gateway/src/settings.rs) is at least two intervals between a gateway's reports to the array clock, and packets were judged by it.
 
 ## Fix
 
-None was tried. The gateway could report more often, or refuse a `--wait` that it cannot keep.
+See [one verdict for each heap](../one-verdict-for-each-heap.md). Packets are judged by `--wait` itself. Only the lifetime of a vote is at least 0.1 s.
 
 ## Tests
 
-[test_short_wait.py](../../tests/large/test_short_wait.py), which runs only when named.
+[test_short_wait.py](../../tests/gateway/test_short_wait.py).

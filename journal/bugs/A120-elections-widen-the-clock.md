@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. It breaks P102, beyond the two round trips that the manual allows. It was seen only in the simulation, and was not tried on real processes.
+It is fixed. It broke P102, beyond the two round trips that the manual allows. It was seen only in the simulation, and was not tried on real processes.
 
 ## Who found it
 
@@ -21,8 +21,8 @@ Only a live majority brings it down again, and most antennas were held up or sil
 
 ## Fix
 
-None was tried. A packet could stay early unless a majority has moved the clock. That would not cover packets which arrive after the elections.
+See [one verdict for each heap](../one-verdict-for-each-heap.md). Each gateway keeps its own clock, and only the live votes of a majority change the bounds of a set one. A new leader inherits nothing.
 
 ## Tests
 
-`elections_do_not_widen_the_tolerance_for_a_clock_that_is_ahead` in [adversary.rs](../../crates/gateway/tests/main/adversary.rs) runs that seed.
+`elections_do_not_widen_the_tolerance_for_a_clock_that_is_ahead` in [adversary.rs](../../crates/gateway/tests/main/adversary.rs) runs that seed. `changes_of_leader_leave_the_clock_of_a_minority_as_it_is` in [clocks.rs](../../crates/gateway/tests/main/clocks.rs) stages it.

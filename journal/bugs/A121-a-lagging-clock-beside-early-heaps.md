@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. The manual says that `dump --salvage` leaves out a packet that is over `--wait` behind both a set clock and the other antennas, unless it looks delayed.
+It is fixed. The manual said that `dump --salvage` leaves out a packet that is over `--wait` behind both a set clock and the other antennas, unless it looks delayed.
 This was seen only in the simulation, and was not tried on real processes.
 
 ## Who found it
@@ -24,8 +24,9 @@ It is a narrow case. The simulation's judge holds only one packet against the ga
 
 ## Fix
 
-None was tried. To let such a packet raise the front would let a clock that is ahead make right packets overdue.
+See [one verdict for each heap](../one-verdict-for-each-heap.md). A late packet is no longer believed merely because nothing is known to have passed it. Its antenna must come in time again, or the clock must go back to it.
+An early packet now moves the furthest position up to the clock, which makes no right packet late.
 
 ## Tests
 
-`a_clock_that_lags_is_doubted_although_the_other_antennas_look_early` in [adversary.rs](../../crates/gateway/tests/main/adversary.rs) runs that seed.
+`a_clock_that_lags_is_doubted_although_the_other_antennas_look_early` in [adversary.rs](../../crates/gateway/tests/main/adversary.rs) runs that seed. `a_lone_antenna_that_falls_behind_is_doubted` in [clocks.rs](../../crates/gateway/tests/main/clocks.rs) stages the rule.

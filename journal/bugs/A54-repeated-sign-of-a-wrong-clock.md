@@ -18,4 +18,4 @@ A copy counts as no packet.
 
 ## Tests
 
-`a_sign_of_a_wrong_clock_outlasts_a_silence_although_the_network_repeats_it` in `crates/gateway/src/backlog.rs`.
+`a_sign_of_a_wrong_clock_outlasts_a_silence_although_the_network_repeats_it` in `crates/gateway/src/ledger.rs`.

@@ -2,7 +2,7 @@
 
 ## Status
 
-The repeated packet is fixed. The lost one is open: the late packets before it are in the salvage file, but are doubted.
+It is fixed. No receiver can tell the late packets before a lost one from those of a wrong clock, as [one verdict for each heap](../one-verdict-for-each-heap.md) shows. So they go to a file beside the dump.
 
 ## Who found it
 
@@ -12,7 +12,7 @@ An independent test of the gateway, and an audit of the promises, at d8f0b98b.
 
 A copy was known only while the first packet's bytes were held. Later it counted as a sign of a wrong clock. So did the gap that a lost packet left in a late stretch.
 
-## Fix
+## Earlier fixes
 
 Each lane keeps fingerprints of up to 4,096 packets, by which it knows a copy.
 
@@ -25,7 +25,7 @@ Judging at `dump --salvage` was not built. The salvage file lacks the timely pac
 
 ## Tests
 
-[test_late_stretches.py](../../tests/gateway/test_late_stretches.py), [test_salvaged_dumps.py](../../tests/gateway/test_salvaged_dumps.py). The open part has [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py).
+[test_late_stretches.py](../../tests/gateway/test_late_stretches.py), [test_salvaged_dumps.py](../../tests/gateway/test_salvaged_dumps.py). The first runs both the loss and the wrong clock that looks the same.
 
 ## Cost
 

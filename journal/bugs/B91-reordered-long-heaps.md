@@ -21,7 +21,7 @@ To measure leaps from the start of the heap would be simpler. But after an outag
 ## Tests
 
 `a_long_heap_is_kept_in_any_order_although_the_one_before_was_doubted_for_a_moment` and `a_clock_that_lags_is_not_believed_after_an_outage_within_a_long_heap` in [scripted.rs](../../crates/gateway/tests/main/scripted.rs).
-The tests on real processes, in [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py), passed 3 of 3 runs with the fix.
+The tests on real processes, in [test_long_heaps.py](../../tests/gateway/test_long_heaps.py), passed 3 of 3 runs with the fix.
 
 ## Cost
 

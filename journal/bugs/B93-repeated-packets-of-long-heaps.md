@@ -1,6 +1,6 @@
 # B93: Repeated packets of heaps that outlast `--wait` cost timely ones
 
-This bug is open.
+It is fixed.
 
 ## Who found it
 
@@ -12,12 +12,12 @@ Four antennas with right clocks sent heaps of 0.64 s, each in one burst and in o
 In 12 of 15 runs, 99 to 217 of the 1,792 timely packets were flagged as missing. No wrong sample was stored. That breaks P79.
 
 f363b706 lost 7 to 37, in 11 of 15 runs. So the bug is older than the fixes of [B90](B90-a-wrong-clock-beside-long-heaps.md) and [B91](B91-reordered-long-heaps.md), but one or both of them made it worse.
-The cause was not found.
+By reading, each copy voted, and stale ones set the array clock back between bursts.
 
 ## Fix
 
-None was tried, for lack of time. The fixes of B90 and B91 are kept, because their bugs took plainer use.
+See [one verdict for each heap](../one-verdict-for-each-heap.md). Only a packet beyond its antenna's furthest votes, and the vote is the greatest lead of the last heap and a half.
 
 ## Tests
 
-`test_a_heap_whose_packets_are_repeated_is_kept` in [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) is marked, and shows it only in some runs.
+`test_a_heap_whose_packets_are_repeated_is_kept` in [test_long_heaps.py](../../tests/gateway/test_long_heaps.py). It showed the bug only in some runs.

@@ -10,16 +10,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [B93](B93-repeated-packets-of-long-heaps.md) | Repeated packets of heaps that outlast `--wait` cost timely ones |  | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | No fix was tried. The fix of B90 or B91 made it worse |
-| [B90](B90-a-wrong-clock-beside-long-heaps.md) | One wrong clock costs the other antennas samples if heaps outlast `--wait` | with its tests | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | Fixed for a clock two heaps ahead. Half a heap ahead costs less than it did |
-| [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
 | [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
 | [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan |  | [test_changes_overlap.py](../../checks/finds/changes/test_changes_overlap.py) | No fix was tried |
-| [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
-| [A120](A120-elections-widen-the-clock.md) | Each change of leader widens the tolerance for a clock that is ahead |  | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | No fix was tried |
-| [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lags is believed while the other antennas' heaps look early |  | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -86,6 +80,14 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |
 | [A122](A122-a-block-that-is-overruled-in-part.md) | After a source was replaced, a node could compute from samples that its successor had overruled | with its tests | [test_overruled_in_part.py](../../tests/ingest/test_overruled_in_part.py) | Protocol: a receipt has one more number |
+| [A123](A123-flags-that-were-fed-ahead.md) | Flags that were fed ahead called a damaged frame real | with its tests | [test_flags_fed_ahead.py](../../tests/ingest/test_flags_fed_ahead.py) | Such a feed, gateway or fill is refused |
+| [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway was killed, real zeros were flagged as missing | with its tests | [test_real_zeros.py](../../tests/gateway/test_real_zeros.py) | format; a block with a loss is copied once more |
+| [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lagged was believed while the other antennas' heaps looked early | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | A lone antenna that falls behind is salvaged |
+| [A120](A120-elections-widen-the-clock.md) | Each change of leader widened the tolerance for a clock that was ahead | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | Protocol |
+| [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believed a clock that was up to 0.1 s ahead, even with a shorter `--wait` | with its tests | [test_short_wait.py](../../tests/gateway/test_short_wait.py) |  |
+| [B93](B93-repeated-packets-of-long-heaps.md) | Repeated packets of heaps that outlast `--wait` cost timely ones | with its tests | [test_long_heaps.py](../../tests/gateway/test_long_heaps.py) |  |
+| [B90](B90-a-wrong-clock-beside-long-heaps.md) | One wrong clock cost the other antennas samples if heaps outlasted `--wait` | with its tests | [test_long_heaps.py](../../tests/gateway/test_long_heaps.py) | Zeros wait for the end of their heap |
+| [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet kept a whole late stretch out of `dump --salvage` | with its tests | [test_late_stretches.py](../../tests/gateway/test_late_stretches.py) | After a loss, the stretch is in a file beside the dump |
 | [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` missed the stream | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | This fix or B90's made B93 worse |
 | [C107](C107-killed-while-creating-the-store.md) | A controller that was killed while it created its store never started again | with its tests | [test_store_at_a_start.py](../../tests/control/test_store_at_a_start.py) | A few more syncs at the first start |
 | [A113](A113-weak-antennas-were-taken-for-blind.md) | `solve_gains` gave no gain to weak but sound antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | More blind antennas keep a gain in faint skies |
@@ -293,7 +295,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A51](A51-descriptor-of-the-channel.md) | The descriptor of a heap's first channel was ignored | with its test | [test_an_engine_that_describes_its_channel_as_little_endian_is_refused](../../tests/gateway/test_layout_edges.py) | None |
 | [A52](A52-band-checked-only-by-feed.md) | Only `feed` checked headers against the declared band | with its test | [test_commands_with_no_cluster_check_files_against_the_declared_band](../../tests/formats/test_recorded_edges.py) | None |
 | [A53](A53-fill-inside-a-frame.md) | A VDIF frame that ended in a recorder's fill pattern was flagged as real | with its test | [test_every_frame_that_a_recorder_has_filled_is_flagged](../../tests/formats/test_recorded_edges.py) | A second small read for each large frame |
-| [A54](A54-repeated-sign-of-a-wrong-clock.md) | A repeated packet cleared a wrong clock during a silence | with its test | [a_sign_of_a_wrong_clock_outlasts_a_silence_although_the_network_repeats_it](../../crates/gateway/src/backlog.rs) | None |
+| [A54](A54-repeated-sign-of-a-wrong-clock.md) | A repeated packet cleared a wrong clock during a silence | with its test | [a_sign_of_a_wrong_clock_outlasts_a_silence_although_the_network_repeats_it](../../crates/gateway/src/ledger.rs) | None |
 | [A55](A55-fill-at-a-gateway-or-within-a-frame.md) | A recorder's fill was flagged as real by a gateway, and in the middle of a file's frame | with its test | [test_frames_that_a_recorder_has_filled_are_flagged_and_salvaged](../../tests/gateway/test_fill_pattern.py) | VDIF files are read twice |
 | [A57](A57-narrow-timestamps-after-a-restart.md) | A gateway that had missed the descriptors placed 32-bit timestamps one wrap early | with its test | [test_narrow_timestamps_that_have_wrapped_are_not_placed_until_they_are_described](../../tests/gateway/test_described_items.py) | Flagged zeros until descriptors come |
 | [A59](A59-imaginary-part-first.md) | Samples that were described as (im, re) were stored with their parts swapped | with its test | [test_samples_that_are_described_with_the_imaginary_part_first_are_refused](../../tests/gateway/test_described_items.py) | None |

@@ -102,7 +102,7 @@ def test_a_position_is_settled_once(site):
     check(site, readers, sent, flags)
     heard = heaps_of(sent, range(8), range(1, ANTENNAS)) + heaps_of(sent, [0, *range(4, 8)], [0])
     assert_conserved(heard + heaps_of(other, range(4)), *stored(site, len(sent)), site.folder)
-    strays = [it for it in map(parse_packet, salvaged_packets(site.folder)) if it[0][0x1600] > 10**9]
+    strays = [it for it in map(parse_packet, salvaged_packets(site.folder)) if it[0].get(0x1600, 0) > 10**9]
     assert b"".join(payload for _, payload in strays) == other[:HEAP, 2].tobytes()
 
 

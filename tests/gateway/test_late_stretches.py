@@ -1,9 +1,14 @@
-"""`dump --salvage` has every late packet that was rightly stamped, even if another is repeated."""
+"""`dump --salvage` has every late packet that was rightly stamped, even if another is repeated.
+
+If one is lost, the others cannot be told from those of a wrong clock, and go to a file beside the dump.
+"""
 
 import signal
 import socket
 import time
 
+import numpy as np
+import pytest
 from edge_tools import RATE, Gateway, copying, heap, stored, voltages
 from testbed import require
 
@@ -13,13 +18,15 @@ LATE, DELAY = range(200, 300), 300
 SAMPLES = voltages(HEAPS * HEAP, antennas=ANTENNAS)
 
 
-def late_heaps_left_out(bed, *, repeats=(), loses=(), fills=False):
+def late_heaps(bed, *, repeats=(), loses=(), fills=False, taken=()):
+    """Antenna 0's heaps in the dump, and in its doubted samples. `taken` says which heap one of them really holds."""
     bed.start(2).submit(copying(bed, f"ci8[antenna={ANTENNAS}]", ANTENNAS))
     gateway = Gateway(bed, "gateway", *(["--buffer", "1MiB"] if fills else []))
     senders, began = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(ANTENNAS)], time.monotonic()
 
     def send(number, antenna):
-        payload = SAMPLES[number * HEAP :][:HEAP, antenna].tobytes()
+        true_number = number if antenna else dict(taken).get(number, number)
+        payload = SAMPLES[true_number * HEAP :][:HEAP, antenna].tobytes()
         senders[antenna].sendto(
             heap(number + 1, {0x1600: number * HEAP, 0x3101: antenna}, payload), gateway.address
         )
@@ -40,8 +47,34 @@ def late_heaps_left_out(bed, *, repeats=(), loses=(), fills=False):
     require(counts["packets"] == HEAPS * ANTENNAS + len(repeats) - len(loses), "every packet to arrive")
     require(bool(counts["overflowed"]) == fills, "the buffer to fill only if it should")
     dump = stored(bed, "antennas", 0, LATE.stop * HEAP, "--salvage", gateway.salvage)
-    is_right = (dump == SAMPLES[: len(dump)])[:, 0].reshape(LATE.stop, -1).all(axis=1)
-    return sum(not is_right[number] for number in LATE if number not in loses)
+    path = bed.folder / "stored.npy.doubted"
+    doubted = np.load(path) if path.exists() else 0 * dump
+    assert ((dump == SAMPLES[: len(dump)]) | (dump == 0)).all(), "the dump has wrong samples"
+    assert not doubted[:, 1:].any() and not doubted[dump != 0].any()
+    return [it[:, 0].reshape(LATE.stop, -1) for it in (dump, doubted)]
+
+
+def heap_of(number):
+    return SAMPLES[number * HEAP :][:HEAP, 0].ravel()
+
+
+def late_heaps_left_out(bed, **faults):
+    dump, _ = late_heaps(bed, **faults)
+    assert not (bed.folder / "stored.npy.doubted").exists()
+    return sum((dump[number] != heap_of(number)).any() for number in LATE)
+
+
+@pytest.mark.parametrize("taken", [pytest.param({}, id="right"), pytest.param({200: 290}, id="wrong")])
+def test_late_heaps_before_a_lost_one_are_set_aside_since_a_wrong_clock_looks_the_same(bed, taken):
+    """Heap 290 is lost. Or heap 200 is, and 290 is stamped as 200 and delayed less. The same packets arrive."""
+    dump, doubted = late_heaps(bed, loses=[290], taken=taken)
+
+    for number in set(LATE) - {290}:
+        assert (dump[number] + doubted[number] == heap_of(taken.get(number, number))).all(), number
+    assert dump[291:].any(axis=1).all(), "the heaps after the loss lead up to timely ones"
+
+    stored(bed, "antennas", 0, HEAP, "--salvage", bed.folder / "salvage")
+    assert not (bed.folder / "stored.npy.doubted").exists(), "it belongs to the dump that was replaced"
 
 
 def test_one_repeated_packet_keeps_no_late_samples_out_of_a_dump(bed):

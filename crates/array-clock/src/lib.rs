@@ -1,10 +1,11 @@
-//! The array clock: the position that a telescope's digitisers are sampling now.
+//! The votes for the array clock, which shows the position that a telescope's digitisers are sampling now.
 //!
-//! One digitiser's timestamps may be wrong, and no time of day is trusted. So each gateway sends the controller a
-//! [`Report`] with a vote for each antenna that it hears. The clock runs at the sample rate, and the controller moves
-//! it only as far as more than half of *all* the input's antennas demand. Without such a majority it coasts.
+//! One digitiser's timestamps may be wrong, and no time of day is trusted. So each gateway keeps a clock that runs at
+//! the sample rate, and moves it only as far as more than half of *all* the input's antennas demand. It sends the
+//! controller a [`Report`] with a vote for each antenna that it hears, and the [`Reply`] has the [`Bounds`] that all
+//! gateways' votes set.
 //!
-//! Nothing here is stored. A new leader learns the clock from the gateways.
+//! Nothing here is stored, and a new leader starts from nothing.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,57 +17,68 @@ use serde::{Deserialize, Serialize};
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// A band of which nothing has been heard for this long may be forgotten.
 const BAND_LIFETIME: Duration = Duration::from_secs(60);
-/// A vote that is ahead of a set clock only shows that time passes, so it brings the front no nearer to the clock than this.
-/// Between bursts it may be the only vote, and must not bring on zeros for heaps that the others are still sampling.
-const WRONG_VOTE_LAG: Duration = Duration::from_secs(4);
 
 /// What a gateway tells the controller.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    /// In samples a second.
+    /// In samples a second. It is zero if the program states none.
     pub sample_rate: f64,
-    /// How long a vote lasts, and by how much clocks may differ and still agree.
+    /// By how much clocks may differ and still agree.
     pub tolerance: Duration,
     /// Whether this gateway is the one that feeds its antennas to the cluster.
     pub is_active: bool,
     pub votes: Vec<Vote>,
-    /// The end of the furthest sample that the gateway has accepted.
-    pub placed: u64,
+    /// The furthest position that the gateway has heard. A packet that is ahead of the clock counts only up to that.
+    pub furthest: u64,
+    /// The position that the gateway's clock has surely reached, if that runs.
+    pub position: Option<u64>,
     /// A time that the leader had surely reached when the report was made. It bounds the report's age.
     /// A report that does not echo the present leader only fetches its time, and changes nothing.
     pub echo: Option<LeaderTime>,
-    /// The gateway's own clock, if it had that from an earlier leader.
-    pub inherited: Option<Reading>,
 }
 
-/// The last packet that was heard from some antennas.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The recent packet of some antennas that was delayed least.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vote {
     pub antennas: Range<usize>,
     /// Where its samples end.
     pub position: u64,
     /// How long ago it arrived.
     pub age: Duration,
+    /// The age up to which it counts.
+    pub lifetime: Duration,
+    /// How long ago any packet of these antennas arrived.
+    pub silence: Duration,
 }
 
-/// The controller's answer to a [`Report`].
+/// The controller's answer to a [`Report`]. Its positions are those of the moment `at`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
     pub at: LeaderTime,
-    pub reading: Reading,
-    /// The position that a majority has not passed, or the furthest one heard if no majority is heard.
-    /// It stands still when the digitisers do, while the clock goes on.
-    pub front: u64,
+    /// What the live votes demand, if a majority of the antennas has one.
+    pub bounds: Option<Bounds>,
+    /// The last bounds on which a majority agreed, advanced by their age. They set the clock of a new gateway.
+    pub last_agreed: Option<Bounds>,
+    /// Where a clock that no majority has set may stand: with the furthest gateway's, or else at the ingested position.
+    pub start: u64,
+    /// Whether any gateway of the input has taken a packet.
+    pub has_started: bool,
+    /// The furthest position that any gateway has heard. It stands still when the digitisers do.
+    pub furthest: u64,
     /// Whether the active gateway hears fewer than half of the antennas that this gateway hears.
     pub is_active_deaf: bool,
 }
 
-/// What the clock showed at one moment. Messages take time, so only bounds are known.
+/// What the votes of a majority of all antennas say of one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Reading {
-    pub min_position: u64,
-    pub max_position: u64,
-    pub state: State,
+pub struct Bounds {
+    /// The position that a majority has reached. Reports take time, so it is only known to lie between these two.
+    pub surely_reached: u64,
+    pub maybe_reached: u64,
+    /// The position that a majority has surely not passed.
+    pub not_passed: u64,
+    /// Whether a majority is within the tolerance of `surely_reached`.
+    pub is_agreed: bool,
 }
 
 /// A moment in the time of one leader.
@@ -77,64 +89,62 @@ pub struct LeaderTime {
     pub time: Duration,
 }
 
-/// How far the clock can be trusted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum State {
-    /// No antenna has been heard. The clock stands at the ingested position.
-    Unstarted,
-    /// It runs from the ingested position, so it may be far behind the digitisers.
-    Unset,
-    /// A majority of the antennas has agreed with it.
-    Set,
-}
-
-/// The controller's side of the clock of one input.
+/// The controller's count of the votes for one input.
 #[derive(Clone, Debug)]
 pub struct ArrayClock {
-    /// The latest vote of each antenna.
-    ballots: Vec<Ballot>,
+    /// The vote of each antenna that lasts longest.
+    ballots: Vec<Option<Ballot>>,
     /// When an active gateway last heard each antenna, in seconds, for each band.
     heard_by_active: BTreeMap<Vec<usize>, Vec<f64>>,
-    /// Bounds on the clock's offset. It shows `offset + sample_rate * now`.
-    min_offset: f64,
-    max_offset: f64,
-    state: State,
+    /// These two each have the time at which they held, in seconds.
+    last_agreed: Option<(f64, Bounds)>,
+    start: Option<(f64, u64)>,
     epoch: Option<Duration>,
-    placed: u64,
+    furthest: u64,
 }
 
-/// A vote in the controller's own time.
+/// A vote in the controller's own time, in seconds.
 #[derive(Clone, Copy, Debug)]
 struct Ballot {
-    heard_at: f64,
     position: u64,
-    /// Bounds on the offset of the antenna's clock. They differ by the time that the report may have taken.
-    min_offset: f64,
-    max_offset: f64,
+    heard_at: f64,
+    /// How much earlier it may have been heard, since its report took time.
+    margin: f64,
+    expires_at: f64,
 }
 
-impl Reply {
-    /// Whether any gateway of the input has taken a packet.
-    pub fn has_started(&self) -> bool {
-        self.reading.state != State::Unstarted
+impl Bounds {
+    /// Counts the `live` votes of an array of so many `antennas`. Each has the least and the greatest position that one
+    /// antenna's clock may show. The `tolerance` is in samples.
+    pub fn of(mut live: Vec<[f64; 2]>, antennas: usize, tolerance: f64) -> Option<Bounds> {
+        let majority = antennas / 2 + 1;
+        let minority = live.len().checked_sub(majority)?;
+        let mut nth_least = |rank: usize, bound: usize| {
+            live.select_nth_unstable_by(rank, |a, b| a[bound].total_cmp(&b[bound])).1[bound]
+        };
+        let positions = [nth_least(minority, 0), nth_least(minority, 1), nth_least(majority - 1, 1)];
+        let agreeing = live.iter().filter(|it| (it[0] - positions[0]).abs() <= tolerance).count();
+        let [surely_reached, maybe_reached, not_passed] = positions.map(|it| it.round() as u64);
+        Some(Bounds { surely_reached, maybe_reached, not_passed, is_agreed: agreeing >= majority })
+    }
+
+    fn advanced_by(self, samples: u64) -> Bounds {
+        let [surely_reached, maybe_reached, not_passed] =
+            [self.surely_reached, self.maybe_reached, self.not_passed].map(|it| it.saturating_add(samples));
+        Bounds { surely_reached, maybe_reached, not_passed, ..self }
     }
 }
 
 impl ArrayClock {
     /// `antennas` is the length of the input's first axis.
     pub fn new(antennas: usize) -> ArrayClock {
-        let never = f64::NEG_INFINITY;
         ArrayClock {
-            ballots: vec![
-                Ballot { heard_at: never, position: 0, min_offset: 0.0, max_offset: 0.0 };
-                antennas
-            ],
+            ballots: vec![None; antennas],
             heard_by_active: BTreeMap::new(),
-            min_offset: 0.0,
-            max_offset: 0.0,
-            state: State::Unstarted,
+            last_agreed: None,
+            start: None,
             epoch: None,
-            placed: 0,
+            furthest: 0,
         }
     }
 
@@ -143,86 +153,51 @@ impl ArrayClock {
     /// `band` tells apart the slices that share antennas. It is where the gateway's slice begins on each later axis.
     pub fn exchange(&mut self, now: Duration, band: &[usize], report: &Report, ingested: u64) -> Reply {
         let (epoch, seconds) = (*self.epoch.get_or_insert(now), now.as_secs_f64());
-        let elapsed_samples = report.sample_rate * seconds;
-        if self.state == State::Unstarted {
-            self.min_offset = ingested as f64 - elapsed_samples;
-            self.max_offset = self.min_offset;
-        }
-        let (mut front, mut is_active_deaf) = (self.placed, false);
-        if let Some(echo) = report.echo.filter(|it| it.epoch == epoch && elapsed_samples.is_finite()) {
-            self.record(now, report, report.sample_rate * now.saturating_sub(echo.time).as_secs_f64());
+        let samples_since = |then: f64| (report.sample_rate * (seconds - then)) as u64;
+        let advanced = |(then, position): (f64, u64)| position.saturating_add(samples_since(then));
+        let mut is_active_deaf = false;
+        if let Some(echo) = report.echo.filter(|it| it.epoch == epoch && report.sample_rate.is_finite()) {
+            self.record(seconds, report, now.saturating_sub(echo.time).as_secs_f64());
+            self.furthest = self.furthest.max(report.furthest);
+            if report.position > self.start.map(advanced) {
+                self.start = report.position.map(|it| (seconds, it));
+            }
             self.note_hearing(seconds, band, report);
-            self.follow_majority(seconds, report);
-            front = self.front(seconds, report);
             is_active_deaf = self.is_active_deaf(seconds, band, report);
         }
-        let [min_position, max_position] =
-            [self.min_offset, self.max_offset].map(|it| (it + elapsed_samples).round() as u64);
-        let reading = Reading { min_position, max_position, state: self.state };
-        Reply { at: LeaderTime { epoch, time: now }, reading, front, is_active_deaf }
+        let bounds = self.count(seconds, report);
+        self.last_agreed = bounds.filter(|it| it.is_agreed).map(|it| (seconds, it)).or(self.last_agreed);
+        Reply {
+            at: LeaderTime { epoch, time: now },
+            bounds,
+            last_agreed: self.last_agreed.map(|(then, bounds)| bounds.advanced_by(samples_since(then))),
+            start: self.start.map_or(ingested, advanced),
+            has_started: self.start.is_some(),
+            furthest: self.furthest,
+            is_active_deaf,
+        }
     }
 
-    /// `margin` is how far a clock may have advanced while the report was on its way.
-    fn record(&mut self, now: Duration, report: &Report, margin: f64) {
-        if let Some(Reading { min_position, max_position, state }) = report.inherited {
-            let elapsed_samples = report.sample_rate * now.as_secs_f64();
-            self.min_offset = self.min_offset.max(min_position as f64 - elapsed_samples);
-            self.max_offset = self.max_offset.max(max_position as f64 + margin - elapsed_samples);
-            self.state = self.state.max(state);
-        }
-        self.placed = self.placed.max(report.placed);
+    /// `margin` is how long the report may have been on its way.
+    fn record(&mut self, now: f64, report: &Report, margin: f64) {
         for vote in &report.votes {
-            let heard_at = now.as_secs_f64() - vote.age.as_secs_f64();
-            let min_offset = vote.position as f64 - report.sample_rate * heard_at;
-            let max_offset = min_offset + margin;
+            let heard_at = now - vote.age.as_secs_f64();
+            let expires_at = heard_at + vote.lifetime.as_secs_f64();
             for antenna in self.antennas_of(vote) {
-                self.state = self.state.max(State::Unset);
-                if heard_at >= self.ballots[antenna].heard_at {
+                if self.ballots[antenna].is_none_or(|it| expires_at >= it.expires_at) {
                     self.ballots[antenna] =
-                        Ballot { heard_at, position: vote.position, min_offset, max_offset };
+                        Some(Ballot { position: vote.position, heard_at, margin, expires_at });
                 }
             }
         }
     }
 
-    /// Moves the clock as far as a majority demands.
-    fn follow_majority(&mut self, now: f64, report: &Report) {
-        let (majority, tolerance) = (self.ballots.len() / 2 + 1, report.tolerance.as_secs_f64());
-        let mut live: Vec<_> = self.ballots.iter().filter(|it| now - it.heard_at <= tolerance).collect();
-        if live.len() < majority {
-            return;
-        }
-        let mut nth_least = |key: fn(&Ballot) -> f64| {
-            key(live.select_nth_unstable_by(majority - 1, |a, b| key(a).total_cmp(&key(b))).1)
-        };
-        let surely_reached = -nth_least(|it| -it.min_offset);
-        let maybe_reached = -nth_least(|it| -it.max_offset);
-        let not_passed = nth_least(|it| it.max_offset);
-        // A slow report widens the bounds of a set clock only if it has shown them to be wrong.
-        if surely_reached > self.max_offset || self.state != State::Set {
-            self.max_offset = self.max_offset.max(maybe_reached);
-        }
-        self.min_offset = self.min_offset.max(surely_reached).min(not_passed);
-        self.max_offset = self.max_offset.min(not_passed);
-        let agrees = |it: &Ballot| (it.min_offset - self.min_offset).abs() <= tolerance * report.sample_rate;
-        if live.iter().filter(|it| agrees(it)).count() >= majority {
-            self.state = State::Set;
-        }
-    }
-
-    fn front(&self, now: f64, report: &Report) -> u64 {
-        let (majority, tolerance) = (self.ballots.len() / 2 + 1, report.tolerance.as_secs_f64());
-        let is_ahead = |it: &Ballot| {
-            self.state == State::Set && it.min_offset > self.max_offset + tolerance * report.sample_rate
-        };
-        let live = self.ballots.iter().filter(|it| now - it.heard_at <= tolerance);
-        let mut positions = Vec::from_iter(live.clone().filter(|it| !is_ahead(it)).map(|it| it.position));
-        if positions.len() < majority {
-            let long_ago = self.min_offset + report.sample_rate * (now - WRONG_VOTE_LAG.as_secs_f64());
-            positions.extend(live.clone().any(is_ahead).then_some(long_ago as u64));
-            return positions.into_iter().fold(self.placed, u64::max);
-        }
-        *positions.select_nth_unstable(majority - 1).1
+    fn count(&self, now: f64, report: &Report) -> Option<Bounds> {
+        let live = self.ballots.iter().flatten().filter(|it| now <= it.expires_at).map(|it| {
+            [0.0, it.margin]
+                .map(|margin| it.position as f64 + report.sample_rate * (now - it.heard_at + margin))
+        });
+        Bounds::of(live.collect(), self.ballots.len(), report.sample_rate * report.tolerance.as_secs_f64())
     }
 
     fn note_hearing(&mut self, now: f64, band: &[usize], report: &Report) {
@@ -236,7 +211,7 @@ impl ArrayClock {
         });
         for vote in &report.votes {
             for antenna in self.antennas_of(vote) {
-                times[antenna] = times[antenna].max(now - vote.age.as_secs_f64());
+                times[antenna] = times[antenna].max(now - vote.silence.as_secs_f64());
             }
         }
         self.heard_by_active.insert(band.into(), times);
@@ -245,7 +220,7 @@ impl ArrayClock {
     fn is_active_deaf(&self, now: f64, band: &[usize], report: &Report) -> bool {
         let (times, tolerance) = (self.heard_by_active.get(band), report.tolerance.as_secs_f64());
         // The active gateway's votes are up to an interval old, so only fresh votes are held against it.
-        let fresh = report.votes.iter().filter(|it| it.age <= REPORT_INTERVAL);
+        let fresh = report.votes.iter().filter(|it| it.silence <= REPORT_INTERVAL);
         let heard = fresh.flat_map(|it| self.antennas_of(it));
         let shared = heard.clone().filter(|&it| times.is_some_and(|times| now - times[it] <= tolerance));
         2 * shared.count() < heard.count()
@@ -261,52 +236,56 @@ impl ArrayClock {
 mod tests {
     use super::*;
 
-    /// A prompt report in the first moment of a leader, with a fresh vote for each position.
-    fn report(positions: &[u64]) -> Report {
-        let vote =
-            |(antenna, &position)| Vote { antennas: antenna..antenna + 1, position, age: Duration::ZERO };
+    const TOLERANCE: Duration = Duration::from_millis(200);
+
+    /// A prompt report to a leader that began at time zero, with a fresh vote for each position.
+    fn report(now: Duration, positions: &[u64]) -> Report {
+        let vote = |(antenna, &position)| Vote {
+            antennas: antenna..antenna + 1,
+            position,
+            lifetime: TOLERANCE,
+            ..Vote::default()
+        };
         Report {
             sample_rate: 1000.0,
-            tolerance: Duration::from_millis(200),
+            tolerance: TOLERANCE,
             votes: positions.iter().enumerate().map(vote).collect(),
-            echo: Some(LeaderTime { epoch: Duration::ZERO, time: Duration::ZERO }),
+            echo: Some(LeaderTime { epoch: Duration::ZERO, time: now }),
             ..Report::default()
         }
     }
 
     #[test]
-    fn it_moves_only_as_far_as_most_antennas_demand_and_otherwise_coasts() {
+    fn only_the_live_votes_of_most_antennas_set_bounds() {
         let mut clock = ArrayClock::new(4);
         let mut read = |seconds, positions: &[u64]| {
-            let reading = clock.exchange(Duration::from_secs(seconds), &[], &report(positions), 100).reading;
-            (reading.min_position, reading.state)
+            let now = Duration::from_secs(seconds);
+            let Reply { bounds, last_agreed, .. } = clock.exchange(now, &[], &report(now, positions), 100);
+            [bounds, last_agreed].map(|it| it.map(|it| (it.surely_reached, it.not_passed, it.is_agreed)))
         };
-        assert_eq!(read(0, &[]), (100, State::Unstarted));
-        assert_eq!(read(0, &[9000, 9000]), (100, State::Unset));
-        assert_eq!(read(0, &[9000, 9000, 5000]), (5000, State::Unset));
-        assert_eq!(read(0, &[9000, 4020, 4010, 4000]), (4020, State::Set));
-        assert_eq!(read(2, &[9000]), (6020, State::Set));
+        assert_eq!(read(0, &[]), [None, None]);
+        assert_eq!(read(0, &[9000, 9000]), [None, None]);
+        assert_eq!(read(0, &[9000, 9000, 5000]), [Some((5000, 9000, false)), None]);
+        assert_eq!(read(0, &[9000, 4020, 4010, 4000]), [Some((4010, 4020, true)); 2]);
+        assert_eq!(read(2, &[9000]), [None, Some((6010, 6020, true))]);
     }
 
     #[test]
-    fn a_clock_that_is_ahead_moves_the_front_only_to_where_the_others_were_long_ago() {
-        let front = |seconds, positions: &[u64]| {
-            let mut clock = ArrayClock::new(4);
-            clock.exchange(Duration::ZERO, &[], &report(&[4000; 4]), 0);
-            let later = Duration::from_secs(seconds);
-            let echo = Some(LeaderTime { epoch: Duration::ZERO, time: later });
-            clock.exchange(later, &[], &Report { placed: 4000, echo, ..report(positions) }, 0).front
+    fn a_clock_starts_with_the_furthest_gateways_or_else_at_the_ingested_position() {
+        let mut clock = ArrayClock::new(4);
+        let mut start = |seconds, position| {
+            let now = Duration::from_secs(seconds);
+            let reply = clock.exchange(now, &[], &Report { position, ..report(now, &[]) }, 100);
+            (reply.start, reply.has_started)
         };
-        assert_eq!(front(1, &[9000]), 4000);
-        assert_eq!(front(1, &[9000, 4900, 4950]), 4950);
-        assert_eq!(front(1, &[5100]), 5100);
-        assert_eq!(front(1, &[9000; 3]), 9000);
-        assert_eq!([front(10, &[]), front(10, &[90_000])], [4000, 10_000]);
+        assert_eq!(start(0, None), (100, false));
+        assert_eq!(start(1, Some(700)), (700, true));
+        assert_eq!(start(2, Some(800)), (1700, true));
     }
 
     #[test]
     fn a_gateway_is_deaf_although_that_of_other_channels_hears_its_antennas() {
-        let (mut clock, standby) = (ArrayClock::new(2), report(&[10, 10]));
+        let (mut clock, standby) = (ArrayClock::new(2), report(Duration::ZERO, &[10, 10]));
         clock.exchange(Duration::ZERO, &[16], &Report { is_active: true, ..standby.clone() }, 0);
         let found = [0, 16].map(|band| clock.exchange(Duration::ZERO, &[band], &standby, 0).is_active_deaf);
         assert_eq!(found, [true, false]);
@@ -321,9 +300,16 @@ mod tests {
                     antennas: 1..usize::MAX,
                     position: u64::MAX,
                     age,
+                    lifetime: Duration::MAX,
+                    silence: age,
                 });
-                let report =
-                    Report { sample_rate, tolerance: Duration::MAX, votes: votes.into(), ..report(&[]) };
+                let report = Report {
+                    sample_rate,
+                    tolerance: Duration::MAX,
+                    votes: votes.into(),
+                    position: Some(u64::MAX),
+                    ..report(Duration::ZERO, &[])
+                };
                 for now in [Duration::ZERO, Duration::from_secs(1)] {
                     assert_eq!(clock.exchange(now, &[], &report, u64::MAX).at.time, now);
                 }

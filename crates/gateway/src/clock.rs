@@ -1,211 +1,185 @@
-//! A gateway's side of the array clock: its votes, and its estimate of the clock between replies.
+//! A gateway's array clock. It runs at the sample rate, and moves only as far as a majority of all antennas demands.
 
+use std::iter::repeat_n;
 use std::time::Duration;
 
-use retune_array_clock::{LeaderTime, Reading, State, Vote};
+use retune_array_clock::{Bounds, LeaderTime, Vote};
 
-use crate::early::Stamp;
-use crate::wraps::Bearings;
-use crate::{Reply, Report, Settings};
+use crate::stamp::Sighting;
+use crate::{REPORT_INTERVAL, Reply, Settings};
 
-/// The rate of the clock if the program states none. It outruns any digitiser, so all timestamps are believed.
-const UNKNOWN_SAMPLE_RATE: f64 = 1e10;
+/// A set clock goes back only as far as two counts demand that are this far apart. One count may fall inside a burst of
+/// packets that were held up, and see only the oldest.
+const SECOND_COUNT: Duration = REPORT_INTERVAL.checked_div(2).unwrap();
 
-/// A majority is usually heard within this time of the first packet. A longer wait for one is worth a warning.
-const USUAL_START: Duration = Duration::from_secs(2);
-
-/// What to do with a packet, given its timestamp.
+/// How far the clock can be trusted.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Verdict {
-    Place,
-    /// It is ahead of an unset clock, which will reach it.
-    Wait,
-    /// It is ahead of a set clock, but a majority may yet move that.
-    Doubt,
-    /// It is ahead of a clock that has had time to follow it.
-    Salvage,
-}
-
-impl Verdict {
-    /// Whether the packet is ahead of a set clock.
-    pub fn is_early(self) -> bool {
-        matches!(self, Verdict::Doubt | Verdict::Salvage)
-    }
+enum State {
+    /// No antenna has been heard. The clock stands at the ingested position.
+    Unstarted,
+    /// It runs from there, so it may be far behind the digitisers.
+    Unset,
+    /// A majority of the antennas has agreed with it.
+    Set,
 }
 
 pub(crate) struct Clock {
     settings: Settings,
-    /// The last packet of each lane.
-    votes: Vec<Option<Stamp>>,
-    first_heard_at: Option<Duration>,
     state: State,
     /// Bounds on the clock's offset. It shows `offset + sample_rate * now`, or just the offset until it starts.
     /// Zeros go by the lower bound and early packets by the upper, so that a slow controller costs no samples.
     min_offset: f64,
     max_offset: f64,
-    leader: Option<Leader>,
-    /// The last exchange in which our votes were counted.
-    last: Option<Exchange>,
-}
-
-/// What is known of the leader's time.
-#[derive(Clone, Copy)]
-struct Leader {
-    epoch: Duration,
-    /// Bounds on its time less ours, in seconds. Each round trip narrows them, as in Cristian's algorithm.
-    skew: [f64; 2],
-    /// Whether it has yet to be given the clock that we had from its predecessor.
-    is_heir: bool,
-}
-
-#[derive(Clone, Copy)]
-struct Exchange {
-    asked_at: Duration,
-    answered_at: Duration,
-    front: u64,
+    /// The leader's epoch, and bounds on its time less ours, in seconds. Each round trip narrows them, as in Cristian's
+    /// algorithm.
+    leader: Option<(Duration, [f64; 2])>,
+    /// Our votes up to this time have been counted, by the leader or as a majority of their own.
+    counted_until: Option<Duration>,
+    /// When a majority last had live votes, and the position that it had not passed.
+    last_majority: Option<(Duration, u64)>,
+    /// The time of an earlier count, in seconds, and the greatest offset that it allowed.
+    first_count: (f64, f64),
 }
 
 impl Clock {
     pub fn new(settings: Settings, first: u64) -> Clock {
-        let (votes, offset) = (vec![None; settings.lanes()], first as f64);
         Clock {
             settings,
-            votes,
-            first_heard_at: None,
             state: State::Unstarted,
-            min_offset: offset,
-            max_offset: offset,
+            min_offset: first as f64,
+            max_offset: first as f64,
             leader: None,
-            last: None,
+            counted_until: None,
+            last_majority: None,
+            first_count: (f64::MIN, f64::MAX),
         }
     }
 
+    /// Without a sample rate it is never set.
     pub fn is_set(&self) -> bool {
         self.state == State::Set
     }
 
-    /// The position that the clock has surely reached.
+    pub fn is_running(&self) -> bool {
+        self.state != State::Unstarted
+    }
+
+    /// The least and the greatest position that it may show.
+    pub fn reading(&self, now: Duration) -> [u64; 2] {
+        [self.min_offset, self.max_offset].map(|it| (it + self.samples_in(now)).round() as u64)
+    }
+
+    /// The position that the array has surely reached. Without a sample rate, only a live majority sets a limit.
     pub fn position(&self, now: Duration) -> u64 {
-        (self.min_offset + self.samples_in(now)).round() as u64
-    }
-
-    /// The array's front and when it was learned, unless the controller has been silent for too long.
-    pub fn front(&self, now: Duration) -> Option<(u64, Duration)> {
-        let is_fresh = |it: &Exchange| now.saturating_sub(it.answered_at) < self.settings.tolerance();
-        self.last.filter(is_fresh).map(|it| (it.front, it.answered_at))
-    }
-
-    /// Where the digitisers are thought to be, for a gateway that has placed and released samples up to these positions.
-    pub fn bearings(&self, now: Duration, placed: u64, floor: u64) -> Bearings {
-        let front = self.last.map_or(0, |it| it.front).max(floor);
-        if self.settings.sample_rate.is_none() {
-            let expected = front.max(self.front(now).map_or(placed, |it| it.0));
-            return Bearings { stream: expected, clock: None, expected };
+        if self.settings.sample_rate.is_some() {
+            return self.reading(now)[0];
         }
-        let expected = self.position(now).max(floor);
-        Bearings { stream: front.max(placed), clock: self.is_set().then_some(expected), expected }
+        let live = self.last_majority.filter(|it| now < it.0 + self.settings.tolerance());
+        live.map_or(u64::MAX, |it| it.1)
     }
 
-    pub fn vote(&mut self, lane: usize, stamp: Stamp) {
-        // Packets that have just been overtaken must not set the clock back, or right ones would then look early.
-        let has_overtaken =
-            |it: Stamp| it.end > stamp.end && stamp.arrival < it.arrival + self.settings.tolerance();
-        if !self.votes[lane]
-            .is_some_and(|it| has_overtaken(it) && (stamp.is_behind || it.end <= stamp.heap_end))
-        {
-            self.votes[lane] = Some(stamp);
-        }
-        self.first_heard_at.get_or_insert(stamp.arrival);
+    /// Whether a packet ends more than the wait ahead of the clock.
+    pub fn is_ahead(&self, seen: Sighting) -> bool {
+        self.settings.sample_rate.is_some()
+            && seen.end as f64 > self.max_offset + self.samples_in(seen.arrival + self.settings.wait)
+    }
+
+    /// Whether a packet ends more than the wait behind a set clock.
+    pub fn is_behind(&self, seen: Sighting) -> bool {
+        seen.lead(self.settings.rate()) < self.timely_lead()
+    }
+
+    /// The least lead of a packet that is not behind.
+    pub fn timely_lead(&self) -> f64 {
+        if self.is_set() { self.min_offset - self.samples_in(self.settings.wait) - 0.5 } else { f64::MIN }
+    }
+
+    /// Whether the votes of `time` have had their chance to move the clock.
+    pub fn has_counted(&self, time: Duration) -> bool {
+        self.counted_until >= Some(time)
+    }
+
+    /// Lets the clock run from `now`, unless it does already.
+    pub fn start(&mut self, now: Duration) {
         if self.state == State::Unstarted {
-            // The controller will do the same. Not waiting for it keeps a stream's first packets out of the queue.
             self.state = State::Unset;
-            self.min_offset -= self.samples_in(stamp.arrival);
+            self.min_offset -= self.samples_in(now);
             self.max_offset = self.min_offset;
         }
     }
 
-    /// The furthest position that any lane's last packet has reached.
-    pub fn last_heard(&self) -> u64 {
-        self.votes.iter().flatten().map(|it| it.end).max().unwrap_or(0)
-    }
-
-    pub fn is_behind(&self, arrival: Duration, end: u64) -> bool {
-        let is_trusted = self.is_set() && self.settings.sample_rate.is_some();
-        is_trusted
-            && (end as f64 + self.samples_in(self.settings.tolerance())) < self.position(arrival) as f64
-    }
-
-    /// Whether a lane's last packet waits for a clock that has been unset for unusually long.
-    pub fn is_holding_back(&self, now: Duration, lane: usize) -> bool {
-        !self.is_set()
-            && self.first_heard_at.is_some_and(|then| now >= then + USUAL_START)
-            && self.votes[lane].is_some_and(|it| self.judge(now, it) == Verdict::Wait)
-    }
-
-    pub fn judge(&self, now: Duration, stamp: Stamp) -> Verdict {
-        // An unset clock may be far behind, so a packet only has to wait until that clock reaches it.
-        let time = if self.is_set() { stamp.arrival } else { now.max(stamp.arrival) };
-        let tolerance = self.settings.tolerance();
-        if stamp.end as f64 <= self.max_offset + self.samples_in(time + tolerance) {
-            Verdict::Place
-        } else if !self.is_set() {
-            Verdict::Wait
-        } else if self.last.is_some_and(|it| it.asked_at >= stamp.arrival + 2 * tolerance) {
-            Verdict::Salvage
-        } else {
-            Verdict::Doubt
-        }
-    }
-
-    pub fn report(&self, now: Duration, is_active: bool, placed: u64) -> Report {
-        // An antenna has one vote, which is that of its last packet, however many lanes it is divided among.
-        let lanes = self.settings.tiling.lanes_per_antenna();
-        let votes = self.votes.chunks(lanes).enumerate().filter_map(|(group, stamps)| {
-            let antennas = self.settings.antennas_of(group * lanes);
-            let stamp = stamps.iter().flatten().max_by_key(|it| it.arrival);
-            stamp.map(|it| Vote { antennas, position: it.end, age: now.saturating_sub(it.arrival) })
-        });
-        let echo = self.leader.map(|Leader { epoch, skew, .. }| LeaderTime {
+    /// A time that the leader has surely reached.
+    pub fn echo(&self, now: Duration) -> Option<LeaderTime> {
+        self.leader.map(|(epoch, [least, _])| LeaderTime {
             epoch,
-            time: Duration::try_from_secs_f64(now.as_secs_f64() + skew[0]).unwrap_or_default(),
-        });
-        let inherited = self.leader.filter(|it| it.is_heir).map(|_| Reading {
-            min_position: self.position(now),
-            max_position: (self.max_offset + self.samples_in(now)).round() as u64,
-            state: self.state,
-        });
-        let (sample_rate, tolerance) = (self.sample_rate(), self.settings.tolerance());
-        Report { sample_rate, tolerance, is_active, votes: votes.collect(), placed, echo, inherited }
+            time: Duration::try_from_secs_f64(now.as_secs_f64() + least).unwrap_or_default(),
+        })
     }
 
-    pub fn handle_reply(&mut self, asked_at: Duration, answered_at: Duration, reply: Reply) {
-        let Reply { at: LeaderTime { epoch, time }, reading, front, .. } = reply;
+    /// Follows this gateway's own votes, if they are a majority of all.
+    pub fn count(&mut self, now: Duration, votes: impl Iterator<Item = Vote>) {
+        let live = votes
+            .filter(|it| it.age <= it.lifetime)
+            .flat_map(|it| repeat_n([it.position as f64 + self.samples_in(it.age); 2], it.antennas.len()));
+        let tolerance = self.samples_in(self.settings.tolerance());
+        if let Some(bounds) = Bounds::of(live.collect(), self.settings.array_antennas, tolerance) {
+            self.follow(bounds, [now.as_secs_f64(); 2]);
+            self.counted_until = self.counted_until.max(Some(now));
+            self.last_majority = Some((now, bounds.not_passed));
+        }
+    }
+
+    pub fn handle_reply(&mut self, asked_at: Duration, answered_at: Duration, reply: &Reply) {
+        let LeaderTime { epoch, time } = reply.at;
         let [min, max] = [answered_at, asked_at].map(|ours| time.as_secs_f64() - ours.as_secs_f64());
-        let known = self.leader.filter(|it| it.epoch == epoch);
+        let known = self.leader.filter(|it| it.0 == epoch);
         // The bounds move only as far as a reply demands. That follows drift, and a slow reply spoils nothing.
-        let skew = known.map_or([min, max], |it| it.skew.map(|bound| bound.max(min).min(max)));
-        self.leader = Some(Leader { epoch, skew, is_heir: known.is_none() && self.leader.is_some() });
-        if known.is_some() {
-            self.last = Some(Exchange { asked_at, answered_at, front });
+        let skew = known.map_or([min, max], |it| it.1.map(|bound| bound.max(min).min(max)));
+        let is_first = self.leader.replace((epoch, skew)).is_none();
+        self.counted_until = self.counted_until.max(known.map(|_| asked_at));
+        let moment = skew.map(|it| time.as_secs_f64() - it);
+        if self.state == State::Unstarted {
+            (self.min_offset, self.max_offset) = (reply.start as f64, reply.start as f64);
         }
-        if self.state == State::Unstarted || (known.is_some() && reading.state != State::Unstarted) {
-            // Our own clock may have started before the controller's. What it let the mark pass must not be queued.
-            let is_still_unset = self.state == State::Unset && reading.state == State::Unset;
-            let reached = if is_still_unset { self.max_offset } else { f64::MIN };
-            self.state = reading.state;
-            let rate = self.samples_in(Duration::from_secs(1));
-            self.min_offset = reading.min_position as f64 - rate * (time.as_secs_f64() - skew[0]);
-            self.max_offset =
-                reached.max(reading.max_position as f64 - rate * (time.as_secs_f64() - skew[1]));
+        if reply.has_started && !self.is_set() {
+            self.start(answered_at);
+            let start = reply.start as f64 - self.settings.rate() * moment[0];
+            // It may have started by itself, from samples that were stored ahead of their time.
+            self.min_offset = if is_first { start } else { self.min_offset.max(start) };
+            self.max_offset = self.max_offset.max(self.min_offset);
         }
+        for bounds in reply.last_agreed.filter(|_| !self.is_set()).into_iter().chain(reply.bounds) {
+            self.follow(bounds, moment);
+        }
+        self.last_majority = reply.bounds.map(|it| (answered_at, it.not_passed)).or(self.last_majority);
     }
 
-    fn sample_rate(&self) -> f64 {
-        self.settings.sample_rate.unwrap_or(UNKNOWN_SAMPLE_RATE)
+    /// Moves the clock as far as `bounds` demand. They held at a moment between these two, in seconds of our time.
+    fn follow(&mut self, bounds: Bounds, [latest, earliest]: [f64; 2]) {
+        let Some(rate) = self.settings.sample_rate else { return };
+        let surely_reached = bounds.surely_reached as f64 - rate * latest;
+        let [maybe_reached, mut not_passed] =
+            [bounds.maybe_reached, bounds.not_passed].map(|it| it as f64 - rate * earliest);
+        let (counted_at, allowed) = self.first_count;
+        let is_second = earliest >= counted_at + SECOND_COUNT.as_secs_f64();
+        self.first_count =
+            if is_second { (earliest, not_passed) } else { (counted_at, allowed.max(not_passed)) };
+        if self.is_set() {
+            not_passed = if is_second { not_passed.max(allowed) } else { f64::MAX };
+        }
+        // A slow report widens the bounds of a set clock only if it has shown them to be wrong.
+        if surely_reached > self.max_offset || !self.is_set() {
+            self.max_offset = self.max_offset.max(maybe_reached);
+        }
+        self.min_offset = self.min_offset.max(surely_reached).min(not_passed);
+        // What an unset clock has let the zeros pass must not be queued.
+        if bounds.is_agreed || self.is_set() {
+            (self.state, self.max_offset) = (State::Set, self.max_offset.min(not_passed));
+        }
     }
 
     /// How far the clock advances in some time.
     fn samples_in(&self, time: Duration) -> f64 {
-        if self.state == State::Unstarted { 0.0 } else { self.sample_rate() * time.as_secs_f64() }
+        if self.is_running() { self.settings.rate() * time.as_secs_f64() } else { 0.0 }
     }
 }

@@ -7,12 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::asked::Asked;
-use crate::clock::{Clock, Verdict};
-use crate::early::Stamp;
 use crate::ending::Ending;
+use crate::intake::Intake;
 use crate::mark::Mark;
 use crate::origin::UnknownOrigin;
-use crate::piece::Span;
+use crate::stamp::Sighting;
 use crate::takeover::{Observation, Takeover};
 use crate::window::Window;
 use crate::wraps::{Anchor, Wraps};
@@ -55,13 +54,12 @@ enum Role {
 ///    [`REPORT_INTERVAL`](crate::REPORT_INTERVAL);
 /// 2. passes on each packet, and calls [`handle_time`](Self::handle_time) after each batch and when idle;
 /// 3. sends each peer a [`summary`](Self::summary) at the same interval, and once more before it exits;
-/// 4. empties [`poll_salvage`](Self::poll_salvage) and looks at the phase after any event.
+/// 4. empties [`poll_salvage`](Self::poll_salvage) and then [`poll_acquittal`](Self::poll_acquittal), and looks at the
+///    phase, after any event.
 pub struct Gateway {
     settings: Settings,
     window: Window,
-    clock: Clock,
-    /// For each lane, the stamp of its last early packet.
-    last_early: Vec<Option<Stamp>>,
+    intake: Intake,
     /// For each lane, who sent the last piece that could get in, unless that has been taken back.
     last_senders: Vec<Option<SocketAddr>>,
     wraps: Wraps,
@@ -92,8 +90,7 @@ impl Gateway {
         assert!(settings.tiling.order().is_none_or(|it| it.samples as u64 == settings.alignment));
         Gateway {
             window: Window::new(settings.clone(), first),
-            clock: Clock::new(settings.clone(), first),
-            last_early: vec![None; settings.lanes()],
+            intake: Intake::new(settings.clone(), first),
             last_senders: vec![None; settings.lanes()],
             wraps: Wraps::new(settings.clone()),
             unknown_origin: None,
@@ -115,7 +112,7 @@ impl Gateway {
     pub fn handle_piece(&mut self, piece: Piece) -> Result<usize, Misfit> {
         let Piece { arrival, offset, .. } = piece;
         let settings = &self.settings;
-        let bearings = self.clock.bearings(arrival, self.window.placed(), self.window.floor());
+        let bearings = self.intake.bearings(arrival, self.window.placed(), self.window.floor());
         let (timestamp, mut expected) = (self.wraps.resolve(&piece, bearings)?, bearings.expected);
         if bearings.clock.is_none() && self.wraps.is_on_time(arrival, timestamp) {
             expected = expected.max(timestamp.saturating_sub(settings.origin) / settings.step);
@@ -138,6 +135,7 @@ impl Gateway {
             let bytes = Bytes::copy_from_slice(&piece.bytes[..piece.bytes.len() - span.bytes.len()]);
             self.window.push_salvage(Salvaged {
                 cause: Cause::Late,
+                case: None,
                 timestamp,
                 lane: span.lane,
                 offset,
@@ -147,52 +145,28 @@ impl Gateway {
         if !span.bytes.is_empty() {
             let is_last_of_heap = offset + piece.bytes.len() == piece.heap_bytes;
             let end = span.range().end / settings.cell_bytes();
-            let is_behind = self.clock.is_behind(arrival, end);
             let rest_of_heap = (piece.heap_bytes - offset - piece.bytes.len()) as u64;
             let heap_end = span.range().end.saturating_add(rest_of_heap) / settings.cell_bytes();
             let heap_start =
                 span.range().end.saturating_sub((offset + piece.bytes.len()) as u64) / settings.cell_bytes();
-            let stamp =
-                Stamp { arrival, end, heap_start, heap_end, is_last_of_heap, is_behind, was_early: false };
+            let seen = Sighting { arrival, end };
+            let stamp = self.intake.stamp(span.lane, seen, [heap_start, heap_end], is_last_of_heap);
             // A sender that is this far behind belongs to another observation, and may not end ours.
             if self.window.placed().max(self.window.floor()).saturating_sub(end) <= settings.longest_gap {
                 self.ending.hear_samples(arrival, piece.sender);
             }
-            self.clock.vote(span.lane, stamp);
             if piece.is_layout_known {
                 let last_sender = &mut self.last_senders[span.lane];
                 if last_sender.is_none_or(|it| it == piece.sender) || !self.window.excludes(span) {
                     *last_sender = Some(piece.sender);
                 }
-                self.admit(stamp, span);
+                self.intake.admit(&mut self.window, self.now, stamp, span);
             } else {
-                let is_on_time = !is_behind && self.clock.judge(self.now, stamp) == Verdict::Place;
+                let is_on_time = !stamp.is_behind && !stamp.is_ahead;
                 self.window.salvage_span(Cause::Undescribed { is_on_time }, span);
             }
         }
         Ok(span.lane)
-    }
-
-    /// A heap has one timestamp, so if one of its packets is early, so are those that come with it.
-    fn admit(&mut self, mut stamp: Stamp, span: Span) {
-        let is_early = |stamp| self.clock.judge(self.now, stamp).is_early();
-        if is_early(Stamp { end: stamp.heap_end, ..stamp }) {
-            let last_early = &mut self.last_early[span.lane];
-            if is_early(stamp) {
-                let shared = Stamp { is_last_of_heap: false, ..stamp };
-                *last_early = Some(shared);
-                self.window.doubt_heap(span.lane, shared);
-            } else if let Some(early) = last_early.filter(|&it| {
-                it.heap_end == stamp.heap_end
-                    && stamp.arrival <= it.arrival + self.settings.wait / 2
-                    && is_early(it)
-            }) {
-                stamp = early;
-            } else {
-                return self.window.admit_later(stamp, span);
-            }
-        }
-        self.window.admit(self.clock.judge(self.now, stamp), stamp, span);
     }
 
     /// Takes what is known of the senders' pace, which only ever chooses among the wraps of a timestamp.
@@ -233,13 +207,20 @@ impl Gateway {
     fn salvage_unplaced(&mut self, Piece { timestamp, corner, offset, .. }: Piece, bytes: Box<[u8]>) {
         let lane = self.settings.tiling.lane_at(corner).expect("only pieces of the slice are held");
         let (cause, timestamp) = (Cause::Misread, timestamp.value);
-        self.window.push_salvage(Salvaged { cause, timestamp, lane, offset, bytes: bytes.into() });
+        self.window.push_salvage(Salvaged {
+            cause,
+            case: None,
+            timestamp,
+            lane,
+            offset,
+            bytes: bytes.into(),
+        });
     }
 
     /// How many seconds ago position zero was sampled, if the array clock is set and the controller answers.
     pub fn stream_age(&self, now: Duration) -> Option<f64> {
-        self.clock.front(now).filter(|_| self.clock.is_set())?;
-        Some(self.clock.position(now) as f64 / self.settings.sample_rate?)
+        let [position, _] = self.clock_reading(now).filter(|_| self.intake.is_leader_answering(now))?;
+        Some(position as f64 / self.settings.sample_rate?)
     }
 
     /// The last sender whose samples a lane may hold.
@@ -274,32 +255,27 @@ impl Gateway {
         self.now = self.now.max(now);
         self.expire_unplaced(self.now);
         let needs_origin = self.needs_origin();
-        let Gateway { now, ref clock, ref mut window, .. } = *self;
+        let Gateway { now, ref mut intake, ref mut window, .. } = *self;
+        intake.handle_time(window, now);
         self.stored.advance(now);
         self.mark.advance_up_to(now, self.asked.as_ref().map_or(u64::MAX, Asked::position));
-        window.expire_long_heaps(now);
-        window.expire_backlog(now);
         if !matches!(self.role, Role::Active { .. }) {
             window.release(if window.is_crowded() { self.stored.position() } else { self.stored.due() });
         }
         if !self.ending.is_listening() {
             return;
         }
-        // The verdicts of a set clock change only with a reply.
-        if !clock.is_set() {
-            window.review_early(|stamp| Some(clock.judge(now, stamp)).filter(|it| *it == Verdict::Place));
-        }
-        let (front, learned_at) = clock.front(now).unwrap_or((window.placed(), now));
         // Zeros would bind the slice to an origin that is not known.
         if !needs_origin {
             // A reply may be newer than the packets that are still in the socket, and those must get their wait.
-            self.mark.raise(now.max(learned_at), front.min(clock.position(now)));
+            let (passed, known_since) = intake.passed(now);
+            self.mark.raise(known_since, passed);
         }
-        let furthest = window.placed().min(clock.position(now + self.settings.tolerance()));
+        let due = self.settings.sample_rate.map(|_| intake.clock().position(now + self.settings.tolerance()));
+        let furthest = window.placed().min(due.unwrap_or(u64::MAX));
         if let Some(mut cut) = self.ending.advance(now, furthest, matches!(self.role, Role::Active { .. })) {
-            if self.ending.closes_stream() && !clock.is_set() {
-                // Nobody can be made late any more, so there is no reason to wait for an unset clock.
-                window.review_early(|_| Some(Verdict::Place));
+            if self.ending.closes_stream() && !intake.clock().is_set() {
+                intake.believe_all(window, now);
                 cut = window.placed();
             }
             self.mark.rest_at(cut);
@@ -315,8 +291,7 @@ impl Gateway {
     /// What to tell the controller's clock now.
     pub fn report(&self, now: Duration) -> Report {
         // A predecessor may have stored more than it ever reported, and silent slices must catch up with that.
-        let placed = self.window.placed().max(self.adopted);
-        self.clock.report(now, self.role != Role::Standby, placed)
+        self.intake.report(now, self.role != Role::Standby, self.adopted)
     }
 
     /// Takes the answer to the report made at `asked_at`. `progress` is `None` if nobody has opened both sources yet.
@@ -327,12 +302,11 @@ impl Gateway {
         reply: Reply,
         progress: Option<Progress>,
     ) {
-        let front = reply.front.min(reply.reading.min_position);
-        self.window.note_front(now, front);
-        let heard = self.clock.last_heard().max(self.window.placed()).max(self.adopted);
+        self.intake.handle_reply(asked_at, now, &reply);
+        let front = reply.furthest.min(self.intake.clock().position(now));
+        let heard = self.intake.last_heard().max(self.window.placed()).max(self.adopted);
         self.ending.hear_front(now, front, heard, self.role != Role::Standby);
-        self.clock.handle_reply(asked_at, now, reply);
-        self.window.review_early(|stamp| Some(self.clock.judge(self.now, stamp)));
+        self.intake.review(&mut self.window, self.now);
         if self.role == Role::Standby && progress.is_none_or(|it| self.observe(now, it, reply.is_active_deaf))
         {
             self.role = Role::TakingOver;
@@ -426,11 +400,17 @@ impl Gateway {
     /// Salvages all that the gateway still holds. Call it before any exit, also after an error.
     pub fn salvage_all(&mut self) {
         self.expire_unplaced(Duration::MAX);
+        self.intake.finish(&mut self.window, self.now);
         self.window.salvage_all();
     }
 
     pub fn poll_salvage(&mut self) -> Option<Salvaged> {
         self.window.poll_salvage()
+    }
+
+    /// The next [case](Salvaged::case) of salvaged samples whose timestamp is now believed, so that they may fill a dump.
+    pub fn poll_acquittal(&mut self) -> Option<u64> {
+        self.window.poll_acquittal()
     }
 
     pub fn phase(&self) -> Phase {
@@ -442,7 +422,6 @@ impl Gateway {
                 if self.is_listening()
                     || !self.mark.is_resting()
                     || self.floor() < next
-                    || self.window.unjudged().is_some()
                     || self.window.closable_end(next, &self.mark) > next
                 {
                     Phase::Active
@@ -466,12 +445,17 @@ impl Gateway {
 
     /// Whether a majority of the antennas has agreed with the array clock.
     pub fn is_clock_set(&self) -> bool {
-        self.clock.is_set()
+        self.intake.clock().is_set()
+    }
+
+    /// The least and the greatest position that the array clock may show at some time, if it is set.
+    pub fn clock_reading(&self, time: Duration) -> Option<[u64; 2]> {
+        self.is_clock_set().then(|| self.intake.clock().reading(time))
     }
 
     /// Whether the last packet of a lane is held back because no majority has set the array clock.
     pub fn is_holding_back(&self, lane: usize) -> bool {
-        self.clock.is_holding_back(self.now, lane)
+        self.intake.is_holding_back(self.now, lane)
     }
 
     /// The first position that it has not released.
@@ -484,7 +468,7 @@ impl Gateway {
         self.window.has_real_samples(0)
     }
 
-    /// The memory that frames and early packets take.
+    /// The memory that frames and waiting packets take.
     pub fn memory_bytes(&self) -> usize {
         self.window.memory_bytes() + self.unknown_origin.as_ref().map_or(0, UnknownOrigin::memory_bytes)
     }

@@ -19,28 +19,31 @@
 //!   unless a delay in the network explains all that its antenna sent around it.
 //! - **Live.** Output goes on while any digitiser sends.
 //!
-//! journal/gateway-that-does-not-guess.md has the reasons, and the designs that lost.
+//! journal/gateway-that-does-not-guess.md and journal/one-verdict-for-each-heap.md have the reasons, and the designs that lost.
 
 mod arrivals;
 mod asked;
-mod backlog;
 mod clock;
 mod closed;
-mod early;
 mod ending;
 mod frames;
 mod gateway;
+mod intake;
+mod ledger;
 mod link;
-mod long_heaps;
 mod mark;
 mod origin;
 mod piece;
 mod ranges;
 mod salvage;
 mod settings;
+mod stamp;
 mod stops;
 mod takeover;
 mod tiling;
+mod verdict;
+mod votes;
+mod waiting;
 mod window;
 mod wraps;
 

@@ -7,14 +7,16 @@ use serde::Serialize;
 
 use crate::Settings;
 use crate::piece::Span;
+use crate::verdict::Verdict;
+use crate::waiting::Key;
 
 /// Why samples are salvaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Cause {
     /// Their place had been closed, or lies before the origin.
     Late,
-    /// They were late, far behind a set array clock, and no later samples of their antennas had come in time.
-    /// A clock that has slipped back explains that as well as a slow network does. They are counted as `late`.
+    /// They were far behind a set array clock. A clock that has slipped back explains that as well as a slow network
+    /// does, unless their [case](Salvaged::case) is acquitted. They are counted as `late`.
     Behind,
     /// They were stamped too far ahead of the array clock.
     Early,
@@ -59,12 +61,22 @@ impl Cause {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Salvaged {
     pub cause: Cause,
+    /// The number of their heap, if they could not wait for its verdict. They are then doubted whatever the cause, unless
+    /// [`Gateway::poll_acquittal`](crate::Gateway::poll_acquittal) later returns that number.
+    pub case: Option<u64>,
     /// The unwrapped timestamp of the stretch or heap in which they begin.
     pub timestamp: u64,
     pub lane: usize,
     /// How many bytes after that timestamp they begin.
     pub offset: usize,
     pub bytes: Bytes,
+}
+
+impl Salvaged {
+    /// Whether they must not fill the holes of a dump, as far as is known now.
+    pub fn is_doubted(&self) -> bool {
+        self.cause.is_doubted() || self.case.is_some()
+    }
 }
 
 /// What became of the pieces that a gateway was given. Samples are counted for each antenna and lane.
@@ -100,18 +112,35 @@ pub struct Counts {
 pub(crate) struct Salvage {
     settings: Settings,
     queue: VecDeque<Salvaged>,
+    pub acquittals: VecDeque<u64>,
     pub counts: Counts,
 }
 
 impl Salvage {
     pub fn new(settings: Settings) -> Salvage {
-        Salvage { settings, queue: VecDeque::new(), counts: Counts::default() }
+        Salvage { settings, queue: VecDeque::new(), acquittals: VecDeque::new(), counts: Counts::default() }
     }
 
     pub fn save(&mut self, cause: Cause, span: Span) {
+        self.save_case(cause, None, span);
+    }
+
+    /// Saves samples of the waiting heap `key`, which cannot stay for some `cause`.
+    pub fn save_undecided(&mut self, key: Key, verdict: Verdict, cause: Cause, span: Span) {
+        let cause = match verdict {
+            Verdict::Ahead => Cause::Early,
+            Verdict::Behind | Verdict::CaughtUp => Cause::Behind,
+            _ => cause,
+        };
+        // An unset clock doubts nothing.
+        self.save_case(cause, (verdict != Verdict::Unreached).then_some(key.serial), span);
+    }
+
+    fn save_case(&mut self, cause: Cause, case: Option<u64>, span: Span) {
         let position = self.settings.stretch_start(span.start / self.settings.cell_bytes());
         self.push(Salvaged {
             cause,
+            case,
             timestamp: self.settings.origin.wrapping_add(position.wrapping_mul(self.settings.step)),
             lane: span.lane,
             offset: (span.start - position * self.settings.cell_bytes()) as usize,

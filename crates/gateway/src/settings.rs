@@ -26,18 +26,30 @@ pub struct Settings {
     pub wait: Duration,
     /// A packet that is more than this many samples ahead of the array clock is a misfit, and has no vote.
     pub longest_gap: u64,
-    /// The memory for frames and early packets. There is always room for two frames.
+    /// The memory for frames and waiting packets. There is always room for two frames.
     pub buffer_bytes: usize,
     /// Whether the stream ends when the senders say that it stops.
     pub close: bool,
+    /// How many antennas the whole input has.
+    pub array_antennas: usize,
     /// Whether the input has other slices, whose digitisers this gateway may not hear.
     pub has_neighbours: bool,
 }
 
 impl Settings {
-    /// By how much clocks may differ and still agree. Reports are too rare to support a very short wait.
+    /// The wait for anything that passes through reports, which are too rare to support a very short one.
     pub(crate) fn tolerance(&self) -> Duration {
         self.wait.max(2 * REPORT_INTERVAL)
+    }
+
+    /// Packets of one heap that come within this time share a verdict.
+    pub(crate) fn burst(&self) -> Duration {
+        self.wait / 2
+    }
+
+    /// The sample rate, or zero if there is none.
+    pub(crate) fn rate(&self) -> f64 {
+        self.sample_rate.unwrap_or(0.0)
     }
 
     /// Lowers `buffer_bytes` so that it covers what frames take besides their samples: the rest of their last pages,

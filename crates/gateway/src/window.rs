@@ -4,42 +4,43 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
-use std::time::Duration;
 
-use crate::backlog::Backlog;
-use crate::clock::Verdict;
-use crate::early::{EarlyQueue, Stamp};
 use crate::frames::{Frames, Refusal};
-use crate::long_heaps::LongHeaps;
 use crate::mark::Mark;
 use crate::piece::Span;
 use crate::ranges::{RangeSet, gaps};
 use crate::salvage::Salvage;
+use crate::stamp::Stamp;
+use crate::verdict::Verdict;
+use crate::waiting::{Key, Packet, Waiting};
 use crate::{Arrivals, Cause, Closed, Counts, Salvaged, Settings, Summary, Supply};
 
 /// The most holes that a summary lists, and the most real ranges. Each lane has an equal share.
 pub(crate) const MAX_SUMMARY_RANGES: usize = 1 << 14;
 
+/// Whether a packet for a place that has been released as real may be taken for a copy, since it cannot be compared.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Repeat {
+    /// A standby that is a little slow hears such packets all the time. The active gateway expects them only where a
+    /// standby's copy overtook its own.
+    Likely,
+    /// It has waited for the clock, so it was not overtaken.
+    OnlyAtStandby,
+    /// It is late, or a second content, so it may come from a clock that has gone back.
+    Unlikely,
+}
+
 pub(crate) struct Window {
     settings: Settings,
     frames: Frames,
-    early: EarlyQueue,
-    long_heaps: LongHeaps,
-    backlog: Backlog,
+    waiting: Waiting,
+    /// Zeros wait from this byte of the lanes on, for the rest of heaps that are unfinished.
+    unfinished_from: u64,
     salvage: Salvage,
     /// All before this position has been released.
     floor: u64,
     /// The end of the furthest sample that has been accepted.
     placed: u64,
-    /// The position that the array has passed, by the packets that came in time and by the controller's replies. They
-    /// are apart because a reply may be far newer than the packets in the socket.
-    heard_front: Mark,
-    told_front: Option<Mark>,
-    /// Where packets in time last leapt from, and until when those that they overtook may come.
-    leap: Option<(u64, Duration)>,
-    /// Where a packet of a long heap last leapt to. It may only have overtaken the rest of a burst, so the leap does not
-    /// count against a heap of which a packet comes in time.
-    long_leap_end: u64,
     /// While the gateway is active, the positions that it has closed from the frames. They no longer change.
     sent: Option<RangeSet>,
     /// For each lane, the latest bytes that are known to be stored as real.
@@ -57,16 +58,11 @@ impl Window {
     pub fn new(settings: Settings, first: u64) -> Window {
         Window {
             frames: Frames::new(settings.lanes(), settings.lane_bytes()),
-            early: EarlyQueue::default(),
-            long_heaps: LongHeaps::new(settings.lanes()),
-            backlog: Backlog::new(settings.lanes()),
+            waiting: Waiting::new(settings.lanes()),
+            unfinished_from: u64::MAX,
             salvage: Salvage::new(settings.clone()),
             floor: first,
             placed: 0,
-            heard_front: Mark::new(settings.wait, first),
-            told_front: None,
-            leap: None,
-            long_leap_end: 0,
             sent: None,
             real: vec![RangeSet::default(); settings.lanes()],
             supplied: vec![RangeSet::default(); settings.lanes()],
@@ -85,24 +81,25 @@ impl Window {
         self.placed
     }
 
-    /// Notes the array's front from a reply. The first is due at once, since the gateway has missed what lies before.
-    pub fn note_front(&mut self, now: Duration, front: u64) {
-        self.told_front.get_or_insert_with(|| Mark::new(self.settings.wait, front)).raise(now, front);
+    pub fn note_placed(&mut self, end: u64) {
+        self.placed = self.placed.max(end);
     }
 
-    /// The position that the array is known to have passed a wait before `now`.
-    fn due(&mut self, now: Duration) -> u64 {
-        self.told_front.iter_mut().chain([&mut self.heard_front]).fold(0, |due, front| {
-            front.advance(now);
-            due.max(front.due())
-        })
+    pub fn waiting(&mut self) -> &mut Waiting {
+        &mut self.waiting
+    }
+
+    /// Lets zeros wait from some byte of the lanes on, for a heap that is unfinished.
+    pub fn hold_zeros(&mut self, byte: u64) {
+        self.unfinished_from = self.unfinished_from.min(byte);
+    }
+
+    pub fn free_zeros(&mut self) {
+        self.unfinished_from = u64::MAX;
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.frames.count() * self.settings.frame_bytes()
-            + self.early.memory_bytes()
-            + self.long_heaps.memory_bytes()
-            + self.backlog.memory_bytes()
+        self.frames.count() * self.settings.frame_bytes() + self.waiting.memory_bytes()
     }
 
     pub fn arrivals(&self) -> Arrivals {
@@ -115,10 +112,8 @@ impl Window {
 
     pub fn counts(&self) -> Counts {
         let samples = |bytes: u64| bytes.div_ceil(self.settings.sample_bytes() as u64);
-        let queued_bytes =
-            self.early.sample_bytes() + self.long_heaps.sample_bytes() + self.backlog.sample_bytes();
         Counts {
-            held_samples: samples(self.held_bytes + queued_bytes as u64),
+            held_samples: samples(self.held_bytes + self.waiting.sample_bytes() as u64),
             supplied_samples: samples(self.supplied_bytes),
             ..self.salvage.counts
         }
@@ -152,137 +147,71 @@ impl Window {
         self.salvage.pop()
     }
 
-    /// Does with a packet what the verdict says.
-    pub fn admit(&mut self, verdict: Verdict, stamp: Stamp, span: Span) {
-        if verdict != Verdict::Place {
-            self.backlog.hear_early(stamp, span.lane);
-        }
-        match verdict {
-            Verdict::Place => self.place_or_hold(stamp, span),
-            Verdict::Wait | Verdict::Doubt if self.has_room(EarlyQueue::cost(span)) => {
-                self.early.push(verdict, stamp, span)
-            }
-            Verdict::Wait => self.salvage.save(Cause::Overflowed, span),
-            Verdict::Doubt | Verdict::Salvage => self.salvage.save(Cause::Early, span),
-        }
+    pub fn poll_acquittal(&mut self) -> Option<u64> {
+        self.salvage.acquittals.pop_front()
     }
 
-    /// Holds back a packet that is not early, but whose heap ends ahead of the clock.
-    pub fn admit_later(&mut self, stamp: Stamp, span: Span) {
-        let first_open_frame = self.first_open().div_ceil(self.settings.frame);
-        while !self.has_room(EarlyQueue::cost(span)) {
-            if !self.evict(Cause::Overflowed, first_open_frame) {
-                return self.salvage.save(Cause::Early, span);
+    /// Keeps a packet with its waiting heap, if its place is open and there is room.
+    pub fn hold(&mut self, key: Key, stamp: Stamp, span: Span) {
+        let first_open = self.first_open();
+        let Some(entry) = self.waiting.get(key) else { return self.salvage.save(Cause::Behind, span) };
+        let (verdict, heap) = (entry.verdict, &entry.heap);
+        // Only a heap that is probably right takes the room of others, and only of those that lie further ahead.
+        let may_evict = verdict == Verdict::Unfinished || (verdict == Verdict::Behind && !heap.is_overtaken);
+        let is_closed = heap.was_behind && heap.reach <= first_open;
+        let further = first_open.max(heap.reach).div_ceil(self.settings.frame);
+        let is_wanted = !is_closed && !entry.is_salvaged();
+        while is_wanted && may_evict && !self.has_room(Waiting::cost(span)) {
+            if self.waiting.furthest() > Some(key) {
+                self.evict(Cause::Overflowed, further);
+            } else if !self.evict_frame(Cause::Overflowed, further) {
+                break;
             }
         }
-        // Other antennas' packets fall overdue by when this one came, and not by when it is admitted.
-        if !stamp.is_behind && !self.leaps(span, self.placed) {
-            self.heard_front.raise(stamp.arrival, stamp.end);
-        }
-        self.long_heaps.push(stamp, span);
-    }
-
-    /// Lets the packets that are held back of a heap share the fate of an early one, which has this stamp.
-    pub fn doubt_heap(&mut self, lane: usize, stamp: Stamp) {
-        for packet in self.long_heaps.remove_heaps(lane, |end| end == stamp.heap_end) {
-            self.admit(Verdict::Doubt, stamp, packet.span());
+        if !(is_wanted && self.has_room(Waiting::cost(span)) && self.waiting.push(key, stamp, span)) {
+            self.salvage_waiting(key, Cause::Overflowed);
+            self.salvage.save_undecided(key, verdict, Cause::Overflowed, span);
         }
     }
 
-    /// Admits the packets that have been held back for half a wait.
-    pub fn expire_long_heaps(&mut self, now: Duration) {
-        let hold = self.settings.wait / 2;
-        for packet in self.long_heaps.remove_ready(|it| it.stamp.arrival + hold <= now) {
-            self.admit(Verdict::Place, packet.stamp, packet.span());
+    /// Salvages the samples of a waiting heap before its verdict. `cause` is why they cannot stay.
+    pub fn salvage_waiting(&mut self, key: Key, cause: Cause) {
+        let Some(verdict) = self.waiting.get(key).map(|it| it.verdict) else { return };
+        let is_decided = verdict == Verdict::Unreached;
+        for packet in if is_decided { self.waiting.remove(key) } else { self.waiting.take_packets(key) } {
+            self.salvage.save_undecided(key, verdict, cause, packet.span());
         }
     }
 
-    /// Judges the early packets again, the nearest first, until `judge` returns `None`.
-    pub fn review_early(&mut self, judge: impl Fn(Stamp) -> Option<Verdict>) {
-        for key in self.early.review(self.settings.wait / 2, judge) {
-            // It may have given way to an earlier packet's frame.
-            if let Some(packet) = self.early.remove(key) {
-                self.admit(packet.verdict, packet.stamp, packet.span());
-            }
+    pub fn condemn(&mut self, key: Key, cause: Cause) {
+        self.waiting.remove(key).iter().for_each(|it| self.salvage.save(cause, it.span()));
+    }
+
+    /// Ends the doubt of a waiting heap. Returns its packets, unless they have been salvaged.
+    pub fn acquit(&mut self, key: Key) -> Vec<Packet> {
+        if self.waiting.get(key).is_some_and(|it| it.is_salvaged()) {
+            self.salvage.acquittals.push_back(key.serial);
         }
+        self.waiting.remove(key)
     }
 
-    /// Places or salvages the overdue packets that have waited long enough.
-    pub fn expire_backlog(&mut self, now: Duration) {
-        self.due(now);
-        self.backlog.remove_expired(now).iter().for_each(|it| self.decide(it.stamp, it.span()));
-    }
-
-    fn place_or_hold(&mut self, stamp: Stamp, span: Span) {
-        let is_overtaken = stamp.end < self.long_leap_end && !self.backlog.is_vouched_for(stamp, span.lane);
-        let has_passed = stamp.is_behind
-            && (stamp.end < self.due(stamp.arrival) || stamp.end <= self.first_open() || is_overtaken);
-        let is_overdue =
-            self.backlog.judge(stamp, span.lane, has_passed, self.leaps(span, self.heard_front.position()));
-        // What a standby has supplied says nothing of what this gateway has heard for that place.
-        let is_own = || self.supplied[span.lane].within(span.range()).next().is_none();
-        let is_second = self.backlog.hear(stamp, span, || is_own() && self.frames.holds(span));
-        if !stamp.is_behind {
-            let is_long = self.exceeds_tolerance(stamp.heap_end - stamp.heap_start);
-            // A delayed array catches up step by step. A leap shows that we have missed what lies before.
-            if self.leaps(span, self.placed) {
-                self.leap.take_if(|it| it.1 <= stamp.arrival);
-                self.leap.get_or_insert((self.heard_front.position(), stamp.arrival + self.settings.wait));
-                if is_long {
-                    self.long_leap_end = stamp.end;
-                } else {
-                    self.heard_front.rest_at(stamp.end);
-                }
-            }
-            self.heard_front.raise(stamp.arrival, stamp.end);
-            if is_long {
-                let overtaken = self.due(stamp.arrival).max(self.first_open() + 1)..self.long_leap_end;
-                for packet in self.backlog.vouch_for_heap(stamp, span.lane, overtaken) {
-                    self.place(packet.stamp, packet.span());
-                }
-            }
-        }
-        self.placed = self.placed.max(stamp.end);
-        if !is_overdue || self.is_taken(span) {
-            // A second content shows a clock that has gone back, however little. It must not pass for a repeat.
-            self.place(Stamp { is_behind: stamp.is_behind || is_second, ..stamp }, span);
-        } else if self.make_room_for_backlog(EarlyQueue::cost(span)) {
-            self.backlog.push(stamp, span);
-        } else {
-            self.salvage.save(Cause::Behind, span);
-        }
-    }
-
-    /// Whether a span begins further beyond `position` than clocks may differ.
-    fn leaps(&self, span: Span, position: u64) -> bool {
-        self.exceeds_tolerance((span.start / self.settings.cell_bytes()).saturating_sub(position))
-    }
-
-    fn exceeds_tolerance(&self, positions: u64) -> bool {
-        self.settings
-            .sample_rate
-            .is_some_and(|it| positions as f64 > it * self.settings.tolerance().as_secs_f64())
-    }
-
-    fn decide(&mut self, stamp: Stamp, span: Span) {
-        if stamp.is_behind && !self.is_taken(span) {
-            self.salvage.save(Cause::Behind, span);
-        } else {
-            self.place(stamp, span);
-        }
+    /// Whether this gateway has itself heard just these bytes for the span's place, and still holds them.
+    pub fn has_heard(&self, span: Span) -> bool {
+        self.supplied[span.lane].within(span.range()).next().is_none() && self.frames.holds(span)
     }
 
     /// Whether a span can only turn out to be a repeat, a conflict, or late for a place that is real.
-    fn is_taken(&self, span: Span) -> bool {
+    pub fn is_taken(&self, span: Span) -> bool {
         let held = self.frames.spans(span.lane, span.range()).map(|it| it.range());
         let is_open = span.start >= self.first_open() * self.settings.cell_bytes();
         self.real[span.lane].covers(span.range())
             || if is_open { gaps(span.range(), held).next().is_none() } else { self.frames.holds(span) }
     }
 
-    fn place(&mut self, stamp: Stamp, span: Span) {
+    /// Takes a packet whose timestamp is believed, or whose place is taken.
+    pub fn place(&mut self, stamp: Stamp, span: Span, repeat: Repeat) {
         let (late, open) = span.split_at(self.first_open() * self.settings.cell_bytes());
-        let (mut is_repeat, mut new_bytes) = (late.bytes.is_empty() || self.is_repeat(stamp, late), 0);
+        let (mut is_repeat, mut new_bytes) = (late.bytes.is_empty() || self.is_repeat(late, repeat), 0);
         if !is_repeat {
             self.salvage.save(Cause::Late, late);
         }
@@ -300,16 +229,13 @@ impl Window {
     }
 
     /// Whether a span for closed positions is a copy of what is held or stored there.
-    fn is_repeat(&self, stamp: Stamp, span: Span) -> bool {
+    fn is_repeat(&self, span: Span, repeat: Repeat) -> bool {
         if span.start >= self.floor * self.settings.cell_bytes() {
             return self.frames.holds(span);
         }
-        // Released bytes cannot be compared. A standby that is a little slow hears such packets all the time.
-        // The active gateway expects them only where a standby's copy overtook its own. Any others may be new
-        // samples from a clock that has gone back, and so may any that are behind the array clock.
-        let was_overtaken = !stamp.was_early && self.supplied[span.lane].covers(span.range());
-        let is_expected = self.sent.is_none() || was_overtaken;
-        is_expected && !stamp.is_behind && self.real[span.lane].covers(span.range())
+        let was_overtaken = repeat == Repeat::Likely && self.supplied[span.lane].covers(span.range());
+        let is_expected = was_overtaken || (self.sent.is_none() && repeat != Repeat::Unlikely);
+        is_expected && self.real[span.lane].covers(span.range())
     }
 
     /// The first position that still takes samples.
@@ -341,27 +267,6 @@ impl Window {
         !self.has_room(self.memory_bytes())
     }
 
-    /// Up to this size, the backlog comes before the frames. A dump can use a frame's salvage, but not that of a packet
-    /// that has not been judged.
-    fn backlog_share(&self) -> usize {
-        let buffer = self.settings.buffer_bytes;
-        buffer.saturating_sub(2 * self.settings.frame_bytes()).min(buffer / 2)
-    }
-
-    /// A closed frame cannot give way to the backlog, so those in its share wait for earlier ones to be acknowledged.
-    fn must_stay_open(&self, start: u64) -> bool {
-        let Settings { frame, buffer_bytes, .. } = self.settings;
-        let most = ((buffer_bytes - self.backlog_share()) / self.settings.frame_bytes()).max(2);
-        self.frames.count() > most && start / frame - self.floor / frame >= most as u64
-    }
-
-    fn make_room_for_backlog(&mut self, bytes: usize) -> bool {
-        let is_within_share = self.backlog.memory_bytes() + bytes <= self.backlog_share();
-        let first_open_frame = self.first_open().div_ceil(self.settings.frame);
-        while is_within_share && !self.has_room(bytes) && self.evict(Cause::Overflowed, first_open_frame) {}
-        self.has_room(bytes)
-    }
-
     /// Adds a frame if there is room. Queued packets give way first, and then frames that are further ahead.
     fn add_frame(&mut self, number: u64) -> bool {
         while !self.has_room(self.settings.frame_bytes()) {
@@ -373,19 +278,16 @@ impl Window {
         true
     }
 
-    /// Salvages a backlog that is over its share, or else the furthest early packet, or else the furthest frame from
-    /// `min_number` on. Returns whether there was any.
+    /// Salvages the furthest waiting heap, or else the furthest frame from `min_number` on. Returns whether there was any.
     fn evict(&mut self, cause: Cause, min_number: u64) -> bool {
-        if self.backlog.memory_bytes() > self.backlog_share() {
-            let packets = self.backlog.remove_expired(Duration::MAX);
-            packets.iter().for_each(|it| self.salvage.save(Cause::Behind, it.span()));
-            return true;
+        match self.waiting.furthest() {
+            Some(key) => self.salvage_waiting(key, cause),
+            None => return self.evict_frame(cause, min_number),
         }
-        if let Some(packet) = self.early.pop_furthest() {
-            self.salvage
-                .save(if packet.verdict == Verdict::Doubt { Cause::Early } else { cause }, packet.span());
-            return true;
-        }
+        true
+    }
+
+    fn evict_frame(&mut self, cause: Cause, min_number: u64) -> bool {
         let Some(number) = self.frames.last_number().filter(|it| *it >= min_number) else { return false };
         let positions = (number * self.settings.frame).max(self.floor)..(number + 1) * self.settings.frame;
         for span in self.frames.all_spans(self.settings.bytes_of(&positions)) {
@@ -404,32 +306,19 @@ impl Window {
             self.salvage.save(Cause::Misread, span);
         }
         self.frames.truncate_lane(lane, open.start);
-        let held = self.long_heaps.remove_heaps(lane, |_| true);
-        for packet in [self.early.remove_lane(lane), held, self.backlog.remove_lane(lane)].iter().flatten() {
-            self.salvage.save(Cause::Misread, packet.span());
+        while let Some(key) = self.waiting.next(lane, None) {
+            self.condemn(key, Cause::Misread);
         }
     }
 
     pub fn salvage_all(&mut self) {
-        self.expire_long_heaps(Duration::MAX);
-        self.expire_backlog(Duration::MAX);
         while self.evict(Cause::Stopped, 0) {}
-    }
-
-    /// The position from which zeros must wait, because packets of long heaps, or those that a leap overtook, have yet
-    /// to be judged.
-    pub fn unjudged(&self) -> Option<u64> {
-        let overtaken = self.leap.filter(|it| self.backlog.has_older_than(it.1)).map(|it| it.0);
-        overtaken
-            .into_iter()
-            .chain(self.long_heaps.first_byte().map(|it| it / self.settings.cell_bytes()))
-            .min()
     }
 
     /// How far the frame that has `start` can be closed now. That is `start` or less if it cannot.
     pub fn closable_end(&self, start: u64, mark: &Mark) -> u64 {
-        let (end, due) =
-            (self.settings.frame_end(start), mark.due().min(self.unjudged().unwrap_or(u64::MAX)));
+        let end = self.settings.frame_end(start);
+        let due = mark.due().min(self.unfinished_from / self.settings.cell_bytes());
         if due >= end || self.frames.is_whole(self.settings.bytes_of(&(start..end))) {
             end
         } else if mark.is_resting() {
@@ -448,8 +337,6 @@ impl Window {
         } else if !start.is_multiple_of(settings.stretch) || wanted.end < stretch_end {
             // Another kind of source has fed a part of this stretch, so it cannot be flagged as ours.
             (stretch_end, None)
-        } else if self.must_stay_open(start) {
-            return None;
         } else {
             (self.closable_end(start, mark).min(settings.stretch_start(wanted.end)), Some(&self.frames))
         };

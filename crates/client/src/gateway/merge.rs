@@ -1,11 +1,13 @@
 //! Fills the holes of a dump with samples from salvage files. What the stream has as real is never changed.
+//!
+//! Only samples whose timestamps the gateway believed go into the dump. The others are kept apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use retune_formats::spead::salvage::{self, Fragment, stream_tag};
+use retune_formats::spead::salvage::{self, Acquittal, Fragment, stream_tag};
 use retune_graph::{Rectangle, Region};
 use retune_strided::strides;
 use tokio::task::spawn_blocking;
@@ -22,6 +24,8 @@ const FLAGS_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct SalvageMerge {
     /// By the position at which they begin, and then in the order of the files.
     patches: BTreeMap<(u64, usize), Patch>,
+    /// The cases whose doubt has ended.
+    acquitted: HashSet<u64>,
     /// The most tokens that one of them reaches over.
     longest_patch: u64,
     /// The flags that cover the dump, from the stretch `first_stretch` on, with `width` for each stretch.
@@ -35,8 +39,7 @@ pub struct SalvageMerge {
     /// That of the next token to be filled.
     position: u64,
     merged_bytes: u64,
-    /// The packets that are not merged because the gateway doubted their timestamps or layout.
-    pub doubted_packets: u64,
+    doubted_bytes: u64,
     /// Whether the operator has stated that senders without descriptors had the plain layout.
     is_layout_stated: bool,
     /// The packets of such senders that are not merged for want of that.
@@ -54,6 +57,8 @@ struct Patch {
     axes: Vec<PatchAxis>,
     skipped_bytes: usize,
     bytes: Vec<u8>,
+    is_doubted: bool,
+    case: Option<u64>,
 }
 
 enum PatchAxis {
@@ -93,6 +98,7 @@ impl SalvageMerge {
         let flag_region = coverage.grid.flags().region(&coverage.grid.covering(&slice));
         let mut merge = SalvageMerge {
             patches: BTreeMap::new(),
+            acquitted: HashSet::new(),
             longest_patch: 0,
             flags: Vec::new(),
             width: flag_region.elements(),
@@ -102,7 +108,7 @@ impl SalvageMerge {
             coverage,
             position: tokens.start,
             merged_bytes: 0,
-            doubted_packets: 0,
+            doubted_bytes: 0,
             is_layout_stated,
             undescribed_packets: 0,
             undecoded_packets: 0,
@@ -120,6 +126,9 @@ impl SalvageMerge {
         let read = move || {
             for path in files {
                 salvage::read(&path, |datagram| merge.add(datagram, stream, &tokens))?;
+            }
+            for patch in merge.patches.values_mut() {
+                patch.is_doubted &= patch.case.is_none_or(|it| !merge.acquitted.contains(&it));
             }
             Ok(merge)
         };
@@ -149,9 +158,12 @@ impl SalvageMerge {
 
     fn add(&mut self, datagram: &[u8], stream: u64, tokens: &Range<u64>) {
         let Some(fragment) = Fragment::decode(datagram, tokens.start) else {
-            return self.undecoded_packets += 1;
+            return match Acquittal::decode(datagram) {
+                Some(Acquittal { case }) => _ = self.acquitted.insert(case),
+                None => self.undecoded_packets += 1,
+            };
         };
-        let Fragment { position, skipped_bytes, bytes, .. } = fragment;
+        let Fragment { position, skipped_bytes, bytes, is_doubted, case, .. } = fragment;
         let Some((axes, unit, unit_bytes)) =
             self.axes_of(&fragment).filter(|it| fragment.stream == stream && skipped_bytes < it.2)
         else {
@@ -162,14 +174,12 @@ impl SalvageMerge {
             return;
         }
         if fragment.is_undescribed && !self.is_layout_stated {
-            self.undescribed_packets += 1;
-        } else if fragment.is_doubted {
-            self.doubted_packets += 1;
-        } else {
-            let patch = Patch { axes, skipped_bytes: skipped_bytes as usize, bytes: bytes.into() };
-            self.patches.insert((position, self.patches.len()), patch);
-            self.longest_patch = self.longest_patch.max(length);
+            return self.undescribed_packets += 1;
         }
+        let patch =
+            Patch { axes, skipped_bytes: skipped_bytes as usize, bytes: bytes.into(), is_doubted, case };
+        self.patches.insert((position, self.patches.len()), patch);
+        self.longest_patch = self.longest_patch.max(length);
     }
 
     /// Also returns the tokens and the bytes that one step along the first takes. It is `None` if they are not the input's.
@@ -192,16 +202,34 @@ impl SalvageMerge {
         Some((axes, unit as u64, unit.checked_mul(region.elements() * token.elem.bytes())? as u64))
     }
 
-    /// Fills the holes in the dump's next tokens.
-    pub fn fill(&mut self, stored: &[u8]) -> Vec<u8> {
-        let (first, mut tokens) = (self.position, stored.to_vec());
+    /// How many salvaged packets for the dump's time are doubted, whether their places are holes or not.
+    pub fn doubted_packets(&self) -> u64 {
+        self.patches.values().filter(|it| it.is_doubted).count() as u64
+    }
+
+    /// Fills the holes in the dump's next tokens. Also returns the same tokens with nothing but the doubted samples for
+    /// the holes that are left.
+    pub fn fill(&mut self, stored: &[u8]) -> [Vec<u8>; 2] {
+        let (mut tokens, mut doubted) = (stored.to_vec(), vec![0; stored.len()]);
+        let mut is_filled = vec![false; stored.len()];
+        self.merged_bytes += self.apply(false, &mut tokens, &mut is_filled);
+        self.doubted_bytes += self.apply(true, &mut doubted, &mut is_filled);
+        self.position += (stored.len() / self.token_bytes()) as u64;
+        [tokens, doubted]
+    }
+
+    /// Puts the believed or the doubted patches into the holes that are not filled yet, and returns the bytes.
+    fn apply(&self, are_doubted: bool, tokens: &mut [u8], is_filled: &mut [bool]) -> u64 {
         let (elements, element_bytes) = (self.region.elements(), self.coverage.grid.token().elem.bytes());
-        let end = first + (tokens.len() / elements / element_bytes) as u64;
+        let (first, end) = (self.position, self.position + (tokens.len() / self.token_bytes()) as u64);
         let strides = strides(&Vec::from_iter(self.region.0.iter().map(Range::len)));
-        let mut is_filled = vec![false; tokens.len()];
-        for (&(start, _), patch) in
-            self.patches.range((first.saturating_sub(self.longest_patch), 0)..(end, 0))
-        {
+        let patches = self.patches.range((first.saturating_sub(self.longest_patch), 0)..(end, 0));
+        let mut patches = patches.filter(|it| it.1.is_doubted == are_doubted).peekable();
+        if patches.peek().is_none() {
+            return 0;
+        }
+        let (before, was_filled) = (tokens.to_vec(), is_filled.to_vec());
+        for (&(start, _), patch) in patches {
             for (&byte, index) in patch.bytes.iter().zip(patch.skipped_bytes..) {
                 if let Some((later, element)) = patch.locate(index / element_bytes, &self.region, &strides)
                     && (first..end).contains(&(start + later))
@@ -216,23 +244,26 @@ impl SalvageMerge {
             }
         }
         // Packets may meet inside a number, and a part of one would be another number.
-        for (element, filled) in is_filled.chunks(element_bytes).enumerate().filter(|it| it.1.contains(&true))
-        {
-            if filled.contains(&false) {
-                let place = element * element_bytes..(element + 1) * element_bytes;
-                tokens[place.clone()].copy_from_slice(&stored[place]);
-            } else {
-                self.merged_bytes += element_bytes as u64;
+        let mut bytes = 0;
+        for place in (0..tokens.len()).step_by(element_bytes).map(|it| it..it + element_bytes) {
+            if is_filled[place.clone()].contains(&false) {
+                tokens[place.clone()].copy_from_slice(&before[place.clone()]);
+                is_filled[place].fill(false);
+            } else if !was_filled[place.start] {
+                bytes += element_bytes as u64;
             }
         }
-        self.position = end;
-        tokens
+        bytes
     }
 
-    /// How many samples of single antennas have been filled in.
-    pub fn merged_samples(&self) -> u64 {
-        let token_bytes = self.region.elements() * self.coverage.grid.token().elem.bytes();
-        self.merged_bytes / (token_bytes / self.region.0[0].len()) as u64
+    /// How many samples of single antennas have been filled in, and how many are doubted.
+    pub fn samples(&self) -> [u64; 2] {
+        [self.merged_bytes, self.doubted_bytes]
+            .map(|it| it / (self.token_bytes() / self.region.0[0].len()) as u64)
+    }
+
+    fn token_bytes(&self) -> usize {
+        self.region.elements() * self.coverage.grid.token().elem.bytes()
     }
 
     fn is_hole(&self, position: u64, element: usize) -> bool {

@@ -157,6 +157,7 @@ pub(super) fn settings(
             sample_rate,
             buffer_bytes,
             close,
+            array_antennas: stream.shape.axes[0].len,
             has_neighbours: stream.shape.region(&coverage.slice) != stream.shape.whole(),
         }
         .less_overhead());

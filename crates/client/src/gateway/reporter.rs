@@ -1,4 +1,4 @@
-//! A gateway's reports to the controller. The replies have the array clock, the slice's progress and its other gateways.
+//! A gateway's reports to the controller. The replies have the bounds of the array clock, the slice's progress and its other gateways.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -95,7 +95,7 @@ impl Reporter {
         if let Some(clock) = reply.clock {
             let is_origin_unknown = shared.lock().machine.is_origin_unknown();
             if is_origin_unknown
-                && self.placement.is_zero_origin_shared(&self.client.view(), clock.has_started())
+                && self.placement.is_zero_origin_shared(&self.client.view(), clock.has_started)
             {
                 shared.change(|machine, _| machine.handle_origin_shown());
             }
@@ -160,7 +160,7 @@ impl Reporter {
             Reply::Gateway(reply) => {
                 let peers = reply.peers.iter().filter(|it| !it.contact.address.is_empty());
                 self.peers.send_replace((peers.cloned().collect(), Instant::now()));
-                Ok(reply)
+                Ok(*reply)
             }
             other => Err(unexpected(other)),
         }

@@ -14,7 +14,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use retune_formats::Timestamp;
 use retune_formats::durable::sync_folder;
 use retune_formats::spead::Arrival;
-use retune_formats::spead::salvage::{Fragment, HEADER_BYTES, MAX_DATAGRAM_BYTES, RECORD_BYTES, Writer};
+use retune_formats::spead::salvage::{
+    Acquittal, Fragment, HEADER_BYTES, MAX_DATAGRAM_BYTES, RECORD_BYTES, Writer,
+};
 use retune_gateway::{Salvaged, Settings};
 use rustix::fs::{Access, access, statvfs};
 
@@ -46,6 +48,8 @@ pub(super) struct Salvager {
     /// `None` once it has finished.
     writer: Option<(Sender<Record>, JoinHandle<()>)>,
     fragments: u64,
+    /// It is added to the number of each case, so that those of several gateways differ.
+    first_case: u64,
     is_queue_limited: bool,
 }
 
@@ -110,7 +114,7 @@ impl Salvager {
             })
         };
         let writer = Some((queue, std::thread::spawn(write)));
-        Salvager { file, writer, fragments: 0, is_queue_limited: true }
+        Salvager { file, writer, fragments: 0, first_case: rand::random(), is_queue_limited: true }
     }
 
     pub fn save_datagram(&mut self, arrival: Arrival, datagram: &[u8], spare_bytes: usize) {
@@ -157,13 +161,24 @@ impl Salvager {
                 ranges: ranges[1..].into(),
                 order: order.clone(),
                 stream: self.file.options.stream,
-                is_doubted: salvaged.cause.is_doubted(),
+                is_doubted: salvaged.is_doubted(),
+                case: salvaged.case.map(|it| self.case(it)),
                 is_undescribed: salvaged.cause.is_undescribed(),
                 bytes,
             };
             self.fragments += 1;
             self.save_datagram(arrival, &fragment.encode(self.fragments), spare_bytes);
         }
+    }
+
+    pub fn save_acquittal(&mut self, arrival: Arrival, case: u64, spare_bytes: usize) {
+        self.fragments += 1;
+        self.save_datagram(arrival, &Acquittal { case: self.case(case) }.encode(self.fragments), spare_bytes);
+    }
+
+    /// The file keeps 48 bits of it.
+    fn case(&self, number: u64) -> u64 {
+        self.first_case.wrapping_add(number) % (1 << 48)
     }
 
     /// For the gateway's end, when no more packets come and there is time to wait for the disk.

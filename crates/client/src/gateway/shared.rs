@@ -202,6 +202,9 @@ impl State {
                 self.spare_bytes(),
             );
         }
+        while let Some(case) = self.machine.poll_acquittal() {
+            self.salvager.save_acquittal(Arrival { sender: UNKNOWN_SENDER, time }, case, self.spare_bytes());
+        }
     }
 
     /// The memory that the machine may use and does not. It may salvage its whole buffer at once.

@@ -1,6 +1,7 @@
 //! The salvage file, which has what a gateway heard and did not store. It is a pcap file of SPEAD packets.
 //!
 //! A datagram that was refused is in it unchanged. Samples whose place is known are in it as [`Fragment`]s.
+//! An [`Acquittal`] ends the doubt of some that came before it.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
@@ -21,6 +22,9 @@ const FRAGMENT_ITEMS: [u64; 7] = [TIMESTAMP, FIRST_ANTENNA, 0x7100, 0x7101, 0x71
 /// Only a fragment of a reordered heap has these: its length in time, and its axes with one hexadecimal digit each.
 const HEAP_SAMPLES: u64 = 0x7105;
 const HEAP_ORDER: u64 = 0x7106;
+/// Only a fragment with a [case](Fragment::case) has this, and only an acquittal the next.
+const CASE: u64 = 0x7107;
+const ACQUITTED_CASE: u64 = 0x7108;
 /// Only a fragment that [is undescribed](Fragment::is_undescribed) has this.
 const UNDESCRIBED: u64 = 0x710f;
 /// From here on are the start and the end of each of [`Fragment::ranges`].
@@ -51,6 +55,8 @@ pub struct Fragment<'a> {
     pub stream: u64,
     /// Whether the gateway had reason to think that the timestamp or the layout is wrong.
     pub is_doubted: bool,
+    /// It is there if the doubt is only for want of a verdict. It differs for each heap and each start of a gateway.
+    pub case: Option<u64>,
     /// Whether nothing showed that its sender has the plain layout, in which the gateway read it.
     pub is_undescribed: bool,
     /// Its part of the token's axes after the first. It has all of any later ones.
@@ -70,6 +76,7 @@ impl<'a> Fragment<'a> {
         let values =
             [timestamp, first_antenna, position, skipped_bytes, antennas, stream, self.is_doubted.into()];
         let mut immediates = Vec::from_iter(FRAGMENT_ITEMS.into_iter().zip(values));
+        immediates.extend(self.case.map(|it| (CASE, it)));
         if let Some((axes, samples)) = &self.order {
             let digits = axes.iter().fold(0, |digits, axis| digits << 4 | axis.map_or(1, |it| it as u64 + 2));
             immediates.extend([(HEAP_SAMPLES, *samples as u64), (HEAP_ORDER, digits)]);
@@ -94,6 +101,7 @@ impl<'a> Fragment<'a> {
         Some(Fragment {
             ranges: (RANGES..).step_by(2).map_while(|id| Some(size(id)?..size(id + 1)?)).collect(),
             order: axes.zip(size(HEAP_SAMPLES)),
+            case: packet.immediate(CASE),
             timestamp: timestamp?,
             first_antenna: first_antenna?,
             position: near.wrapping_add_signed(ahead),
@@ -104,6 +112,26 @@ impl<'a> Fragment<'a> {
             is_undescribed: packet.has(UNDESCRIBED),
             bytes: packet.values(SAMPLES).next()??,
         })
+    }
+}
+
+/// Says that the timestamps of the fragments of one [case](Fragment::case) are believed after all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Acquittal {
+    pub case: u64,
+}
+
+impl Acquittal {
+    /// It is numbered as a fragment is.
+    pub fn encode(self, index: u64) -> Vec<u8> {
+        whole_heap(FIRST_FRAGMENT + index, &[], &[(ACQUITTED_CASE, &self.case.to_be_bytes())])
+    }
+
+    /// It is `None` for any other datagram.
+    pub fn decode(datagram: &[u8]) -> Option<Acquittal> {
+        let packet = Packet::parse(datagram).filter(Packet::is_whole)?;
+        let case = packet.values(ACQUITTED_CASE).next()??;
+        Some(Acquittal { case: u64::from_be_bytes(case.try_into().ok()?) })
     }
 }
 

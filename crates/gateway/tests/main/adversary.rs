@@ -8,7 +8,6 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::digitiser::*;
 use crate::layout::Layout;
-use crate::open_bug::open_bug;
 use crate::oracle::{Oracle, Tally};
 use crate::world::{Network, Setup, World};
 
@@ -217,25 +216,25 @@ fn no_seed_breaks_an_invariant_with_frames_shorter_than_a_stretch() {
 
 #[test]
 fn elections_do_not_widen_the_tolerance_for_a_clock_that_is_ahead() {
-    let mut broken = run(6169, true, Layout::Plain).broken;
-    let believed = broken.remove("nothing from the future");
+    let broken = run(6169, true, Layout::Plain).broken;
     assert!(broken.is_empty(), "{broken:?}");
-    open_bug("A120", || assert_eq!(believed, None));
 }
 
 #[test]
 fn a_clock_that_lags_is_doubted_although_the_other_antennas_look_early() {
-    let mut broken = run(5657, true, Layout::Plain).broken;
-    let believed = broken.remove("nothing from the past");
+    let broken = run(5657, true, Layout::Plain).broken;
     assert!(broken.is_empty(), "{broken:?}");
-    open_bug("A121", || assert_eq!(believed, None));
+}
+
+pub fn seeds() -> Range<u64> {
+    std::env::var("GATEWAY_SEEDS").map_or(USUAL_SEEDS, |text| {
+        let (first, end) = text.split_once("..").expect("a range, such as 0..50000");
+        first.parse().unwrap()..end.parse().unwrap()
+    })
 }
 
 fn run_seeds(has_delays: bool, layout: Layout) {
-    let seeds = std::env::var("GATEWAY_SEEDS").map_or(USUAL_SEEDS, |text| {
-        let (first, end) = text.split_once("..").expect("a range, such as 0..50000");
-        first.parse().unwrap()..end.parse().unwrap()
-    });
+    let seeds = seeds();
     let (mut tally, mut failures) = (Tally::new(), vec![]);
     for seed in seeds.clone() {
         let mut oracle = std::panic::catch_unwind(|| run(seed, has_delays, layout))
@@ -273,6 +272,7 @@ fn run_seeds(has_delays: bool, layout: Layout) {
         "a wrong packet came in time",
         "all premises held",
         "live",
+        "salvaged samples were acquitted",
         "stop heaps ended a stream",
         "takeover within a second",
         "timestamps wrapped",

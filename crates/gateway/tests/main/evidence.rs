@@ -4,16 +4,14 @@
 //! So a wrong timestamp may be believed in these cases, and in no other:
 //!
 //! 1. The gateway had not been told of a set array clock.
-//! 2. The packet came within the wait of its timestamp. Right ones that do so must be stored.
+//! 2. The packet came within the wait of its timestamp. Right ones that do so must be stored. A heap may leave in one
+//!    burst, so that timestamp is the end of any packet of its heap, and the time is that when both had come.
 //! 3. The array was not known to have passed its place a wait earlier, so all of it may have stalled or been delayed.
 //!    That does not hold for an antenna which has been overdue for over 0.4 s, and has sent nothing in time since.
 //! 4. It looks delayed. Its antenna's packets run from it without a gap into one that came in time. Neither just
 //!    before it nor soon after that one did the antenna send an early packet, or a second content for a place.
 
 use std::collections::{BTreeMap, HashMap};
-
-use retune_array_clock::State;
-use retune_gateway::Reply;
 
 use crate::digitiser::*;
 
@@ -25,9 +23,7 @@ pub struct Evidence {
     packets: BTreeMap<usize, Vec<Heard>>,
     /// The first content of each antenna and label, as when it was taken.
     contents: HashMap<(usize, Tick), Tick>,
-    last_reply: Option<Reply>,
-    /// The last reading of the clock that holds for this gateway, with when it was asked for and when it came.
-    reading: Option<(Tick, Tick, Reply)>,
+    has_had_reply: bool,
     /// Times, each with a position that the array was then known to have passed.
     passed: Vec<(Tick, Tick)>,
 }
@@ -35,31 +31,32 @@ pub struct Evidence {
 struct Heard {
     samples: Samples,
     arrival: Tick,
+    /// The start of its heap.
+    heap: Tick,
+    /// By how much it may have been in time. It is negative if it was late.
+    margin: Tick,
     may_be_in_time: bool,
     shows_wrong_clock: bool,
 }
 
 impl Evidence {
-    pub fn note_reply(&mut self, asked_at: Tick, now: Tick, reply: Reply) {
-        let previous = self.last_reply.replace(reply);
-        let is_counted = previous.is_some_and(|it| it.at.epoch == reply.at.epoch);
-        if self.packets.is_empty() || (is_counted && reply.reading.state != State::Unstarted) {
-            self.reading = Some((asked_at, now, reply));
-            let front = ticks(reply.front.min(reply.reading.min_position)) - 1;
-            // What was sent before a gateway started cannot be on its way to it.
-            self.passed
-                .extend(previous.map_or(Some(-FOR_EVER), |_| is_counted.then_some(now)).zip(Some(front)));
-        }
+    /// `passed` is the position that both the gateway's clock and the furthest packet of any gateway have passed.
+    pub fn note_reply(&mut self, now: Tick, passed: u64) {
+        // What was sent before a gateway started cannot be on its way to it.
+        let is_first = !std::mem::replace(&mut self.has_had_reply, true) && self.packets.is_empty();
+        self.passed.push((if is_first { -FOR_EVER } else { now }, ticks(passed) - 1));
     }
 
-    /// `rate` is the stated sample rate over the true one.
-    pub fn note_packet(&mut self, samples: Samples, arrival: Tick, rate: f64) {
-        let clock = self.reading.filter(|it| it.2.reading.state == State::Set && rate.is_finite());
-        let leads = clock.map(|(asked_at, answered_at, Reply { reading, .. })| {
-            let lead =
-                |position, at| samples.label + 1 - ticks(position) - ((arrival - at) as f64 * rate) as Tick;
-            [lead(reading.max_position, asked_at) - 2, lead(reading.min_position, answered_at) + 2]
-        });
+    /// `clock` has the bounds of the gateway's clock, if that is set. `rate` is the stated sample rate over the true one.
+    pub fn note_packet(
+        &mut self,
+        (samples, heap): (Samples, Tick),
+        arrival: Tick,
+        clock: Option<[u64; 2]>,
+        rate: f64,
+    ) {
+        let lead = |position| samples.label + 1 - ticks(position);
+        let leads = clock.map(|[min, max]| [lead(max) - 2, lead(min) + 2]);
         let ([least, most], tolerance) =
             (leads.unwrap_or([-FOR_EVER, FOR_EVER]), (WAIT as f64 * rate.min(1e3)) as Tick);
         if -tolerance <= least && most <= tolerance {
@@ -72,6 +69,8 @@ impl Evidence {
         self.packets.entry(samples.antenna).or_default().push(Heard {
             samples,
             arrival,
+            heap,
+            margin: most + tolerance,
             may_be_in_time: most >= -tolerance,
             shows_wrong_clock: least > tolerance || is_second,
         });
@@ -95,6 +94,8 @@ impl Evidence {
         packets.iter().enumerate().filter(|(_, it)| it.samples == samples).find_map(|(index, heard)| {
             if heard.may_be_in_time {
                 Some("a wrong packet came in time")
+            } else if packets.iter().any(|mate| is_in_time_with(heard, mate)) {
+                Some("a wrong packet's heap came in time")
             } else if !self.was_passed(heard) && !self.was_lagging(&packets[..=index]) {
                 Some("a wrong packet came before the array had passed it")
             } else {
@@ -102,6 +103,11 @@ impl Evidence {
             }
         })
     }
+}
+
+fn is_in_time_with(heard: &Heard, mate: &Heard) -> bool {
+    let gain = mate.samples.label - heard.samples.label - (mate.arrival - heard.arrival).max(0);
+    mate.heap == heard.heap && heard.margin + gain >= 0
 }
 
 fn looks_delayed(packets: &[Heard], index: usize) -> bool {

@@ -1,11 +1,11 @@
 //! The real gateway and array clock in a simulated telescope, with a seeded adversary and an oracle.
 
 mod adversary;
+mod clocks;
 mod digitiser;
 mod evidence;
 mod layout;
-#[path = "../../../sim/src/open_bug.rs"]
-mod open_bug;
+mod long_heaps;
 mod oracle;
 mod pieces;
 mod process;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use retune_gateway::Cause;
+use retune_gateway::{Cause, Salvaged};
 
 use crate::digitiser::{STRETCH, Samples, Tick, WAIT};
 use crate::evidence::Evidence;
@@ -76,13 +76,23 @@ impl Oracle {
         }
     }
 
-    pub fn save(&mut self, cause: Cause, samples: Samples) {
+    pub fn save(&mut self, salvaged: &Salvaged, samples: Samples) {
+        let cause = salvaged.cause;
         self.salvage.insert(samples, cause);
-        if !cause.is_doubted() {
+        if !salvaged.is_doubted() {
             self.mergeable.insert(samples);
         }
         if cause == Cause::Overflowed {
             self.overflowed.insert((samples.antenna, samples.label));
+        }
+    }
+
+    /// Salvaged samples have been believed after all. Those that were behind the clock are then merely late.
+    pub fn acquit(&mut self, samples: Samples) {
+        self.count("salvaged samples were acquitted");
+        self.mergeable.insert(samples);
+        if self.salvage[&samples] == Cause::Behind {
+            self.salvage.insert(samples, Cause::Late);
         }
     }
 

@@ -32,6 +32,7 @@ fn active_gateway_from(first: u64) -> Gateway {
         longest_gap: 10_000,
         buffer_bytes: 1 << 20,
         close: false,
+        array_antennas: 10,
         has_neighbours: false,
     };
     let mut gateway = Gateway::new(settings, first);

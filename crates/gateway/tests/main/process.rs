@@ -1,11 +1,11 @@
 //! A simulated gateway process: the real state machine, with a socket, a source and calls to the controller.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 
 use rand::Rng;
 use retune_gateway::{
-    Cause, Closed, Gateway, Phase, Piece, Progress, Reply, Report, Summary, Supply, Timestamp,
+    Closed, Gateway, Phase, Piece, Progress, Reply, Report, Salvaged, Summary, Supply, Timestamp,
 };
 
 use crate::digitiser::*;
@@ -60,6 +60,8 @@ pub struct Process {
     first: Tick,
     timely: HashSet<Place>,
     heard_while_active: Vec<Samples>,
+    /// What it has salvaged before the verdict, by the number of its case.
+    cases: HashMap<u64, Vec<Samples>>,
 }
 
 impl Process {
@@ -84,6 +86,7 @@ impl Process {
             blocks: vec![],
             timely: HashSet::new(),
             heard_while_active: vec![],
+            cases: HashMap::new(),
         }
     }
 
@@ -159,7 +162,9 @@ impl Process {
                 Packet::Samples(samples) => {
                     around.oracle.hear(samples, around.setup.behind + arrival, self.gateway.is_clock_set());
                     let evidence = around.oracle.evidence.entry(self.id).or_default();
-                    evidence.note_packet(samples, arrival, around.setup.rate_factor);
+                    let clock = self.gateway.clock_reading(time(arrival));
+                    let heap = samples.label - samples.label.rem_euclid(around.setup.layout.heap());
+                    evidence.note_packet((samples, heap), arrival, clock, around.setup.rate_factor);
                     if self.source.is_none() || self.gateway.counts().supplied_samples > 0 {
                         around.oracle.heard_beside_peer.insert(samples);
                     } else {
@@ -216,8 +221,14 @@ impl Process {
                     if now - asked_at > WAIT {
                         around.oracle.count("a reply took longer than the wait");
                     }
-                    around.oracle.evidence.entry(self.id).or_default().note_reply(asked_at, now, reply);
                     self.gateway.handle_reply(time(asked_at), time(now), reply, progress);
+                    let clock = self.gateway.report(time(now)).position.unwrap_or(reply.start);
+                    around
+                        .oracle
+                        .evidence
+                        .entry(self.id)
+                        .or_default()
+                        .note_reply(now, reply.furthest.min(clock));
                 }
             }
         }
@@ -345,13 +356,17 @@ impl Process {
     }
 
     fn write_salvage(&mut self, around: &mut Surroundings) {
-        for (cause, samples) in self.take_salvage(&around.setup) {
-            around.oracle.save(cause, samples);
+        for (salvaged, samples) in self.take_salvage(&around.setup) {
+            around.oracle.save(&salvaged, samples);
+            salvaged.case.inspect(|case| self.cases.entry(*case).or_default().push(samples));
+        }
+        while let Some(case) = self.gateway.poll_acquittal() {
+            self.cases.remove(&case).into_iter().flatten().for_each(|it| around.oracle.acquit(it));
         }
     }
 
     /// Splits what the gateway has salvaged into packets, and checks that it says rightly where each belongs.
-    fn take_salvage(&mut self, setup: &Setup) -> Vec<(Cause, Samples)> {
+    fn take_salvage(&mut self, setup: &Setup) -> Vec<(Salvaged, Samples)> {
         let mut packets = vec![];
         while let Some(salvaged) = self.gateway.poll_salvage() {
             let counted = salvaged.timestamp.wrapping_sub(setup.origin).cast_signed();
@@ -363,7 +378,7 @@ impl Process {
             for (label, bytes) in (first..).zip(whole) {
                 let samples = Samples::decode(bytes);
                 assert_eq!((samples.antenna, samples.label), (self.first_antenna + salvaged.lane, label));
-                packets.push((salvaged.cause, samples));
+                packets.push((salvaged.clone(), samples));
             }
         }
         packets

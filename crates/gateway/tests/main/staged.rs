@@ -8,7 +8,7 @@ use crate::world::{Setup, World};
 
 /// Ends the run, and checks that the packets that were heard had just these fates, in alphabetical order.
 #[track_caller]
-fn finish(mut world: World, fates: &[&str]) -> Oracle {
+pub fn finish(mut world: World, fates: &[&str]) -> Oracle {
     world.silence(0..world.digitisers.len(), FOR_EVER);
     let oracle = world.finish();
     assert!(oracle.broken.is_empty(), "{:?}", oracle.broken);
@@ -30,7 +30,7 @@ fn pair_with_loss() -> World {
     world
 }
 
-fn lag(world: &World) -> Tick {
+pub fn lag(world: &World) -> Tick {
     world.around.oracle.truth - world.slices[0].end
 }
 
@@ -284,7 +284,7 @@ fn a_clock_that_slipped_back_gets_nothing_into_frames_that_an_outage_keeps_open(
 }
 
 /// Four antennas after 4 s. An outage has filled the source by then, and so keeps frames open for 4 s more.
-fn four_antennas(has_outage: bool) -> World {
+pub fn four_antennas(has_outage: bool) -> World {
     let mut world = World::new(Setup::of(&[4]));
     world.run(SECOND).around.full_until = if has_outage { 8 * SECOND } else { 0 };
     world.run(3 * SECOND);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use retune_array_clock::{LeaderTime, Reading, Reply, State};
+use retune_array_clock::{Bounds, LeaderTime, Reply};
 use retune_gateway::{Gateway, Piece, Progress, Settings, Timestamp};
 
 /// A heap has this many samples, and each digitiser sends one a millisecond.
@@ -36,10 +36,19 @@ impl Array {
         for _ in 0..millis / 50 {
             self.run(50, 0);
             let (now, position) = (Duration::from_millis(self.millis), self.millis * HEAP);
+            let bounds = Bounds {
+                surely_reached: position,
+                maybe_reached: position,
+                not_passed: position,
+                is_agreed: true,
+            };
             let reply = Reply {
                 at: LeaderTime { epoch: Duration::ZERO, time: now },
-                reading: Reading { min_position: position, max_position: position, state: State::Set },
-                front: if do_others_hear { position } else { 0 },
+                bounds: Some(bounds),
+                last_agreed: Some(bounds),
+                start: position,
+                has_started: true,
+                furthest: if do_others_hear { position } else { 0 },
                 is_active_deaf: false,
             };
             let progress = Progress {
@@ -67,6 +76,7 @@ impl Array {
             longest_gap: LONGEST_GAP * HEAP,
             buffer_bytes: 1 << 20,
             close: true,
+            array_antennas: if has_neighbours { 8 } else { 4 },
             has_neighbours,
         };
         Array { gateway: Gateway::new(settings, 0), origin, millis: 0 }

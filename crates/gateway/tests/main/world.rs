@@ -150,6 +150,7 @@ impl World {
             longest_gap: position(600 * SECOND),
             buffer_bytes: setup.buffer_packets * PACKET_BYTES,
             close: setup.close,
+            array_antennas: self.digitisers.len() / setup.layout.lanes_per_antenna(),
             has_neighbours,
         };
         let first = if is_alone { slice.end } else { slice.reported.1 };

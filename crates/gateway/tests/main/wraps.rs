@@ -26,6 +26,7 @@ fn settings() -> Settings {
         longest_gap: 600 * RATE as u64,
         buffer_bytes: 1 << 24,
         close: false,
+        array_antennas: 1,
         has_neighbours: false,
     }
 }

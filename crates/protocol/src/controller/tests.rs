@@ -149,7 +149,7 @@ fn the_readers_of_a_thousand_subscriptions_are_found_without_a_search() {
 }
 
 fn gateway_report(votes: usize, unusable_senders: usize) -> Request {
-    let vote = retune_array_clock::Vote { antennas: 0..1, position: 0, age: Duration::ZERO };
+    let vote = retune_array_clock::Vote { antennas: 0..1, ..Default::default() };
     Request::Gateway(Box::new(GatewayReport {
         inputs: [0, 0],
         parts: [(0..1).into(), (0..1).into()],

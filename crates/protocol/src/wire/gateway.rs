@@ -70,7 +70,7 @@ pub struct UnusableSender {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GatewayReply {
-    /// The array's clock, if the report had votes for it.
+    /// What the votes demand of the array's clock, if the report had votes for it.
     pub clock: Option<clock::Reply>,
     /// `None` until some gateway has opened both sources of the slice.
     pub progress: Option<Progress>,

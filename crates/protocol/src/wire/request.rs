@@ -293,7 +293,7 @@ pub enum Reply {
     },
     Status(Box<Status>),
     Why(Vec<Decision>),
-    Gateway(GatewayReply),
+    Gateway(Box<GatewayReply>),
     /// The request is so old that the controller no longer knows whether it was carried out. It never will be again.
     OutcomeUnknown,
     /// Where a guest starts, or outputs end.

@@ -1,7 +1,7 @@
 //! The salvage file's format.
 
 use retune_formats::spead::salvage::{
-    Fragment, HEADER_BYTES, MAX_DATAGRAM_BYTES, RECORD_BYTES, Writer, read,
+    Acquittal, Fragment, HEADER_BYTES, MAX_DATAGRAM_BYTES, RECORD_BYTES, Writer, read,
 };
 
 use super::*;
@@ -40,6 +40,7 @@ fn a_fragment_is_an_ordinary_heap_and_keeps_a_position_beyond_48_bits() {
         stream: 9,
         is_undescribed: true,
         is_doubted: true,
+        case: Some(5),
         ranges: vec![0..2, 16..32],
         order: Some((vec![Some(2), None, Some(1), Some(0)], 256)),
         bytes,
@@ -47,4 +48,11 @@ fn a_fragment_is_an_ordinary_heap_and_keeps_a_position_beyond_48_bits() {
     assert_eq!(Fragment::decode(&fragment.encode(1), position + 100), Some(fragment.clone()));
     assert_eq!(decode(options(), [fragment.encode(1)]).exact_heaps(), 1.0);
     assert_eq!(Fragment::decode(&Heap::new(1, 0, 0).whole(), 0), None);
+}
+
+#[test]
+fn an_acquittal_is_read_back_and_is_no_fragment() {
+    let acquittal = Acquittal { case: (1 << 48) - 1 };
+    assert_eq!(Acquittal::decode(&acquittal.encode(7)), Some(acquittal));
+    assert_eq!(Fragment::decode(&acquittal.encode(7), 0), None);
 }

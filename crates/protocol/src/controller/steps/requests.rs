@@ -137,7 +137,7 @@ impl Controller {
             Request::Why => return Ok(Reply::Why(self.why())),
             Request::Gateway(report) => {
                 let reply = self.ingest.hear_gateway(observed!(self), pending.link, *report)?;
-                return Ok(Reply::Gateway(reply));
+                return Ok(Reply::Gateway(Box::new(reply)));
             }
             Request::Stored { input, range } => {
                 return self.ingest.stored(observed!(self), input, &range, pending);

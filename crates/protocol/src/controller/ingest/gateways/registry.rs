@@ -1,4 +1,4 @@
-//! The gateways that have reported to this leader, and the array's clock of each input that they feed.
+//! The gateways that have reported to this leader, and the votes for the array's clock of each input that they feed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -87,7 +87,7 @@ impl Gateways {
         peers.collect()
     }
 
-    /// Counts a gateway's votes for the clock of `input`, which has `antennas` in all, and returns its reading.
+    /// Counts a gateway's votes for the clock of `input`, which has `antennas` in all, and returns what all votes demand.
     pub fn vote(
         &mut self,
         now: Time,

@@ -8,6 +8,8 @@ import pytest
 from gateway_kit import Plain, audit, spead, start, stop
 from testbed import require
 
+pytestmark = pytest.mark.timed
+
 HEAP, PACKET, HEAPS = 32768, 1024, 14
 """A heap lasts 0.64 s."""
 
@@ -68,11 +70,9 @@ def test_control_packets_in_order(bed):
     assert_sound_antennas_are_whole(bed)
 
 
-@pytest.mark.open_bug("B90", shows="timely packets of sound antennas are missing", timing=True)
 def test_a_clock_half_a_heap_ahead_costs_the_others_nothing(bed):
     assert_sound_antennas_are_whole(bed, error=1, delay=0.32)
 
 
-@pytest.mark.open_bug("B93", shows="timely packets of sound antennas are missing", timing=True)
 def test_a_heap_whose_packets_are_repeated_is_kept(bed):
     assert_sound_antennas_are_whole(bed, is_repeated=True)

@@ -9,7 +9,6 @@ from testbed import eventually, require
 
 HEAP_MILLISECONDS = 20
 RATE = HEAP * 1000 // HEAP_MILLISECONDS
-BELIEVED = pytest.mark.open_bug("A106", shows=r"\d+ samples of the wrong clock are flagged as real")
 
 
 def go_on(array, seconds):
@@ -17,7 +16,8 @@ def go_on(array, seconds):
     require(eventually(lambda: array.sent > end, 60), "the digitisers to go on")
 
 
-@pytest.mark.parametrize("milliseconds", [pytest.param(160, id="control"), pytest.param(80, marks=BELIEVED)])
+@pytest.mark.timed
+@pytest.mark.parametrize("milliseconds", [pytest.param(160, id="control"), 80])
 def test_a_clock_that_is_ahead_by_more_than_a_short_wait_is_not_believed(bed, milliseconds):
     bed.start(3).submit(chain(bed, live=True, rate=RATE), fixed_tables=True)
     gateway = Gateway(bed, "gateway", "--wait", 0.02, origin=0)

@@ -1,0 +1,71 @@
+//! Each gateway keeps its own clock.
+
+use crate::digitiser::*;
+use crate::staged::{finish, four_antennas, lag};
+use crate::world::{Setup, World};
+
+#[test]
+fn a_lone_antenna_that_falls_behind_is_doubted() {
+    let mut world = four_antennas(false);
+    world.silence(1..4, FOR_EVER);
+    world.silence([0], SECOND);
+    world.run(SECOND).digitisers[0].error = -SECOND;
+    assert!(lag(world.run(3 * SECOND)) < 2 * SECOND, "output has stopped");
+    assert_eq!(finish(world, &["Behind", "Stream"]).believed_wrongly(), []);
+}
+
+#[test]
+fn changes_of_leader_leave_the_clock_of_a_minority_as_it_is() {
+    let mut world = World::new(Setup::of(&[1, 3]));
+    world.run(SECOND).silence(1..4, FOR_EVER);
+    let reading = |world: &World| world.processes[0].gateway.clock_reading(time(0)).unwrap();
+    let before = reading(world.run(SECOND));
+    world.around.call_delay = WAIT;
+    for _ in 0..5 {
+        world.run(2 * SECOND).elect_leader();
+    }
+    assert_eq!(reading(&world), before);
+}
+
+#[test]
+fn a_gateway_with_a_majority_follows_a_stall_with_no_controller() {
+    let mut world = four_antennas(false);
+    world.around.controller = None;
+    world.stall(2 * SECOND);
+    world.run(4 * SECOND);
+    assert_eq!(finish(world, &["Stream"]).stream.len(), 4 * 600);
+}
+
+#[test]
+fn a_restarted_gateway_has_the_set_clock_although_most_antennas_are_dead() {
+    let mut world = World::new(Setup { buffer_packets: 250, ..Setup::of(&[1, 3]) });
+    world.run(SECOND).silence(1..4, FOR_EVER);
+    world.kill(0);
+    world.run(60 * SECOND).start_gateway(0);
+    assert!(lag(world.run(SECOND)) <= HEAP && world.processes[1].gateway.is_clock_set());
+}
+
+#[test]
+fn a_delay_of_the_whole_array_costs_only_the_packets_that_it_loses() {
+    let mut world = four_antennas(false);
+    world.drops = |_, samples| (4 * SECOND + 2 * WAIT..4 * SECOND + 2 * WAIT + HEAP).contains(&samples.taken);
+    world.digitisers.iter_mut().for_each(|it| it.delayed_until = 4 * SECOND + 4 * WAIT);
+    world.run(2 * SECOND);
+    assert_eq!(finish(world, &["Stream"]).stream.len() as Tick, 4 * (600 - HEAP));
+}
+
+#[test]
+fn a_playback_that_is_slower_than_the_sample_rate_loses_nothing() {
+    for (widths, pause) in [&[4][..], &[2, 2]].into_iter().flat_map(|it| [1, 9, 30].map(|pause| (it, pause)))
+    {
+        let mut world = World::new(Setup::of(widths));
+        world.around.call_delay = 1;
+        for _ in 0..100 {
+            world.run(STRETCH).stall(pause);
+            world.run(pause);
+        }
+        world.silence(0..4, FOR_EVER);
+        world.run(SECOND);
+        assert_eq!(finish(world, &["Stream"]).stream.len() as Tick, 4 * 100 * STRETCH, "{widths:?}, {pause}");
+    }
+}
