@@ -42,6 +42,7 @@ and a digitiser of real samples that feeds a complex input is not caught. The te
 
 The chain must reach back to the sender's first heap, since a lost one may have named another antenna of the same socket. A sender that counts from 0, or for each antenna,
 hides that loss. So the first unnamed heap is held for 0.1 s, and a second heap of the same time ends all inheriting.
+Since [A102](bugs/A102-an-antenna-is-inherited-wrongly.md), the chain must also begin with descriptors.
 
 Two cases get past this. A socket that hides the loss in that way also loses the second heap, or sends it later than that. Or a sender restarts on the same port with another antenna, replays both its old timestamps and its old heap numbers, and loses exactly the heaps that its
 earlier life had sent. The packets that arrive are then those of a sound sender.

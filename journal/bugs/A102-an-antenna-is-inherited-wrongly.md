@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. No receiver can both end it and take a sender that names its antenna only once.
+Fixed for senders without descriptors. For those with them it is [a limit](../../docs/gateway.md#limits), since no receiver can both end it and take spead2's default sender.
 
 ## Who found it
 
@@ -32,9 +32,11 @@ Any receiver therefore does the same in both cases. If it stores heaps 2 to 4, i
 | Never inherit, or only with an option | Right, but spead2's default sender has only its first heap stored. The released manual allows that sender, and [A32](A32-antenna-named-once.md) demands that it keeps its samples |
 | Hold such a sender back for longer, as for [A95](A95-unheard-descriptors.md) | Nothing that arrives later differs |
 | Inherit only once every other antenna has been heard from another socket | One dead digitiser would have all the others refused |
+| **Inherit only if the sender began with descriptors** | Chosen. spead2's default sender does, and its stream numbers all heaps in one series. Both senders above now have heaps 2 to 4 salvaged |
 
-So the rule stays. A sender that names its antenna in every heap, as the manual's does, is never affected. Nor is a socket that counts all its heaps from 1 and does not restart, since a loss then leaves a gap.
+The table's two senders remain the same if both begin with descriptors. So the promise is only for sockets that number their heaps in one series, and do not replay those numbers and timestamps for another antenna.
+A sender that names its antenna in every heap, as the manual's does, is never affected. Nor is a socket that counts all its heaps from 1 and does not restart, since a loss then leaves a gap.
 
 ## Tests
 
-[test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py)
+[test_inherited_names.py](../../tests/gateway/test_inherited_names.py) and [naming.rs](../../crates/formats/tests/main/spead/naming.rs)

@@ -11,7 +11,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
-| [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
 | [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan |  | [test_changes_overlap.py](../../checks/finds/changes/test_changes_overlap.py) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
@@ -64,6 +63,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B80](B80-a-kill-on-full-disks.md) | On full disks, a kill of the trigger during a sweep loses the burst | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | A search needs the stage `bursts`, and more cores |
 | [A98](A98-dead-channels-lower-snr.md) | Dead channels that are not masked lower `snr` | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
 | [A97](A97-false-candidates.md) | The trigger gives false or misplaced candidates | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
+| [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that named no antenna could be stored under another | with its tests | [test_inherited_names.py](../../tests/gateway/test_inherited_names.py) | A sender without descriptors must name its antenna in every heap. One case remains as a limit |
 | [A95](A95-unheard-descriptors.md) | A gateway misread senders whose descriptors it had not heard or had forgotten | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | Senders without descriptors need `--layout` |
 | [B89](B89-a-kill-while-descriptors-are-awaited.md) | A lone gateway that was killed while it waited for descriptors lost up to 2.5 s | with its tests | [test_new_senders.py](../../tests/gateway/test_new_senders.py) | as for A95 |
 | [C131](C131-a-silent-name-server.md) | One silent name server of two stopped the cluster | with its tests | [test_host_names.py](../../tests/operating/test_host_names.py) | A new process still waits 5 s for the first look-up of each name |

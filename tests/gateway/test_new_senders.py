@@ -16,14 +16,14 @@ from salvage import Salvage, Sent
 from testbed import eventually, require
 
 
-def descriptors(shape, dtype):
+def descriptors(shape, dtype, number=1 << 30):
     items = spead2.send.ItemGroup(flavour=spead2.Flavour(4, 64, 48, 0))
     items.add_item(0x3300, "samples", "", shape=shape, dtype=dtype)
-    return bytes(next(iter(spead2.send.PacketGenerator(items.get_heap(), 1 << 30, 9000))))
+    return bytes(next(iter(spead2.send.PacketGenerator(items.get_heap(), number, 9000))))
 
 
-def sound_descriptors():
-    return descriptors((1024, 1, 2), "i1")
+def sound_descriptors(**more):
+    return descriptors((1024, 1, 2), "i1", **more)
 
 
 def wrong_descriptors():

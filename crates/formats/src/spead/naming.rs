@@ -3,6 +3,9 @@
 //! In SPEAD an item keeps its value until it is sent again, and spead2 by default sends only what has changed. But a
 //! lost heap may have named another antenna. So a heap inherits its sender's antenna only if every heap since the
 //! sender's first has arrived, with no gap in heap numbers or in time, and the sender has never named another.
+//!
+//! That relies on one series of heap numbers for each socket, as a stream of spead2 has. So the sender must also have
+//! begun with descriptors, as spead2 does. Firmware that has none may well count each antenna's heaps apart.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -32,11 +35,11 @@ pub(super) struct Naming {
 }
 
 impl Naming {
-    pub fn name(&mut self, heap_number: u64, antenna: u64) {
+    pub fn name(&mut self, heap_number: u64, antenna: u64, is_described: bool) {
         self.is_shared |= self.antenna.replace(antenna).is_some_and(|it| it != antenna);
         // Each packet of a heap names it again. Senders count from 0 or 1.
         let follows = self.next.is_some_and(|next| [heap_number, heap_number + 1].contains(&next));
-        let is_unbroken = follows || (1..heap_number).all(|it| self.has_seen(it));
+        let is_unbroken = follows || (is_described && (1..heap_number).all(|it| self.has_seen(it)));
         (self.next, self.last) = (is_unbroken.then_some(heap_number + 1), None);
     }
 

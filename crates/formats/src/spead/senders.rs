@@ -174,7 +174,7 @@ impl Senders {
 
         let antenna = description.number(packet, Item::Antenna, antenna_item).map(|named| match named {
             Some(named) => {
-                sender.naming.name(packet.heap_number, named.value);
+                sender.naming.name(packet.heap_number, named.value, description.describes_samples());
                 Some(named.value)
             }
             None if covers_array => Some(0),
