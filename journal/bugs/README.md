@@ -10,7 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
 | [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan |  | [test_changes_overlap.py](../../checks/finds/changes/test_changes_overlap.py) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
@@ -58,6 +57,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway took before it heard of a `replace` could be misread | with its tests | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | Input pauses while a change of `unpack` is committed |
 | [B74](B74-bursts-in-an-excess-are-missed.md) | Bursts inside an excess of power, or faint beside bright ones, are missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
 | [B88](B88-a-wide-burst-is-charged-for-itself.md) | A lone wide burst is charged for its own trial 0, and can be missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
 | [B80](B80-a-kill-on-full-disks.md) | On full disks, a kill of the trigger during a sweep loses the burst | with its tests | [test_trigger_faults.py](../../tests/clients/test_trigger_faults.py) | A search needs the stage `bursts`, and more cores |

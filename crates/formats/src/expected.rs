@@ -88,6 +88,13 @@ impl Packed {
 }
 
 impl Unpacking {
+    /// Whether it takes just the samples that another does.
+    pub fn is_like(&self, other: &Unpacking) -> bool {
+        let arguments =
+            |it: &Unpacking| (it.bits, it.is_complex, it.is_little_endian, it.is_signed, it.channels);
+        arguments(self) == arguments(other)
+    }
+
     fn sample_bits(&self) -> usize {
         self.bits * (1 + usize::from(self.is_complex))
     }

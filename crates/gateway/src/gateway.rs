@@ -231,7 +231,13 @@ impl Gateway {
     /// Takes back the pieces of a lane, as far as they have not been sent on.
     pub fn handle_misread(&mut self, lane: usize) {
         self.last_senders[lane] = None;
-        self.window.salvage_misread(lane);
+        self.window.salvage_misread(lane, None);
+    }
+
+    /// Takes back all pieces from a position on, since the program now reads them otherwise. Those that have been sent
+    /// on go too, or they would be sent again by the next source.
+    pub fn handle_misread_from(&mut self, position: u64) {
+        (0..self.settings.lanes()).for_each(|lane| self.window.salvage_misread(lane, Some(position)));
     }
 
     /// Notes that a sender has said that its stream stops.

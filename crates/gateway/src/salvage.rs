@@ -30,7 +30,8 @@ pub enum Cause {
     Unconfirmed,
     /// The gateway still held them at its end.
     Stopped,
-    /// Their sender turned out to have another layout, or its origin is not known. They count only among `salvaged_samples`.
+    /// Their sender turned out to have another layout than the program's, or its origin is not known.
+    /// They count only among `salvaged_samples`.
     Misread,
     /// Nothing shows their sender's layout, so they may fill a dump only if the operator states it.
     Undescribed {

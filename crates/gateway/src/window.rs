@@ -299,15 +299,20 @@ impl Window {
     }
 
     /// Salvages all of a lane that has not been closed.
-    pub fn salvage_misread(&mut self, lane: usize) {
-        let open = self.settings.bytes_of(&(self.first_open()..self.settings.frame_end(self.placed)));
+    pub fn salvage_misread(&mut self, lane: usize, from: Option<u64>) {
+        let first = from.unwrap_or(self.first_open());
+        let open = self.settings.bytes_of(&(first..self.settings.frame_end(self.placed).max(first)));
         for span in self.frames.spans(lane, open.clone()) {
             self.held_bytes -= span.bytes.len() as u64;
             self.salvage.save(Cause::Misread, span);
         }
         self.frames.truncate_lane(lane, open.start);
-        while let Some(key) = self.waiting.next(lane, None) {
-            self.condemn(key, Cause::Misread);
+        let mut last = None;
+        while let Some(key) = self.waiting.next(lane, last) {
+            last = Some(key);
+            if self.waiting.get(key).is_some_and(|it| from < Some(it.heap.reach)) {
+                self.condemn(key, Cause::Misread);
+            }
         }
     }
 

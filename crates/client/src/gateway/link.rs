@@ -74,6 +74,8 @@ pub(crate) struct Body {
     is_sated: bool,
     /// Every message has all of them, so no summary is answered by a gateway that lacks its maker's verdicts.
     verdicts: Vec<Verdict>,
+    /// That of the programs against which the supplies were checked.
+    revision: usize,
 }
 
 struct Call {
@@ -100,7 +102,7 @@ impl Body {
     }
 
     /// Gives this to the machine, and returns the answer.
-    fn answer(mut self, machine: &mut Machine, verdicts: Vec<Verdict>) -> Body {
+    fn answer(mut self, machine: &mut Machine, verdicts: Vec<Verdict>, revision: usize) -> Body {
         let supplied = machine.counts().supplied_samples;
         self.supplies.iter().for_each(|supply| machine.handle_supply(supply));
         let is_sated = !self.supplies.is_empty() && machine.counts().supplied_samples == supplied;
@@ -110,7 +112,7 @@ impl Body {
             let count = if self.is_sated { 0 } else { MAX_SUPPLIES };
             supplies.extend(std::iter::from_fn(|| machine.poll_supply(summary)).take(count));
         }
-        Body { summary: machine.summary(), supplies, is_sated, verdicts }
+        Body { summary: machine.summary(), supplies, is_sated, verdicts, revision }
     }
 }
 
@@ -267,11 +269,15 @@ impl Links {
             }
     }
 
-    fn heard(&mut self, link: Link, from: u64, body: Body, shared: &Shared) {
+    fn heard(&mut self, link: Link, from: u64, mut body: Body, shared: &Shared) {
         let (now, was_supplied) = (Instant::now(), !body.supplies.is_empty());
         shared.learn(&body.verdicts);
+        let revision = shared.lock().programs.revision();
+        if !shared.lock().programs.accepts_frames_of(body.revision) {
+            body.supplies.clear();
+        }
         let verdicts = shared.verdicts();
-        let answer = shared.change(|machine, _| body.answer(machine, verdicts));
+        let answer = shared.change(|machine, _| body.answer(machine, verdicts, revision));
         if let Some(call) = self.calls.get_mut(&from) {
             (call.heard_at, call.has_warned) = (now, false);
             if let Link::Dialled(_) = link {
@@ -337,7 +343,7 @@ mod tests {
 
     /// Only a gateway can make the parts of a body, so these are decoded from plain values, as a forger's would be.
     fn is_taken(summary: Option<impl Serialize>, supplies: Vec<impl Serialize>) -> bool {
-        let bytes = postcard::to_stdvec(&(summary, supplies, false, Vec::<Verdict>::new())).unwrap();
+        let bytes = postcard::to_stdvec(&(summary, supplies, false, Vec::<Verdict>::new(), 0)).unwrap();
         postcard::from_bytes::<Body>(&bytes).unwrap().is_bounded(LANES)
     }
 

@@ -1,34 +1,75 @@
 //! Keeps a gateway told which program will unpack the samples of each position.
+//!
+//! A frame of packed VDIF is checked when it is decoded. The leader fences the slice's source before it commits another
+//! `unpack`, so the gateway hears of that before it can store more. It then salvages what it had checked in vain.
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 
 use retune_formats::{Packed, Stated};
-use retune_graph::Position;
+use retune_graph::{Graph, Position};
 use retune_stages::expected_of;
 
 use super::decoder::Decoder;
 use super::post::Post;
 use super::shared::Shared;
-use crate::record::check_packing;
+use crate::record::{check_packing, first_new_unpacking};
 use crate::{Result, Source};
 
-/// Returns the revision of the program that it has told.
+/// The programs against which a gateway checks its frames.
+#[derive(Default)]
+pub(super) struct Programs {
+    graph: Option<Arc<Graph>>,
+    revision: usize,
+    /// Frames that were checked against an earlier revision than this may not fit.
+    oldest_sound_revision: usize,
+}
+
+impl Programs {
+    pub fn revision(&self) -> usize {
+        self.revision
+    }
+
+    /// Whether the frames of another gateway fit, given the revision against which it has checked them.
+    pub fn accepts_frames_of(&self, revision: usize) -> bool {
+        revision >= self.oldest_sound_revision
+    }
+}
+
+/// Tells the gateway what the controller has last said, and returns the revision of that.
 pub(super) fn tell_programs(post: &Post, shared: &Shared) -> usize {
     let (revision, graph) = post.client.operator.look(|operator| {
         let resolved = operator.resolved();
         let run = resolved.run.as_ref().filter(|run| Some(run.id) == post.client.run);
         (resolved.view.amendments.revision(), run.map(|run| run.graph.clone()))
     });
-    let (Some(graph), [input, _]) = (graph, post.coverage.inputs) else { return revision };
-    let programs = Vec::from_iter(graph.mains_from(input, Position(0)).into_iter().map(|main| {
+    graph.into_iter().for_each(|graph| tell(post, shared, (revision, graph)));
+    revision
+}
+
+/// An older revision than the gateway knows changes nothing.
+pub(super) fn tell(post: &Post, shared: &Shared, (revision, graph): (usize, Arc<Graph>)) {
+    let (mut decoder, mut state, [input, _]) = (shared.decoder(), shared.lock(), post.coverage.inputs);
+    let Decoder::Vdif(decoder) = &mut *decoder else { return };
+    if post.packing.is_none() || revision < state.programs.revision {
+        return;
+    }
+    decoder.set_programs(Vec::from_iter(graph.mains_from(input, Position(0)).into_iter().map(|main| {
         let timestamp = post.settings.origin.saturating_add(graph.input_before(input, main.from));
         (timestamp, expected_of(&graph, input, main.from, &Stated::default()).unpackings)
-    }));
-    if let Decoder::Vdif(decoder) = &mut *shared.decoder() {
-        decoder.set_programs(programs);
+    })));
+    let first = graph.position_of(graph.inputs[input].stream, state.machine.floor());
+    let change = match state.programs.graph.replace(graph.clone()) {
+        Some(known) => first_new_unpacking(&known, &graph, input, first),
+        None => Some(first),
+    };
+    state.programs.revision = revision;
+    if let Some(position) = change {
+        state.programs.oldest_sound_revision = revision;
+        state.machine.handle_misread_from(graph.input_before(input, position));
+        state.save_salvage(shared.now());
     }
-    revision
 }
 
 pub(super) async fn follow_programs(post: &Post, shared: &Shared) -> Result<Infallible> {
@@ -40,7 +81,7 @@ pub(super) async fn follow_programs(post: &Post, shared: &Shared) -> Result<Infa
 }
 
 /// Stops a gateway of a fixed packing at the first sample that a program would misread. The leader refuses such a
-/// program only while it hears the gateway.
+/// program while it hears the gateway, and otherwise fences the gateway's source.
 pub(super) struct PackingGuard {
     packing: Option<Packed>,
     first: u64,

@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 
 use super::counts::Counts;
 use super::decoder::Decoder;
+use super::programs::Programs;
 use super::salvager::Salvager;
 use super::unusable::UnusableSenders;
 
@@ -33,6 +34,7 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub machine: Machine,
     pub salvager: Salvager,
+    pub programs: Programs,
     settings: Settings,
     /// The input's token, if other slices may share the socket, as in a multicast group.
     shared_token: Option<Shape>,
@@ -84,6 +86,7 @@ impl Shared {
         let state = State {
             machine: Machine::new(settings.clone(), first),
             salvager,
+            programs: Programs::default(),
             shared_token,
             lanes: (0..settings.tiling.lanes()).map(lane).collect(),
             counts: Counts::default(),

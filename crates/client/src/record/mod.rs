@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::log::{Digest, FeedLog, File, Hashing, Place, digest};
 pub use self::packed::check_notes;
-pub(crate) use self::packed::{PackedSamples, check_packing};
+pub(crate) use self::packed::{PackedSamples, check_packing, first_new_unpacking};
 pub(crate) use self::pending::PendingFlags;
 pub(crate) use self::scan::{Scan, Tuning};
 use crate::{Error, Result};

@@ -1,6 +1,6 @@
 //! How a slice's samples are packed, so that no program takes over whose `unpack` would misread them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use retune_formats::{Expected, Packed, Stated};
@@ -83,25 +83,44 @@ pub(crate) fn check_packing(graph: &Graph, input: usize, packing: Packed, tokens
     Mains::from(graph, input, first).check(packing, tokens).map_err(Error::Invalid)
 }
 
+/// The first position from `first` on at which the main program of `new` has an `unpack` that that of `old` lacks.
+pub(crate) fn first_new_unpacking(
+    old: &Graph,
+    new: &Graph,
+    input: usize,
+    first: Position,
+) -> Option<Position> {
+    let starts =
+        [old, new].into_iter().flat_map(|it| it.mains_from(input, first)).map(|it| it.from.max(first));
+    BTreeSet::from_iter(starts).into_iter().find(|&at| {
+        let [old, new] = [old, new].map(|it| expected_of(it, input, at, &Stated::default()).unpackings);
+        new.iter().any(|new| !old.iter().any(|it| it.is_like(new)))
+    })
+}
+
 /// Refuses an amendment that would have samples misread which are stored, or which a running source is about to send.
+/// Returns the slices whose gateways have checked their packets against another `unpack`.
 pub fn check_notes(
     running: &Graph,
     amended: &Graph,
     from: Position,
     slices: &[NotedSlice],
-) -> std::result::Result<(), String> {
-    let mut by_input = BTreeMap::new();
-    for &NotedSlice { input, note, stored, end } in slices {
-        let packed = Record::parse(note).packed;
+) -> std::result::Result<BTreeSet<usize>, String> {
+    let (mut by_input, mut fenced) = (BTreeMap::new(), BTreeSet::new());
+    for (index, &NotedSlice { input, note, stored, end }) in slices.iter().enumerate() {
+        let Record { packed, log, .. } = Record::parse(note);
         if packed == PackedSamples::default() {
             continue;
         }
         let after_files = packed.files.last().map_or(0, |it| it.1.end);
-        let (mains, frames) = by_input.entry(input).or_insert_with(|| {
+        let (mains, frames, has_changed) = by_input.entry(input).or_insert_with(|| {
             // A gateway has checked the frames that it stored against the program of their position.
             let present = expected_of(running, input, from, &Stated::default());
-            (Mains::from(amended, input, from), present.unpackings.first().map(Packed::vdif_for))
+            let has_changed = first_new_unpacking(running, amended, input, from).is_some();
+            (Mains::from(amended, input, from), present.unpackings.first().map(Packed::vdif_for), has_changed)
         });
+        // A feed that has followed the gateway has noted its own packing.
+        fenced.extend((*has_changed && packed.packets.is_some() && !log.has_unfinished()).then_some(index));
         let frames =
             frames.filter(|_| packed.packets == Some(Packed::AnyVdif)).map(|it| (it, after_files..stored));
         let packets = packed.packets.map(|it| (it, after_files..u64::MAX));
@@ -109,5 +128,5 @@ pub fn check_notes(
             mains.check(packing, tokens.start..tokens.end.min(end))?;
         }
     }
-    Ok(())
+    Ok(fenced)
 }

@@ -2,14 +2,18 @@
 //!
 //! The end first enters the view as a *fence*, and a node that knows of it serves no reader beyond it. Once every live
 //! node knows, the nodes are asked what they hold. All that was served without the fence came from that input.
+//!
+//! The sources whose samples would be read otherwise from there on are fenced in the same view, and cannot open again
+//! until the check is over. So the nodes' answers also have all that those sources will ever store in ignorance of the end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use retune_graph::Position;
 
 use crate::controller::ingest::Ingest;
 use crate::controller::ingest::endings::end_of_finished;
 use crate::controller::observed::Observed;
+use crate::model::block::SourceId;
 use crate::model::view::Fence;
 use crate::wire::request::RequestError;
 use crate::{Time, ViewVersion};
@@ -23,6 +27,7 @@ pub struct EndChecks(BTreeMap<Ends, Check>);
 
 struct Check {
     fence: Fence,
+    sources: BTreeSet<SourceId>,
     /// The first view that has the fence.
     version: ViewVersion,
     began: Time,
@@ -40,19 +45,26 @@ pub enum Verdict {
 }
 
 impl EndChecks {
-    /// Call with every tick until there is a verdict, and then put [`EndChecks::fence`] in the draft.
+    /// Call with every tick until there is a verdict, and then put [`EndChecks::fence`] in the draft, and fence the `sources`.
     pub fn check(
         &mut self,
         seen: Observed,
         ingest: &mut Ingest,
         ends: &Ends,
+        sources: &BTreeSet<SourceId>,
     ) -> Result<Verdict, RequestError> {
-        let mut check = self.0.remove(ends).unwrap_or_else(|| Check::new(seen, ends));
+        let begun = self.0.remove(ends).filter(|it| it.sources.is_superset(sources));
+        let mut check = begun.unwrap_or_else(|| Check::new(seen, ends, sources.clone()));
         let verdict = check.judge(seen, ingest, ends)?;
         if matches!(verdict, Verdict::Undecided) {
             self.0.insert(ends.clone(), Check { is_wanted: true, ..check });
         }
         Ok(verdict)
+    }
+
+    /// Whether a source must wait before it opens.
+    pub fn holds(&self, source: SourceId) -> bool {
+        self.0.values().any(|check| check.sources.contains(&source))
     }
 
     pub fn drop_unwanted(&mut self) {
@@ -65,7 +77,7 @@ impl EndChecks {
 }
 
 impl Check {
-    fn new(seen: Observed, ends: &Ends) -> Check {
+    fn new(seen: Observed, ends: &Ends, sources: BTreeSet<SourceId>) -> Check {
         let graph = &seen.running().graph;
         let counts = ends.iter().flat_map(|(&at, outputs)| {
             let front = graph.front(at, &graph.open_ends());
@@ -73,6 +85,7 @@ impl Check {
         });
         Check {
             fence: counts.collect(),
+            sources,
             version: seen.log.next(),
             began: seen.now,
             known_since: None,

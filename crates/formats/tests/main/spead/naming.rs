@@ -75,8 +75,11 @@ fn a_sender_that_restarts_unheard_does_not_get_its_predecessors_antenna() {
 
 #[test]
 fn parts_of_heaps_need_no_antenna_only_if_one_heap_covers_the_array() {
-    let sent =
-        [vec![fully_described(Heap::new(1, 0, 0)).whole()], Heap::new(2, HEAP, 0).without(ANTENNA).packets(64, true)].concat();
+    let sent = [
+        vec![fully_described(Heap::new(1, 0, 0)).whole()],
+        Heap::new(2, HEAP, 0).without(ANTENNA).packets(64, true),
+    ]
+    .concat();
     assert_eq!(decode(options(), sent.clone()).exact_heaps(), 1.0);
     let layout = Layout { covers_array: true, ..options().layout };
     assert_eq!(decode(DecoderOptions { layout, ..options() }, sent).exact_heaps(), 2.0);

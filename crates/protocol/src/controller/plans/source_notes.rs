@@ -2,11 +2,17 @@
 //!
 //! The leader orders notes and amendments. It checks an amendment in the step that commits it, and a source checks the
 //! program after its note is committed. So whichever of the two comes second meets the other.
+//!
+//! A gateway's note cannot say what its packets will hold, and it may be paused. So if an amendment changes how they
+//! are read, its source is [fenced](crate::controller::end_checks) first, and it meets the amendment when it opens again.
+
+use std::collections::BTreeSet;
 
 use retune_graph::{Graph, Position};
 
 use crate::controller::ingest::Ingest;
 use crate::controller::observed::Observed;
+use crate::model::block::SourceId;
 use crate::model::view::GuestEntry;
 use crate::wire::request::RequestError;
 
@@ -19,14 +25,16 @@ pub struct NotedSlice<'a> {
     pub end: u64,
 }
 
-/// Says why an amended program must not read these slices from a position on.
-pub type CheckNotes = fn(running: &Graph, amended: &Graph, Position, &[NotedSlice]) -> Result<(), String>;
+/// Says why an amended program must not read these slices from a position on. If it may, this returns the indices of
+/// those whose sources must be fenced first.
+pub type CheckNotes =
+    fn(running: &Graph, amended: &Graph, Position, &[NotedSlice]) -> Result<BTreeSet<SourceId>, String>;
 
 pub struct SourceNotes(pub CheckNotes);
 
 impl Default for SourceNotes {
     fn default() -> SourceNotes {
-        SourceNotes(|_, _, _, _| Ok(()))
+        SourceNotes(|_, _, _, _| Ok(BTreeSet::new()))
     }
 }
 
@@ -38,18 +46,19 @@ impl SourceNotes {
         joined: &Graph,
         guest: &GuestEntry,
         replaces: bool,
-    ) -> Result<(), RequestError> {
+    ) -> Result<BTreeSet<SourceId>, RequestError> {
         let ends = joined.handovers(guest.id, guest.from).into_iter().filter(|_| replaces);
         let amended = ends.fold(joined.clone(), |graph, (at, outputs)| graph.with_removal(&outputs, at));
         self.check((seen, ingest), &amended, guest.from)
     }
 
+    /// Returns the sources that must be fenced before the amendment is committed.
     pub fn check(
         &self,
         (seen, ingest): (Observed, &Ingest),
         amended: &Graph,
         from: Position,
-    ) -> Result<(), RequestError> {
+    ) -> Result<BTreeSet<SourceId>, RequestError> {
         let view = seen.view();
         let slices = Vec::from_iter(view.sources.iter().enumerate().map(|(id, entry)| {
             let stored = ingest.known_reach(seen, id).max(entry.acknowledged);

@@ -20,6 +20,7 @@ use crate::controller::plans::planner::Refusal;
 use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
 use crate::controller::requests::{NotDone, Outcome, Pending, wait_for};
+use crate::model::block::SourceId;
 use crate::model::kept_input::{KeptInput, failed_outputs};
 use crate::model::view::{Amendment, GuestEntry};
 use crate::wire::bounds::check_amendments;
@@ -82,16 +83,23 @@ impl Controller {
         Ok(*pending.finished.insert(end_of_finished(self.observed(), outputs, &stored)))
     }
 
-    /// Whether the proposed plan may be committed now, as far as the outputs go that it ends. Fails if it never may.
+    /// Whether the proposed plan may be committed now, as far as the outputs go that it ends and the sources that it
+    /// fences. Fails if it never may.
     pub(super) fn are_proposed_ends_clear(&mut self) -> Result<bool, RequestError> {
         let view = self.view();
-        let (Some(Amendment::Add(guest)), Some(plan), true) =
-            (&view.amendments.proposed, &view.plans.proposed, self.switcher.is_replacing())
+        let (Some(Amendment::Add(guest)), Some(plan)) = (&view.amendments.proposed, &view.plans.proposed)
         else {
             return Ok(true);
         };
-        let ends = self.observed().running().plans[&plan.epoch].graph.handovers(guest.id, guest.from);
-        match self.check_ends(&ends)? {
+        let (joined, replaces) =
+            (&self.observed().running().plans[&plan.epoch].graph, self.switcher.is_replacing());
+        let sources =
+            self.source_notes.check_guest((self.observed(), &self.ingest), joined, guest, replaces)?;
+        if !replaces && sources.is_empty() {
+            return Ok(true);
+        }
+        let ends = if replaces { joined.handovers(guest.id, guest.from) } else { Ends::new() };
+        match self.check_ends(&ends, &sources)? {
             Verdict::Undecided => Ok(false),
             Verdict::Clear => Ok(true),
             Verdict::Overtaken => {
@@ -100,9 +108,10 @@ impl Controller {
         }
     }
 
-    fn check_ends(&mut self, ends: &Ends) -> Result<Verdict, RequestError> {
-        let verdict = self.end_checks.check(observed!(self), &mut self.ingest, ends);
+    fn check_ends(&mut self, ends: &Ends, sources: &BTreeSet<SourceId>) -> Result<Verdict, RequestError> {
+        let verdict = self.end_checks.check(observed!(self), &mut self.ingest, ends, sources);
         self.publish_fence();
+        sources.iter().for_each(|&source| self.fence_source(source));
         verdict
     }
 
@@ -230,12 +239,12 @@ impl Controller {
         check_inputs_stay_read(&graph, &outputs, wanted, discard_unread)?;
         if !discard_unread {
             // A guest may take over as the main program.
-            self.source_notes.check(
+            let sources = self.source_notes.check(
                 (self.observed(), &self.ingest),
                 &graph.with_removal(&outputs, wanted),
                 wanted,
             )?;
-            match self.check_ends(&Ends::from([(wanted, outputs.clone())]))? {
+            match self.check_ends(&Ends::from([(wanted, outputs.clone())]), &sources)? {
                 Verdict::Clear => {}
                 Verdict::Undecided => {
                     pending.fenced = Some(wanted);

@@ -22,6 +22,7 @@ use crate::model::view::{Jury, Roster, RunId, SourceEntry};
 use crate::wire::inventory_poll::Answer;
 use crate::wire::report::Load;
 use crate::wire::request::{Adoption, Reply, RequestError};
+use crate::wire::secret::SecretHash;
 use crate::wire::status::describe_part;
 use crate::{Incarnation, Link, Secret, Time};
 
@@ -40,7 +41,7 @@ impl Controller {
             return Err(RequestError::NotAbsent.into());
         }
         // A first incarnation scans nobody. Only a node's joining shows that our store has not forgotten others.
-        if self.membership.reports().is_empty() {
+        if self.membership.reports().is_empty() || old.is_some_and(|it| self.end_checks.holds(it)) {
             return wait_for(Cause::Nodes);
         }
         let source = old.map_or_else(|| self.add_source(input, range), Ok)?;
@@ -55,6 +56,15 @@ impl Controller {
             entry.adoptions.forget_before(frame_tokens(&graph, entry.input, first_frame).start);
         }
         Ok(Reply::Opened { source, incarnation: self.view().sources[source].incarnation })
+    }
+
+    /// Begins an incarnation that no client has, so that the nodes refuse the blocks of the present one.
+    pub(super) fn fence_source(&mut self, source: SourceId) {
+        let entry = &self.view().sources[source];
+        if entry.has_opener() && entry.end.is_none() {
+            let entry = &mut edit!(self, sources)[source];
+            (entry.incarnation, entry.opener) = (entry.incarnation.next(), SecretHash::default());
+        }
     }
 
     fn add_source(&mut self, input: usize, range: Rectangle) -> Result<SourceId, RequestError> {

@@ -163,6 +163,11 @@ impl SourceEntry {
         self.incarnation == incarnation && self.opener == secret.hash()
     }
 
+    /// It has none before a client first opens it, and after the leader has fenced it.
+    pub(crate) fn has_opener(&self) -> bool {
+        self.opener != SecretHash::default()
+    }
+
     /// Whether its newest incarnation has finished its recovery scan.
     pub(crate) fn is_decided(&self) -> bool {
         self.adoptions.latest() == Some(self.incarnation)

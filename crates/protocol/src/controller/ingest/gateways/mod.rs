@@ -30,7 +30,8 @@ impl Ingest {
             [0, 1].map(|which| find_source(seen, report.inputs[which], &report.parts[which]));
         let (samples, flags) = (samples?, flags?);
         let run = seen.current(None)?;
-        let progress = samples.zip(flags).map(|(samples, flags)| slice_progress(seen, run, [samples, flags]));
+        let mut progress =
+            samples.zip(flags).map(|(samples, flags)| slice_progress(seen, run, [samples, flags]));
         let array = (report.inputs[0], input_width(&run.graph, report.inputs[0]));
         let (now, ingested) = (seen.now, seen.view().marks.ingested.0);
         if report.holds_samples {
@@ -39,7 +40,13 @@ impl Ingest {
         let gateways = &mut self.gateways;
         let clock =
             report.clock.as_ref().map(|votes| gateways.vote(now, array, &report.parts[0], votes, ingested));
-        Ok(GatewayReply { clock, progress, peers: gateways.register(now, link, report) })
+        let (id, peers) = (report.contact.id, gateways.register(now, link, report));
+        // A source that the leader has fenced is to be opened again at once, but by one gateway, or each would fence the other.
+        if let Some((progress, samples)) = progress.as_mut().zip(samples) {
+            let is_chosen = peers.iter().all(|it| !it.is_connected || it.contact.id > id);
+            progress.samples.is_absent |= is_chosen && !seen.view().sources[samples].has_opener();
+        }
+        Ok(GatewayReply { clock, progress, peers })
     }
 }
 
