@@ -38,6 +38,7 @@ The active gateway writes the record without waiting for the answer. A mark of t
 
 **Other samples are salvaged at once, with their position.** To salvage the datagrams as they came would have been simpler. But `dump` would then have had to decode them with no run's tag, no wrap of the timestamp and no clock, and could have merged another run's samples.
 So the gateway locates them as it does all others, lets them vote for the clock, and marks the fragment as undescribed. `dump --salvage` merges those only with `--layout plain`.
+The file also notes each sender whose descriptors contradict the layout, and the dump doubts that sender's undescribed samples whatever the operator says.
 A later gateway's `--layout` does not count for that, since the sender may have been mended in between.
 
 The hold of 0.1 s for a new sender's first packets went too. A packet now waits only for the other packets of its own heap, if that heap has descriptors.

@@ -13,6 +13,7 @@ import spead2.send
 from edge_tools import mark
 from gateway_kit import Array, Plain, audit, await_flags, spead, start, stop, to
 from salvage import Salvage, Sent
+from test_beliefs import Ahead
 from testbed import eventually, require
 
 
@@ -79,6 +80,26 @@ def test_samples_before_the_first_descriptors_are_real_only_if_the_layout_is_sta
     assert (before[:, :2] == states_layout).all()
     assert not after[:, 0].any() and after[:, 1].all()
     assert states_layout or all(is_salvaged(bed, telescope, lane, at) for lane in range(2))
+    if not states_layout:
+        recovered, sky = dump(bed, telescope, at, "--layout=plain")[0], telescope.sky(0, at)
+        assert not recovered[:, 0].any() and np.array_equal(recovered[:, 1:], sky[:, 1:])
+
+
+def test_the_samples_of_a_whole_array_are_recovered_after_a_restart_with_the_layout(bed):
+    """The array is 10 s ahead of the stream, and the clock of antenna 0 another 0.64 s."""
+    telescope = Ahead().submit(bed)
+    gateway = start(bed, "gateway", telescope, "--origin=0", states_layout=False)
+    array = Array(bed, telescope, to(gateway), first=(first := 10 * telescope.rate))
+    require(eventually(lambda: array.sent > first + 3 * telescope.rate, 30), "three seconds of samples")
+    assert stop(gateway)["real_samples"] == 0
+    array.send_to(start(bed, "gateway", telescope, "--origin=0"))
+    await_flags(bed, telescope, end := first + 3 * telescope.rate)
+    recovered, sky = dump(bed, telescope, end, "--layout=plain")[0], telescope.sky(0, end)
+    assert not recovered[:, 0].any()
+    # Those that came before the array clock was set are doubted.
+    either = recovered | np.load(bed.folder / "dump.npy.doubted").reshape(sky.shape)
+    assert np.array_equal(either[first:, 1:], sky[first:, 1:])
+    assert np.array_equal(recovered[first + telescope.rate :, 1:], sky[first + telescope.rate :, 1:])
 
 
 def test_a_sender_without_descriptors_is_named_and_its_samples_are_recovered_by_stating_the_layout(bed):

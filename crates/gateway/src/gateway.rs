@@ -162,7 +162,9 @@ impl Gateway {
                 }
                 self.intake.admit(&mut self.window, self.now, stamp, span);
             } else {
-                let is_on_time = !stamp.is_behind && !stamp.is_ahead;
+                // It cannot wait for the rest of its heap, which might turn out to be early.
+                let may_be_early = self.intake.clock().is_ahead(Sighting { end: heap_end, ..seen });
+                let is_on_time = !stamp.is_behind && !may_be_early;
                 self.window.salvage_span(Cause::Undescribed { is_on_time }, span);
             }
         }

@@ -298,7 +298,7 @@ impl Window {
         true
     }
 
-    /// Salvages all of a lane that has not been closed.
+    /// Salvages all of a lane from a position on, or by default all that has not been closed.
     pub fn salvage_misread(&mut self, lane: usize, from: Option<u64>) {
         let first = from.unwrap_or(self.first_open());
         let open = self.settings.bytes_of(&(first..self.settings.frame_end(self.placed).max(first)));

@@ -3,11 +3,12 @@
 //! Only samples whose timestamps the gateway believed go into the dump. The others are kept apart.
 
 use std::collections::{BTreeMap, HashSet};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use retune_formats::spead::salvage::{self, Acquittal, Fragment, stream_tag};
+use retune_formats::spead::salvage::{self, Acquittal, Contradiction, Fragment, stream_tag};
 use retune_graph::{Rectangle, Region};
 use retune_strided::strides;
 use tokio::task::spawn_blocking;
@@ -26,6 +27,8 @@ pub struct SalvageMerge {
     patches: BTreeMap<(u64, usize), Patch>,
     /// The cases whose doubt has ended.
     acquitted: HashSet<u64>,
+    /// The senders whose descriptors have contradicted the layout.
+    contradictors: HashSet<SocketAddr>,
     /// The most tokens that one of them reaches over.
     longest_patch: u64,
     /// The flags that cover the dump, from the stretch `first_stretch` on, with `width` for each stretch.
@@ -59,6 +62,8 @@ struct Patch {
     bytes: Vec<u8>,
     is_doubted: bool,
     case: Option<u64>,
+    /// It is there if the sender had not described these samples.
+    undescribed_sender: Option<SocketAddr>,
 }
 
 enum PatchAxis {
@@ -99,6 +104,7 @@ impl SalvageMerge {
         let mut merge = SalvageMerge {
             patches: BTreeMap::new(),
             acquitted: HashSet::new(),
+            contradictors: HashSet::new(),
             longest_patch: 0,
             flags: Vec::new(),
             width: flag_region.elements(),
@@ -125,10 +131,12 @@ impl SalvageMerge {
         }
         let read = move || {
             for path in files {
-                salvage::read(&path, |datagram| merge.add(datagram, stream, &tokens))?;
+                salvage::read(&path, |sender, datagram| merge.add(sender, datagram, stream, &tokens))?;
             }
             for patch in merge.patches.values_mut() {
                 patch.is_doubted &= patch.case.is_none_or(|it| !merge.acquitted.contains(&it));
+                patch.is_doubted |=
+                    patch.undescribed_sender.is_some_and(|it| merge.contradictors.contains(&it));
             }
             Ok(merge)
         };
@@ -156,11 +164,12 @@ impl SalvageMerge {
         }
     }
 
-    fn add(&mut self, datagram: &[u8], stream: u64, tokens: &Range<u64>) {
+    fn add(&mut self, sender: SocketAddr, datagram: &[u8], stream: u64, tokens: &Range<u64>) {
         let Some(fragment) = Fragment::decode(datagram, tokens.start) else {
-            return match Acquittal::decode(datagram) {
-                Some(Acquittal { case }) => _ = self.acquitted.insert(case),
-                None => self.undecoded_packets += 1,
+            return match (Acquittal::decode(datagram), Contradiction::decode(datagram)) {
+                (Some(Acquittal { case }), _) => _ = self.acquitted.insert(case),
+                (_, Some(it)) => self.contradictors.extend((it.stream == stream).then_some(sender)),
+                _ => self.undecoded_packets += 1,
             };
         };
         let Fragment { position, skipped_bytes, bytes, is_doubted, case, .. } = fragment;
@@ -176,8 +185,15 @@ impl SalvageMerge {
         if fragment.is_undescribed && !self.is_layout_stated {
             return self.undescribed_packets += 1;
         }
-        let patch =
-            Patch { axes, skipped_bytes: skipped_bytes as usize, bytes: bytes.into(), is_doubted, case };
+        let undescribed_sender = fragment.is_undescribed.then_some(sender);
+        let patch = Patch {
+            axes,
+            skipped_bytes: skipped_bytes as usize,
+            bytes: bytes.into(),
+            is_doubted,
+            case,
+            undescribed_sender,
+        };
         self.patches.insert((position, self.patches.len()), patch);
         self.longest_patch = self.longest_patch.max(length);
     }

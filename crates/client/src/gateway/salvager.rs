@@ -1,5 +1,6 @@
 //! Writes the salvage file on a thread of its own, so that a slow disk holds up no packets.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
@@ -15,7 +16,7 @@ use retune_formats::Timestamp;
 use retune_formats::durable::sync_folder;
 use retune_formats::spead::Arrival;
 use retune_formats::spead::salvage::{
-    Acquittal, Fragment, HEADER_BYTES, MAX_DATAGRAM_BYTES, RECORD_BYTES, Writer,
+    Acquittal, Contradiction, Fragment, HEADER_BYTES, MAX_DATAGRAM_BYTES, RECORD_BYTES, Writer,
 };
 use retune_gateway::{Salvaged, Settings};
 use rustix::fs::{Access, access, statvfs};
@@ -25,6 +26,8 @@ use crate::{Error, Result};
 
 /// The file is written after so many packets, or when no more are waiting.
 const MAX_BATCH: usize = 256;
+/// With more senders than this that contradict the layout, some are noted twice.
+const MAX_CONTRADICTORS: usize = 1 << 14;
 
 /// With no limit given, the file may always take so much, and more as long as this share of its disk stays free.
 const ASSURED_BYTES: u64 = 4 << 30;
@@ -50,6 +53,8 @@ pub(super) struct Salvager {
     fragments: u64,
     /// It is added to the number of each case, so that those of several gateways differ.
     first_case: u64,
+    /// The senders whose contradictions have been noted.
+    contradictors: HashSet<SocketAddr>,
     is_queue_limited: bool,
 }
 
@@ -114,7 +119,14 @@ impl Salvager {
             })
         };
         let writer = Some((queue, std::thread::spawn(write)));
-        Salvager { file, writer, fragments: 0, first_case: rand::random(), is_queue_limited: true }
+        Salvager {
+            file,
+            writer,
+            fragments: 0,
+            first_case: rand::random(),
+            contradictors: HashSet::new(),
+            is_queue_limited: true,
+        }
     }
 
     pub fn save_datagram(&mut self, arrival: Arrival, datagram: &[u8], spare_bytes: usize) {
@@ -174,6 +186,18 @@ impl Salvager {
     pub fn save_acquittal(&mut self, arrival: Arrival, case: u64, spare_bytes: usize) {
         self.fragments += 1;
         self.save_datagram(arrival, &Acquittal { case: self.case(case) }.encode(self.fragments), spare_bytes);
+    }
+
+    /// Notes a sender's first contradiction of the layout.
+    pub fn save_contradiction(&mut self, arrival: Arrival, spare_bytes: usize) {
+        if self.contradictors.len() >= MAX_CONTRADICTORS {
+            self.contradictors.clear();
+        }
+        if self.contradictors.insert(arrival.sender) {
+            self.fragments += 1;
+            let note = Contradiction { stream: self.file.options.stream }.encode(self.fragments);
+            self.save_datagram(arrival, &note, spare_bytes);
+        }
     }
 
     /// The file keeps 48 bits of it.

@@ -267,6 +267,9 @@ impl Handler for State {
         let lanes = self.lanes.iter().filter(|it| it.sender == arrival.sender);
         let silence = lanes.map(|it| arrival.time.saturating_sub(it.heard_at)).min();
         self.unusable.note_refusal(arrival, refusal, silence);
+        if matches!(refusal, Refusal::Misdescribed(_) | Refusal::KnownMisdescribed(_)) {
+            self.salvager.save_contradiction(arrival, self.spare_bytes());
+        }
         self.context(arrival, datagram);
     }
 

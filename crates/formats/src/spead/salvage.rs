@@ -1,7 +1,7 @@
 //! The salvage file, which has what a gateway heard and did not store. It is a pcap file of SPEAD packets.
 //!
 //! A datagram that was refused is in it unchanged. Samples whose place is known are in it as [`Fragment`]s.
-//! An [`Acquittal`] ends the doubt of some that came before it.
+//! An [`Acquittal`] ends the doubt of some that came before it, and a [`Contradiction`] begins that of others.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
-use etherparse::{PacketBuilder, SlicedPacket, TransportSlice};
+use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TransportSlice};
 use pcap_file::pcap::{PcapHeader, PcapPacket, PcapReadError, PcapReader, PcapWriteError, PcapWriter};
 
-use super::packet::{ADDRESS_BITS, Packet, whole_heap};
+use super::packet::{ADDRESS_BITS, PADDING, Packet, whole_heap};
 use super::{FIRST_ANTENNA, SAMPLES, TIMESTAMP};
 use crate::error::{Error, Problem, on_file};
 
@@ -27,6 +27,8 @@ const CASE: u64 = 0x7107;
 const ACQUITTED_CASE: u64 = 0x7108;
 /// Only a fragment that [is undescribed](Fragment::is_undescribed) has this.
 const UNDESCRIBED: u64 = 0x710f;
+/// Only a contradiction has this.
+const CONTRADICTED_STREAM: u64 = 0x710e;
 /// From here on are the start and the end of each of [`Fragment::ranges`].
 const RANGES: u64 = 0x7110;
 /// Fragments are numbered from here, far from the heaps of senders, with which a reader would try to join them.
@@ -135,6 +137,26 @@ impl Acquittal {
     }
 }
 
+/// Says that the descriptors of this datagram's sender contradict the layout, so its undescribed fragments are in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contradiction {
+    /// As in [`Fragment::stream`].
+    pub stream: u64,
+}
+
+impl Contradiction {
+    /// It is numbered as a fragment is.
+    pub fn encode(self, index: u64) -> Vec<u8> {
+        // Some receivers ignore a heap with no payload.
+        whole_heap(FIRST_FRAGMENT + index, &[(CONTRADICTED_STREAM, self.stream)], &[(PADDING, &[0])])
+    }
+
+    /// It is `None` for any other datagram.
+    pub fn decode(datagram: &[u8]) -> Option<Contradiction> {
+        Some(Contradiction { stream: Packet::parse(datagram)?.immediate(CONTRADICTED_STREAM)? })
+    }
+}
+
 /// The value of [`Fragment::stream`] for an input of a run.
 pub fn stream_tag(run: u64, input: usize) -> u64 {
     let hash = blake3::hash([run, input as u64].map(u64::to_le_bytes).as_flattened());
@@ -183,14 +205,18 @@ fn cause(error: PcapWriteError) -> io::Error {
     }
 }
 
-/// Hands `visit` each datagram of a file. The last record may be cut short, as while it is written or after a kill.
-pub fn read(path: &Path, mut visit: impl FnMut(&[u8])) -> Result<(), Error> {
+/// Hands `visit` each datagram of a file, with its sender. The last record may be cut short, as while it is written or after a kill.
+pub fn read(path: &Path, mut visit: impl FnMut(SocketAddr, &[u8])) -> Result<(), Error> {
     let mut read_all = |file| {
         let mut reader = PcapReader::new(file)?;
         while let Some(record) = reader.next_packet().transpose()? {
-            let transport = SlicedPacket::from_ethernet(record.data()).ok().and_then(|it| it.transport);
-            if let Some(TransportSlice::Udp(datagram)) = transport {
-                visit(datagram.payload());
+            if let Ok(SlicedPacket {
+                net: Some(NetSlice::Ipv4(ip)),
+                transport: Some(TransportSlice::Udp(udp)),
+                ..
+            }) = SlicedPacket::from_ethernet(record.data())
+            {
+                visit((ip.header().source_addr(), udp.source_port()).into(), udp.payload());
             }
         }
         Ok(())

@@ -21,7 +21,7 @@ fn a_file_gives_back_its_datagrams_even_if_its_last_record_is_cut_short() {
     let read_back = |bytes: &[u8]| {
         std::fs::write(&file, bytes).unwrap();
         let mut found = Vec::new();
-        read(file.path(), |it| found.push(it.to_vec())).map(|()| found)
+        read(file.path(), |_, it| found.push(it.to_vec())).map(|()| found)
     };
     assert_eq!(read_back(&bytes).unwrap(), datagrams);
     assert_eq!(read_back(&bytes[..bytes.len() - 1]).unwrap(), datagrams[..2]);
