@@ -25,7 +25,7 @@ Suspected faults that were tried, and why they are none.
 - **A source can disown its own last tokens.** This was judged by reading. It must hide them from the leader and then ask for a false end while both holders are away. No client of retune does that, since a source ends its stream only at or beyond all that it has acknowledged. [B7](bugs/B7-early-end.md) has the cure that was tried against a lying one, and why it was taken out.
 ## Gateways
 
-- **A clock that falls behind while the others are silent is believed.** It is: on real processes, one antenna came back from a silence of all with its clock 1 s behind, and 127,993 positions were wrong. Its packets are exactly those of a right clock whose network delays them by 1 s, so no receiver can tell. [The manual](../docs/gateway.md#limits) says so.
+- **A clock that falls behind while the others are silent is believed.** It is: on real processes, one antenna came back from a silence of all with its clock 1 s behind, and 127,993 positions were wrong. Its packets are exactly those of a right clock whose network delays them by 1 s, so no receiver can tell. [The manual](../docs/gateway-reference.md#limits) says so.
 - **Heaps become zeros although a standby has them.** One cause was [B79](bugs/B79-zeros-before-the-standby-is-asked.md). A standby that is itself too slow still salvages them, since to wait for it would break P103.
 - **The salvage file is synced only when it is closed.** A packet now counts as salvaged once it is synced: [test_salvage_file.py](../tests/gateway/test_salvage_file.py).
 - **The simulation broke "nothing from the past" at seeds 13305, 13337 and 21614.** The gateway was wrong. A second content for a place passed for a copy if a standby had just supplied the same bytes, so it cast no doubt on its antenna's overdue packets. Supplied bytes no longer count: [scripted.rs](../crates/gateway/tests/main/scripted.rs).

@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed for senders without descriptors. For those with them it is [a limit](../../docs/gateway.md#limits), since no receiver can both end it and take spead2's default sender.
+Fixed for senders without descriptors. For those with them it is [a limit](../../docs/gateway-reference.md#limits), since no receiver can both end it and take spead2's default sender.
 
 ## Who found it
 

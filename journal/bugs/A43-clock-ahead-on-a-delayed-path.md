@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, but for the packets that arrive within the wait of their timestamps. No receiver can tell those from right ones when they come, and [the manual](../../docs/gateway.md#limits) states that limit.
+Fixed, but for the packets that arrive within the wait of their timestamps. No receiver can tell those from right ones when they come, and [the manual](../../docs/gateway-reference.md#limits) states that limit.
 
 ## How it showed
 

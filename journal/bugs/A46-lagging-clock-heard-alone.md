@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed. A clock that falls behind while the others are silent, and repeats no timestamp, is still believed, as [the manual](../../docs/gateway.md#limits) says.
+Fixed. A clock that falls behind while the others are silent, and repeats no timestamp, is still believed, as [the manual](../../docs/gateway-reference.md#limits) says.
 
 ## How it showed
 

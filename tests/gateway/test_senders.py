@@ -84,7 +84,10 @@ def assert_all_is_salvaged(bed, gateway, packets):
 def test_the_sender_in_the_manual_works(bed):
     gateway, names = start(bed), {}
     example = (
-        (Path(__file__).parents[2] / "docs/gateway.md").read_text().split("```python")[1].split("```")[0]
+        (Path(__file__).parents[2] / "docs/gateway-reference.md")
+        .read_text()
+        .split("```python")[1]
+        .split("```")[0]
     )
     before, after = example.split('("10.0.0.5", 7148)')
 
