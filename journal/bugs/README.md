@@ -88,6 +88,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B93](B93-repeated-packets-of-long-heaps.md) | Repeated packets of heaps that outlast `--wait` cost timely ones | with its tests | [test_long_heaps.py](../../tests/gateway/test_long_heaps.py) |  |
 | [B90](B90-a-wrong-clock-beside-long-heaps.md) | One wrong clock cost the other antennas samples if heaps outlasted `--wait` | with its tests | [test_long_heaps.py](../../tests/gateway/test_long_heaps.py) | Zeros wait for the end of their heap |
 | [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet kept a whole late stretch out of `dump --salvage` | with its tests | [test_late_stretches.py](../../tests/gateway/test_late_stretches.py) | After a loss, the stretch is in a file beside the dump |
+| [F61](F61-a-timer-retired-a-needed-plan.md) | A timer retired an old plan that readers behind a backlog still needed | with its tests | [switches.rs](../../crates/sim/tests/main/switches.rs) | A reader leaves a slow plan later |
 | [B91](B91-reordered-long-heaps.md) | Reordered packets of heaps that outlast `--wait` missed the stream | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | This fix or B90's made B93 worse |
 | [C107](C107-killed-while-creating-the-store.md) | A controller that was killed while it created its store never started again | with its tests | [test_store_at_a_start.py](../../tests/control/test_store_at_a_start.py) | A few more syncs at the first start |
 | [A113](A113-weak-antennas-were-taken-for-blind.md) | `solve_gains` gave no gain to weak but sound antennas | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | More blind antennas keep a gain in faint skies |

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use retune_graph::Position;
 use retune_protocol::controller::SideRecords;
 use retune_protocol::limits::MAX_COMMIT_BYTES;
 use retune_protocol::view::{State, View};
@@ -204,7 +205,22 @@ impl World {
                 self.tally.most_left_out = self.tally.most_left_out.max(left_out);
                 (self.tally.switches, self.tally.last_switch) = (self.tally.switches + 1, self.agenda.now);
             }
+            if last == was_last && plans.log[0].epoch > old.log[0].epoch {
+                self.count_retirement(old.log[1].cut);
+            }
             steps.into_iter().filter(|&(_, reached)| reached).for_each(|(step, _)| self.reach(step));
         }
+    }
+
+    /// The oldest plan has gone, which served up to `cut`.
+    fn count_retirement(&mut self, cut: Position) {
+        let Some(run) = self.control.records.view.run_id() else { return };
+        let record = self.observer.run(run);
+        let mut readings = record.workload.readings.iter().zip(&record.readings);
+        let is_reached = readings.any(|(plan, read)| {
+            record.graph.position_of(record.graph.outputs[plan.output].stream, read.taken) >= cut
+        });
+        self.tally.retired_before_the_cut += u64::from(!is_reached);
+        self.tally.longest_overlap = self.tally.longest_overlap.max(self.agenda.now - self.tally.last_switch);
     }
 }

@@ -3,6 +3,7 @@
 //! A plan goes once every reader is done with it. Without state, a reader that trails can simply be served by a
 //! newer plan. With state it would first have to wait for a replay from the snapshot, so the plan stays for as long
 //! as that reader advances. Plans need not go in order: those between a trailing reader's and the newest go first.
+//! Nor is a reader moved while it closes in on the cut, however long that takes: it would lose all that it has asked for.
 //! If no reader passes the cut, as all are blocked or away, it goes once nothing has advanced through it for a while.
 
 use std::collections::BTreeMap;
@@ -16,14 +17,21 @@ use crate::{Epoch, Time};
 
 /// Within this time, a reader that comes back finds the state where it left it. Later it may wait for a replay.
 const ABANDONED_TIMEOUT: Duration = ms(20_000);
+/// A plan without state goes after this long even if no consumer has passed the cut or closes in on it: the one that set
+/// the cut may have left, or lied.
+pub(super) const OVERLAP_TIMEOUT: Duration = ms(7000);
 
 /// How an old plan is being used.
 #[derive(Clone, Copy, Debug, Default)]
 pub(in crate::controller) struct Usage {
-    /// Whether a newer plan is answering, or has had its time to.
+    /// Whether a newer plan is answering.
     pub is_superseded: bool,
+    /// Whether it has no state to lose, and the switch is [`OVERLAP_TIMEOUT`] old.
+    pub is_overdue: bool,
     /// A number that changes whenever a reader that depends on the plan advances. `None` if no reader does.
     pub progress: Option<u64>,
+    /// The same for those of them that are near the cut.
+    pub approach: Option<u64>,
     /// How far its quickest state has got. `None` until input has come for the next plan.
     pub state_reached: Option<Position>,
     /// Whether it has state that no snapshot has yet.
@@ -46,6 +54,9 @@ pub(in crate::controller) struct Retirement {
 struct Countdown {
     deadline: Option<Time>,
     progress: Option<u64>,
+    approach: Option<u64>,
+    /// When that last changed.
+    approached: Time,
     state_reached: Option<Position>,
     /// When a reader or the state last advanced.
     advanced: Time,
@@ -64,7 +75,7 @@ impl Retirement {
                 // The plan before it takes over its positions, so that one must be fit to.
                 _ => {
                     is_unused
-                        && usage.is_superseded
+                        && (usage.is_superseded || usage.is_overdue)
                         && !old[index - 1].1.has_lost_nodes
                         && !usage.has_new_guest
                 }
@@ -81,12 +92,17 @@ impl Countdown {
         if has_advanced && usage.has_unsaved_state && !usage.has_lost_nodes {
             self.deadline = None;
         }
+        if usage.approach.is_some() && usage.approach != self.approach && !usage.has_lost_nodes {
+            (self.deadline, self.approached) = (None, now);
+        }
         if has_advanced || usage.state_reached != self.state_reached {
             self.advanced = now;
         }
-        (self.progress, self.state_reached) = (usage.progress, usage.state_reached);
+        (self.progress, self.approach) = (usage.progress, usage.approach);
+        self.state_reached = usage.state_reached;
         let is_abandoned = usage.state_reached.is_some() && now > self.advanced + ABANDONED_TIMEOUT;
-        self.deadline = self.deadline.or(usage.is_superseded.then_some(now + RETIRE_TIMEOUT));
+        let is_overdue = usage.is_overdue && now > self.approached + OVERLAP_TIMEOUT;
+        self.deadline = self.deadline.or((usage.is_superseded || is_overdue).then_some(now + RETIRE_TIMEOUT));
         is_abandoned || self.deadline.is_some_and(|deadline| now > deadline)
     }
 }
@@ -98,7 +114,9 @@ mod tests {
 
     const LEFT: Usage = Usage {
         is_superseded: true,
+        is_overdue: false,
         progress: None,
+        approach: None,
         state_reached: None,
         has_unsaved_state: false,
         has_lost_nodes: false,
@@ -133,6 +151,25 @@ mod tests {
         assert_eq!(first_retirement(|second| vec![(Epoch(1), trailed(second.min(20)))]), Some((23, 1)));
         let damaged = |second| Usage { has_lost_nodes: true, ..trailed(second) };
         assert_eq!(first_retirement(|second| vec![(Epoch(1), damaged(second))]), Some((3, 1)));
+    }
+
+    #[test]
+    fn a_plan_without_state_stays_while_a_reader_closes_in_on_the_cut() {
+        let retirement = |is_superseded, has_lost_nodes, approach: fn(u64) -> Option<u64>| {
+            first_retirement(|second| {
+                let (is_overdue, progress, approach) = (second > 7, Some(second), approach(second));
+                vec![(
+                    Epoch(1),
+                    Usage { is_superseded, is_overdue, progress, approach, has_lost_nodes, ..LEFT },
+                )]
+            })
+        };
+        // Behind a backlog, seconds may pass between outputs.
+        assert_eq!(retirement(false, false, |second| Some(second / 5)), None);
+        assert_eq!(retirement(true, false, Some), None);
+        assert_eq!(retirement(false, false, |second| Some(second.min(20))), Some((31, 1)));
+        assert_eq!(retirement(false, false, |_| None), Some((11, 1)));
+        assert_eq!(retirement(false, true, Some), Some((11, 1)));
     }
 
     #[test]
