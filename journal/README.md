@@ -137,6 +137,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Checking the promises from outside](promise-check.md): a second check, written from the documents alone.
 - [Attacking each right](rights-check.md): half an hour under each, eight bugs fixed, and two left.
 - [Tests that must not fail by chance](tests-and-chance.md): what that cost in strictness, and what was won back.
+- [A test command of twenty minutes](quick-ci.md): jobs side by side, and a witness that can count.
 - [Past runs](past-runs.md): every measured run of the main job, of switches and of many machines, the worse ones included.
 - [The caveats that weaken a promise](caveats.md): the bug that each became.
 - [Against the release](against-the-release.md): the main job, 1,000 processes and the gateway, timed in turn with bccd3e95.

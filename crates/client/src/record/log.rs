@@ -268,3 +268,49 @@ mod runs {
         Ok(Vec::<Run>::deserialize(from)?.into_iter().flat_map(files).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Record;
+
+    #[test]
+    fn a_long_log_with_no_room_is_short_and_keeps_its_first_and_latest_files() {
+        let file = |number: u64| File {
+            tokens: 1 << 48,
+            hashing: Hashing::Whole,
+            digest: digest(blake3::hash(&number.to_le_bytes())),
+        };
+        let counter = |observation: u64| Counter {
+            observation: observation.to_string(),
+            count: u64::MAX,
+            tokens_after: 0,
+            slack: 0,
+            tokens_per_count: Some(1.0),
+            usual_steps: Vec::new(),
+        };
+        let mut record = Record::default();
+        (0..100).for_each(|number| record.log.begin(file(number), u64::MAX));
+        assert!(record.fit(0).len() < 512);
+        (0..100).for_each(|observation| record.log.place(&counter(observation), 0));
+        assert!(record.fit(0).len() < 800);
+        for start in u64::MAX - 100..u64::MAX {
+            let time = retune_formats::Timestamp::MAX.as_nanosecond();
+            record.log.add_scan(Scan {
+                tokens: start..start + 1,
+                time,
+                rate: Some(1e-3),
+                band: <_>::default(),
+            });
+        }
+        let note = record.fit(0);
+        assert!(note.len() < 1400);
+
+        let log = Record::parse(&note).log;
+        assert_eq!(log, record.log);
+        assert!(log.files.iter().copied().eq([0].into_iter().chain(85..100).map(file)));
+        assert!(log.scans.iter().map(|it| u64::MAX - it.tokens.start).eq([100, 7, 6, 5, 4, 3, 2, 1]));
+        assert_eq!([91, 92].map(|it| log.judge(&counter(it), 0)), [None, Some(Place::Fits)]);
+        assert_eq!(log.unfinished_start(), Some(u64::MAX));
+    }
+}

@@ -1,0 +1,48 @@
+# A test command of twenty minutes
+
+CI took 46 to 49 minutes on 32 cores, and two of five landings were refused after commits that no full run had seen.
+Its steps ran one after another, although tests of real processes mostly wait: the untimed Python tests kept 0.4 cores busy each, and the timed ones 1.4 of their six.
+
+## What was done
+
+| change | why |
+|---|---|
+| One untimed Python test for each core, longest first | They were 9,757 s in sum, on ten workers. |
+| The simulator and the compiler run at low priority beside them | The simulator's 11,000 core-seconds fit in what the waiting tests leave. |
+| Tools are fetched during the build | |
+| `CARGO_INCREMENTAL=0` | An incremental build has 256 units of code, and a profile of the simulator showed small functions that were not inlined. It also wrote 5 GB. |
+| Timed tests take four cores, or six if they pin nodes or run the harness | Each waits for cores of its own, so eight run at once where five did. |
+
+The changes were not timed one by one, since each run takes the whole machine.
+
+Not done: running the simulator at idle priority beside the timed tests. It would hide five minutes, but the witness would have to overlook that work, and could not tell what it costs in shared caches.
+The simulator's profile is flat: `memmove` has 7%, the allocator 6%, and nothing else over 4%.
+
+## The witness
+
+It took "other work" to be the cores' busy time, less that of the test's processes. Two things left the test's account.
+
+- When a process namespace ends, the system reaps its processes without adding their time to any parent. The test's sum then fell by all that they had ever used, which read as 25 to 128 cores of other work.
+  A failure with no particular time is excused by any shortfall, so a hang in a scene of `checks/outside` had no verdict, and CI passed.
+- A daemon, as `retune up` starts, became a child of process 1.
+
+The witness now adopts orphans, and judges no interval in which one of the test's processes has ended. That errs towards failing a test.
+A scene that hangs or crashes is a plain failure, and its test demands that the promise was exercised and kept, where it had only demanded that it was not broken.
+
+A control group would give an exact account, but needs root, and differs between v1 and v2.
+
+## The test that took 146 s
+
+`test_set_is_not_refused_while_its_upload_advances` seemed to use 146 s of its limit of 150. That was a wrong guess: its `submit` took 76 s over the same slow link, and the `set`, which the limit is for, took 70.
+The two are now separate tests with the same limits, which run side by side.
+
+## Eased tests
+
+| test | now |
+|---|---|
+| C77's test, `test_beliefs.py`, `is_accepted`, the signal in the gateway's `scripted.rs` | Their first forms are back. |
+| `test_slow_programs.py` | It also runs in its first form, which counts all threads, as a timed test. |
+| The simulator's `AtMostOnce` | A late copy of a request that a node carried is judged as its author's. |
+| The size of a slice's log of files | A unit test has the first limits again. |
+| `test_kurtosis.py`, `test_replacement_stalls.py` | **Still eased.** They wait for the mends of G8 and E20. |
+| `a_snapshot_does_not_retire_…` | **Still** proves its case only with a leader that keeps slow nodes. |
