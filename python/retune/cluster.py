@@ -97,6 +97,7 @@ class Cluster:
         subscriptions: str | Sequence[str] = "default",
         best_effort: bool = False,
         force: bool = False,
+        mends: str | None = None,
     ) -> Guest:
         """Adds a guest program to the running one, whose own outputs go on without a gap.
 
@@ -109,10 +110,11 @@ class Cluster:
             subscriptions: As for `submit`.
             best_effort: The host never waits for it. If it has state and falls behind, readers get `Evicted`.
             force: Adds it even if the nodes are not expected to carry the load then.
+            mends: The failed guest or output whose kept input it takes. It then starts there by default.
         """
         names = _listed(subscriptions)
         return Guest(
-            *self._client.add(program._check(), name, dict(inputs or {}), at, names, best_effort, force)
+            *self._client.add(program._check(), name, dict(inputs or {}), at, names, best_effort, force, mends)
         )
 
     # When to use `force`: see crates/cli/src/commands/add.rs.
@@ -134,15 +136,19 @@ class Cluster:
         return Guest(*self._client.replace(program._check(), name, dict(inputs or {}), at, names, force))
 
     # When to use `discard_unread`: see crates/cli/src/commands/remove.rs.
-    def remove(self, name: str, *, at: int | None = None, discard_unread: bool = False) -> int:
+    def remove(
+        self, name: str, *, at: int | None = None, discard_unread: bool = False, next: str | Sequence[str] = ()
+    ) -> int:
         """Ends an output or a guest at position `at`, or as soon as possible, and returns that position.
 
         What lies before it can still be read. Stages that no other output needs go too.
 
         Args:
             discard_unread: Lets it end in the past, so that output which has not been read is lost.
+            next: The guest that takes over if this ends the main program, or one for each input. By default it is the
+                ordinary guest that starts there, or else the only one.
         """
-        return self._client.remove(name, at, discard_unread)
+        return self._client.remove(name, at, discard_unread, _listed(next))
 
     def source(self, input: str, part: range | None = None, *, host: str | None = None, **axes: range) -> Source:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it.

@@ -9,7 +9,8 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use retune_client::view::RunId;
 use retune_client::{
-    AddOptions, Added, ConsumerOptions, NodeSelection, SourceOptions, SubmitOptions, Switch, Target,
+    AddOptions, Added, ConsumerOptions, NodeSelection, RemoveOptions, SourceOptions, SubmitOptions, Switch,
+    Target,
 };
 use retune_graph::{Position, Slice};
 use retune_stages::chain::{NoCommonDelays, tracking_before};
@@ -70,8 +71,10 @@ impl Client {
         subscriptions: Vec<String>,
         best_effort: bool,
         force: bool,
+        mends: Option<String>,
     ) -> PyResult<Guest> {
-        let options = AddOptions { name, inputs, at: at.map(Position), subscriptions, best_effort, force };
+        let options =
+            AddOptions { name, inputs, at: at.map(Position), subscriptions, best_effort, force, mends };
         wait(py, self.0.add(&program.0, options)).map(guest)
     }
 
@@ -86,13 +89,28 @@ impl Client {
         subscriptions: Vec<String>,
         force: bool,
     ) -> PyResult<Guest> {
-        let options =
-            AddOptions { name, inputs, at: at.map(Position), subscriptions, best_effort: false, force };
+        let options = AddOptions {
+            name,
+            inputs,
+            at: at.map(Position),
+            subscriptions,
+            best_effort: false,
+            force,
+            mends: None,
+        };
         wait(py, self.0.replace(&program.0, options)).map(guest)
     }
 
-    fn remove(&self, py: Python<'_>, name: &str, at: Option<u64>, discard_unread: bool) -> PyResult<u64> {
-        wait(py, self.0.remove(name, at.map(Position), discard_unread)).map(|at| at.0)
+    fn remove(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        at: Option<u64>,
+        discard_unread: bool,
+        next: Vec<String>,
+    ) -> PyResult<u64> {
+        let options = RemoveOptions { at: at.map(Position), discard_unread, next };
+        wait(py, self.0.remove(name, options)).map(|at| at.0)
     }
 
     fn source(

@@ -81,7 +81,7 @@ def lose_the_last_output(bed):
     np.testing.assert_array_equal(cluster.read("from_x").all(), data[:FRAME])
     guest = Call(cluster.read("guest.from_x").all)
     require(guest.ends_within(30) and isinstance(guest.error, retune.StageFault), "the guest to fail")
-    assert eventually(lambda: "no output is left" in str(bed.waiting_for()), 30), bed.waiting_for()
+    assert eventually(lambda: "no output is left" in str(cluster.status()["waiting_for"]), 30), bed.waiting_for()
     return cluster, data
 
 

@@ -76,10 +76,7 @@ def test_an_older_best_effort_monitor_frees_nothing_when_a_mend_fails_too(bed):
     assert not eventually(lambda: floor(bed) > 2752, 3)
 
 
-@pytest.mark.parametrize(
-    "joins",
-    ["before_the_fault", pytest.param("at_the_fault", marks=pytest.mark.open_bug("C118", shows="stuck at"))],
-)
+@pytest.mark.parametrize("joins", ["before_the_fault", "at_the_fault"])
 def test_a_monitor_stays_best_effort_beside_a_mend(bed, joins):
     def add_monitor(at):
         quick_on_zeros = slow.SLOW.replace("range(1000000)", "range(1000000 if 0 < x[0, 0] < 2 else 1)")

@@ -18,14 +18,17 @@ def first(x: Read(ci8["antenna"], pop=%d), y: Write(ci8)):
 """
 
 
-def prepare(bed):
-    shell = Shell.of_cluster(bed)
+def write_programs(folder):
     for name, step, poison in [("sound", 1, 99), ("coarse", 16, 99), ("fragile", 1, 77)]:
-        (bed.folder / f"{name}.toml").write_text(PROGRAM % name)
-        (bed.folder / f"{name}.py").write_text(STAGE % (step, poison))
+        (folder / f"{name}.toml").write_text(PROGRAM % name)
+        (folder / f"{name}.py").write_text(STAGE % (step, poison))
     minor = 'stages.z = { from = "x", kind = "fragile.py:first" }\noutputs.minor = "z"\n'
-    (bed.folder / "two.toml").write_text(PROGRAM % "sound" + minor)
-    return shell
+    (folder / "two.toml").write_text(PROGRAM % "sound" + minor)
+
+
+def prepare(bed):
+    write_programs(bed.folder)
+    return Shell.of_cluster(bed)
 
 
 def feed(bed, count, poisoned=slice(0)):

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use retune_formats::Stated;
 use retune_graph::{Diagnostic, Graph, Guest, Position, input_tap, is_input_tap};
+use retune_protocol::KeptInput;
 use retune_protocol::request::{Addition, Reply, Request};
 use retune_protocol::view::RunId;
 use retune_stages::Loaded;
@@ -32,6 +33,18 @@ pub struct AddOptions {
     pub best_effort: bool,
     /// Adds it even if the nodes are not expected to carry the load then.
     pub force: bool,
+    /// The failed guest or output whose kept input it takes. It then starts there, unless `at` is given.
+    pub mends: Option<String>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RemoveOptions {
+    /// Where the outputs end. If not given, as soon as they can.
+    pub at: Option<Position>,
+    /// Lets them end in the past, by default where their input has been freed already.
+    pub discard_unread: bool,
+    /// If this ends the main program of an input, the first of these guests that reads that input takes over.
+    pub next: Vec<String>,
 }
 
 /// A guest that has joined.
@@ -57,6 +70,7 @@ impl AddOptions {
             subscriptions: vec![DEFAULT_SUBSCRIPTION.into()],
             best_effort: false,
             force: false,
+            mends: None,
         }
     }
 }
@@ -74,8 +88,14 @@ impl Client {
     }
 
     async fn join(&self, guest: &Loaded, options: AddOptions, replaces: bool) -> Result<Added> {
-        let AddOptions { name, inputs, at, subscriptions, best_effort, force } = options;
+        let AddOptions { name, inputs, at, subscriptions, best_effort, force, mends } = options;
         let (run, host) = self.run().await?;
+        // A mend has the labels of the scan at its start, which may lie well before the present.
+        let mended = mends.as_ref().map_or(Vec::new(), |name| host.outputs_called(name));
+        let start = at.or(self.operator.look(|operator| {
+            let kept = KeptInput::all(&operator.resolved().view, &*operator.resolved().run.as_ref()?.graph);
+            kept.filter(|kept| mended.contains(&kept.output)).map(|kept| kept.from).min()
+        }));
         inputs.keys().try_for_each(|input| find_input(&guest.graph, input).map(drop))?;
         let taps = guest.graph.inputs.iter().map(|it| inputs.get(&it.name).unwrap_or(&it.name).clone());
         let taps = taps.map(|tap| if replaces { input_tap(&tap) } else { tap });
@@ -84,7 +104,7 @@ impl Client {
             return Err(Error::Invalid(format!("the running program has no stream `{tap}`")));
         }
         let statements = self.for_run(run).statements()?;
-        let beside = (!replaces).then(|| at.unwrap_or(statements.present()));
+        let beside = (!replaces).then(|| start.unwrap_or(statements.present()));
         let (own, read, tap_rate) = statements.of_guest(&guest.program, &taps, beside)?;
         own.check_guest_of(&read, tap_rate).map_err(Box::new)?;
         let stated = own.as_guest_of(&read, tap_rate);
@@ -95,7 +115,7 @@ impl Client {
             graph.map_err(|diagnostic| Error::Program(Box::new(guest.program.locate(diagnostic))))
         };
         // The controller would find the same mistakes, but only after the upload, and could not show their lines.
-        let joined = join(at.unwrap_or(host.last_arrival()))?;
+        let joined = join(start.unwrap_or(host.last_arrival()))?;
         retune_stages::check_bands(&joined, &stated, Some(id)).map_err(Box::new)?;
         let frequencies = own.frequency.zip(read.frequency).filter(|(own, read)| own != read);
         let subscriptions = held_outputs(&guest.graph, &subscriptions)?;
@@ -113,6 +133,7 @@ impl Client {
             is_best_effort: best_effort,
             force,
             replaces,
+            mends,
         };
         match client.request(Request::Add(addition)).await? {
             Reply::Amended { at } => {
@@ -141,12 +162,11 @@ impl Client {
         }
     }
 
-    /// Ends an output, or all those of a guest, and with them the stages that nothing else needs. They end at `at`, or
-    /// else as soon as can be, and that position is returned. What lies before it can still be read.
-    ///
-    /// With `discard_unread` they may end in the past, by default where their input has been freed already.
-    pub async fn remove(&self, name: &str, at: Option<Position>, discard_unread: bool) -> Result<Position> {
-        match self.request(Request::Remove { name: name.into(), at, discard_unread }).await? {
+    /// Ends an output, or all those of a guest, and with them the stages that nothing else needs. Returns the position
+    /// at which they end. What lies before it can still be read.
+    pub async fn remove(&self, name: &str, options: RemoveOptions) -> Result<Position> {
+        let RemoveOptions { at, discard_unread, next } = options;
+        match self.request(Request::Remove { name: name.into(), at, discard_unread, next }).await? {
             Reply::Amended { at } => Ok(at),
             other => Err(unexpected(other)),
         }

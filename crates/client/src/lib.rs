@@ -44,7 +44,7 @@ mod stated;
 mod submit;
 mod viewer;
 
-pub use amend::{AddOptions, Added};
+pub use amend::{AddOptions, Added, RemoveOptions};
 pub use candidates::{
     Candidate, CandidateFinder, CandidateOptions, CrowdedWindow, DEFAULT_THRESHOLD, Findings,
 };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use retune_formats::{Expected, Source, Stated};
-use retune_graph::{DeclaredBand, Graph, MainProgram, Position, Program, StreamId, Writer};
+use retune_graph::{DeclaredBand, Graph, Position, Program, StreamId, Writer};
 use retune_protocol::Failure;
 use retune_stages::expected_of;
 
@@ -73,15 +73,9 @@ impl Statements {
         self.graph.mains_from(input, after).into_iter().skip(1).map(|main| main.from)
     }
 
-    /// Whether the program that ran at a position may be one that the run no longer remembers.
+    /// Whether the program that ran at a position is one that the run no longer remembers.
     pub fn is_forgotten(&self, input: usize, position: Position) -> bool {
-        let [last, next, ..] = self.graph.mains_from(input, position)[..] else { return false };
-        let first_stage = |main: MainProgram| {
-            self.graph.guests.iter().find(|it| Some(it.id) == main.guest).map_or(0, |it| it.first.stage)
-        };
-        let between = first_stage(last)..first_stage(next);
-        last.end.is_some_and(|end| end <= position)
-            && self.graph.stages.gaps().iter().any(|gap| between.contains(&gap.start))
+        self.graph.succession.is_forgotten(input, position)
     }
 
     fn of_stream(&self, stream: StreamId) -> Stated {

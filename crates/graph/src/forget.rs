@@ -88,7 +88,6 @@ impl Graph {
         let (writer, readers) = (Writer::Stage(StageId(first.stage)), Vec::new());
         let stream =
             Stream { name: name(), shape: shape.clone(), writer, readers, rate, most_kept: 0, band: None };
-        self.failures.retain(|it| !(first.stream..end.stream).contains(&it.stream.0));
         self.stages.forget(first.stage..end.stage, stage);
         self.streams.forget(first.stream..end.stream, stream);
         self.tables.forget(first.table..end.table, Table { name: name(), shape });

@@ -44,10 +44,8 @@ pub struct Graph {
     pub expense: Expense,
     /// In the order in which they joined.
     pub guests: Vec<Joined>,
-    /// Those that no longer follow from the outputs, since guests have been forgotten.
-    pub past_takeovers: Vec<crate::Takeover>,
-    /// They say which guests are mends.
-    pub failures: Vec<crate::Failure>,
+    /// That of the run now, also in the graph of an older plan.
+    pub succession: crate::Succession,
 }
 
 /// An input or output of the program.

@@ -229,6 +229,18 @@ fn a_compacted_log_is_written_as_it_always_was() {
 }
 
 #[test]
+fn a_succession_is_written_as_it_always_was() {
+    let terms = ["Scan", "Mend", "StandIn"].map(|kind| json!({"guest": 303, "from": 304, "kind": kind}));
+    let succession = json!({
+        "terms": [[range(301, 302), terms]], "mends": [{"guest": 305, "outputs": [306], "from": 307}],
+        "earlier_faults": [[308, 309]],
+    });
+    let log = json!([{"version": 0, "amendment": {"Main": succession}}]);
+    let view = View { amendments: section(json!({"log": log, "proposed": null})), ..View::default() };
+    assert_golden("succession/", view.update_since(ViewVersion(0)).entries());
+}
+
+#[test]
 fn labels_are_written_and_read_as_they_always_were() {
     let input = json!({"Input": {"frame": 301, "source": 302}});
     let labels = [

@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use base64::prelude::*;
 use bytes::Bytes;
 use retune_client::view::{Dealing, RunId};
-use retune_client::{AddOptions, Client, NodeSelection, SubmitOptions, Switch, Target};
+use retune_client::{AddOptions, Client, NodeSelection, RemoveOptions, SubmitOptions, Switch, Target};
 use retune_compiler::{Layout, Plan};
 use retune_formats::npy;
 use retune_graph::{Graph, Position, Program, TableId, suggest};
@@ -74,6 +74,7 @@ struct Guest {
     best_effort: bool,
     #[serde(default)]
     force: bool,
+    mends: Option<String>,
 }
 
 /// What a submission and a guest have in common. `serde` cannot both flatten fields and refuse unknown ones.
@@ -90,6 +91,7 @@ struct Files {
 struct Removal {
     at: Option<Position>,
     discard_unread: bool,
+    next: Vec<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -156,13 +158,24 @@ pub async fn replace(
 }
 
 async fn join(client: Client, name: String, body: Bytes, replaces: bool) -> Answer {
-    let Guest { program, file, defines, includes, tables, inputs, at, subscriptions, best_effort, force } =
-        block_in_place(|| parse(&body))?;
+    let Guest {
+        program,
+        file,
+        defines,
+        includes,
+        tables,
+        inputs,
+        at,
+        subscriptions,
+        best_effort,
+        force,
+        mends,
+    } = block_in_place(|| parse(&body))?;
     drop(body);
     let loaded = block_in_place(|| Files { program, file, defines, includes, tables }.load())?;
     let usual = AddOptions::named(&name);
     let subscriptions = subscriptions.unwrap_or(usual.subscriptions);
-    let options = AddOptions { name, inputs, at, subscriptions, best_effort, force };
+    let options = AddOptions { name, inputs, at, subscriptions, best_effort, force, mends };
     let added =
         if replaces { client.replace(&loaded, options).await } else { client.add(&loaded, options).await }?;
     let inputs = added
@@ -178,8 +191,8 @@ async fn join(client: Client, name: String, body: Bytes, replaces: bool) -> Answ
 }
 
 pub async fn remove(Order(client): Order, Path(name): Path<String>, _: NoQuery, body: Bytes) -> Answer {
-    let Removal { at, discard_unread } = parse(&body)?;
-    Ok(Json(json!({ "at": client.remove(&name, at, discard_unread).await? })))
+    let Removal { at, discard_unread, next } = parse(&body)?;
+    Ok(Json(json!({ "at": client.remove(&name, RemoveOptions { at, discard_unread, next }).await? })))
 }
 
 pub async fn stop(Order(client): Order, _: NoQuery, body: Bytes) -> Answer {

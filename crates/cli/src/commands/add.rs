@@ -22,6 +22,9 @@ pub struct Add {
     // matters less than its host. See journal/best-effort.md.
     #[arg(long)]
     best_effort: bool,
+    /// The failed guest or output whose kept input it takes; it then starts there [default: those for which input is kept at its start]
+    #[arg(long, value_name = "GUEST", conflicts_with = "best_effort")]
+    mends: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -56,9 +59,9 @@ struct GuestArgs {
 }
 
 /// How a program joins the running one.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 enum Role {
-    Guest,
+    Guest { mends: Option<String> },
     BestEffortGuest,
     Replacement,
 }
@@ -68,7 +71,7 @@ impl Add {
         self.guest.join(
             cluster,
             self.inputs,
-            if self.best_effort { Role::BestEffortGuest } else { Role::Guest },
+            if self.best_effort { Role::BestEffortGuest } else { Role::Guest { mends: self.mends } },
         )
     }
 }
@@ -91,11 +94,14 @@ impl GuestArgs {
             subscriptions: self.subscriptions,
             best_effort: role == Role::BestEffortGuest,
             force: self.force,
+            mends: if let Role::Guest { mends } = &role { mends.clone() } else { None },
         };
         let added = cluster.with_client(async |client| {
             let result = match role {
                 Role::Replacement => waiting(&client, client.replace(&loaded, options)).await,
-                Role::Guest | Role::BestEffortGuest => waiting(&client, client.add(&loaded, options)).await,
+                Role::Guest { .. } | Role::BestEffortGuest => {
+                    waiting(&client, client.add(&loaded, options)).await
+                }
             };
             match result {
                 Err(retune_client::Error::Program(diagnostic)) => bail!(*diagnostic),

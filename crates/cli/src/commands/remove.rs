@@ -1,6 +1,7 @@
 //! `retune remove`
 
 use miette::{IntoDiagnostic, Result};
+use retune_client::RemoveOptions;
 use retune_graph::Position;
 
 use crate::cluster::ClusterArgs;
@@ -19,13 +20,17 @@ pub struct Remove {
     // wanted. See journal/amending-a-program.md and journal/bugs/B4-plain-stop-and-remove.md.
     #[arg(long)]
     discard_unread: bool,
+    /// The guest that takes over if this ends the main program; repeat it if the inputs need different ones [default: the ordinary guest that starts there, or else the only one]
+    #[arg(long, value_name = "GUEST")]
+    next: Vec<String>,
 }
 
 impl Remove {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        let at = cluster.with_client(async |client| {
-            client.remove(&self.name, self.at.map(Position), self.discard_unread).await.into_diagnostic()
-        })?;
+        let options =
+            RemoveOptions { at: self.at.map(Position), discard_unread: self.discard_unread, next: self.next };
+        let at =
+            cluster.with_client(async |client| client.remove(&self.name, options).await.into_diagnostic())?;
         say!("{} ends at position {}", self.name, at.0);
         Ok(())
     }

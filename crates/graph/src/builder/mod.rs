@@ -161,8 +161,7 @@ impl Builder {
             declared: Arc::default(),
             expense: Default::default(),
             guests: Vec::new(),
-            past_takeovers: Vec::new(),
-            failures: Vec::new(),
+            succession: Default::default(),
         };
         for (index, (name, shape, span)) in self.inputs.iter().enumerate() {
             check_size(shape, 1, "a token").map_err(|error| error.at(span.clone(), ""))?;

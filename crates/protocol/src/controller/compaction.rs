@@ -33,7 +33,9 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
     // Only the record of a guest's fault shows that input is kept for it.
     let failed = KeptInput::all(view, graph).filter_map(|kept| graph.outputs[kept.output].life.guest);
     let (mut count, mut share, mut needed, mut forgotten) = (0, 0.0, BTreeSet::from_iter(failed), Vec::new());
-    let stand_ins = Vec::from_iter((0..graph.inputs.len()).flat_map(|input| graph.stand_ins(input)));
+    // The last main program labels the input until another takes over, although it has ended.
+    let mains = (0..graph.inputs.len()).flat_map(|input| graph.mains_from(input, view.marks.floor));
+    needed.extend(mains.filter_map(|main| main.guest));
     for (guest, entry) in graph.guests.iter().rev().zip(view.amendments.guests().rev()) {
         if has_retired(oldest_graph, guest) {
             count += 1;
@@ -49,17 +51,9 @@ pub fn due_compaction(seen: Observed) -> Option<Compaction> {
             }
         }
         needed.extend(graph.guests_read_by(guest));
-        // Only the scan that relieved it shows where its term ended.
-        needed.extend(stand_ins.iter().filter(|it| it.0.guest == Some(guest.id)).filter_map(|it| it.1.guest));
     }
     (!forgotten.is_empty()).then(|| Compaction {
-        amendments: view.amendments.compacted(
-            graph,
-            &forgotten,
-            oldest.revision,
-            view.marks.floor,
-            *view.cluster_version,
-        ),
+        amendments: view.amendments.compacted(graph, &forgotten, oldest.revision, view.marks.floor),
         last_forgotten: forgotten.iter().filter_map(|guest| last_used_version(view, guest)).max(),
     })
 }

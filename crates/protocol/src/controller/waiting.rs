@@ -62,10 +62,7 @@ pub(super) fn waiting_for(
         let last = last.0;
         format!("a guest: no output is left from position {last}, and the input is kept for `retune add`")
     }));
-    lines.extend(
-        kept.filter(|kept| Some(kept.from) != last_removal)
-            .map(|kept| format!("a guest: {}", kept.describe(&run.graph))),
-    );
+    lines.extend(kept.map(|kept| format!("a guest: {}", kept.describe(&run.graph))));
     lines.extend(waiting_for_room(seen, run));
     let lull = seen.flow().arrivals.lull(seen.now);
     if lines.is_empty() && !run.has_ended() && lull > LATE {

@@ -10,13 +10,13 @@ use retune_graph::{Graph, Position, StageId};
 use crate::model::view::View;
 
 /// A guest is relied on as a whole if any of its outputs has a subscription that holds input, and so is whatever it reads.
-/// The same goes for one that is at any position the [main program](Graph::main_at), whoever reads it, unless it only stood in.
+/// The same goes for one that has a term as the [main program](Graph::main_at), whoever reads it, unless it outlives that term.
 pub(crate) fn best_effort_stages(graph: &Graph, view: &View) -> BTreeSet<StageId> {
     let guests = view.holding_subscriptions().map(|it| graph.outputs[it.output].life.guest);
     let mains = (0..graph.inputs.len()).flat_map(|input| {
-        let relieved = graph.stand_ins(input).into_iter().filter(|(_, next)| next.from <= view.marks.floor);
-        let relieved = Vec::from_iter(relieved.map(|(old, _)| old));
-        graph.mains_from(input, Position(0)).into_iter().filter(move |main| !relieved.contains(main))
+        let present = graph.main_at(input, view.marks.floor).from;
+        let mains = graph.mains_from(input, Position(0)).into_iter();
+        mains.filter(move |main| main.from >= present || main.end.is_some())
     });
     let mut relied_on: BTreeSet<Option<u64>> = guests.chain([None]).collect();
     relied_on.extend(mains.map(|main| main.guest));

@@ -108,8 +108,8 @@ impl Revisions {
             graph = pruned(proposed.unwrap_or_else(|| amended(&graph, amendment, build))?);
         }
         // Like the forgetting, this holds for the revisions that were made before the compaction too.
-        if graph.past_takeovers != amendments.past_takeovers() {
-            Arc::make_mut(&mut graph).past_takeovers = amendments.past_takeovers().into();
+        if let Some(succession) = amendments.succession.as_ref().filter(|&it| *it != graph.succession) {
+            Arc::make_mut(&mut graph).succession = succession.clone();
         }
         self.graphs.insert(revision, graph.clone());
         Ok(graph)
@@ -181,6 +181,8 @@ pub fn amended(graph: &Graph, amendment: &Amendment, build: Build) -> Result<Arc
         Amendment::Remove { outputs, at, fault: Some(fault) } => graph.with_fault(outputs, *at, fault),
         Amendment::Retire { floor } => graph.with_retirement(*floor),
         Amendment::Gap { next } => graph.with_gap_until(*next),
-        Amendment::Compacted(_) | Amendment::Fence(_) | Amendment::PastTakeovers(_) => graph.clone(),
+        Amendment::Compacted(_) | Amendment::Fence(_) | Amendment::PastTakeovers(_) | Amendment::Main(_) => {
+            graph.clone()
+        }
     }))
 }

@@ -138,8 +138,9 @@ impl Request {
             Submit(submission) => check_submission(submission),
             Switch(switch) => check_switch(switch),
             Add(addition) => check_addition(addition),
-            Remove { name, at, .. } => {
+            Remove { name, at, next, .. } => {
                 at_most("the length of an output's name", name.len(), MAX_TEXT_BYTES)?;
+                check_names("the length of the next guests' names", next)?;
                 check_token(at.map_or(0, |at| at.0))
             }
             StageTable { entry, .. } => check_table(entry),
@@ -294,7 +295,8 @@ pub(crate) fn check_packed_run(run: &Run) -> Checked {
 }
 
 fn check_addition(addition: &Addition) -> Checked {
-    let Addition { name, program, taps, at, tables, subscriptions, .. } = addition;
+    let Addition { name, program, taps, at, tables, subscriptions, mends, .. } = addition;
+    check_names("the length of a mended guest's name", mends)?;
     at_most("the length of a guest's name", name.len(), MAX_NAME_BYTES)?;
     at_most("the size of the guest in bytes", encoded_bytes(&(program, taps)), MAX_PROGRAM_BYTES / 4)?;
     at_most("the number of a guest's tables", tables.len(), MAX_GUEST_TABLES)?;
@@ -302,12 +304,17 @@ fn check_addition(addition: &Addition) -> Checked {
     subscriptions.iter().try_for_each(|(name, _)| check_subscription_name(name))
 }
 
+fn check_names<'a>(what: &'static str, names: impl IntoIterator<Item = &'a String>) -> Checked {
+    at_most(what, names.into_iter().map(|name| name.len() + 1).sum(), MAX_TEXT_BYTES)
+}
+
 /// Whether there is room for one more amendment, and then to remove so many outputs. Guests leave a quarter of the
 /// room to removals and faults.
 pub(crate) fn check_amendments(amendments: &Amendments, next: &Amendment, outputs: usize) -> Checked {
     const ENTRY_BYTES: usize = 32;
     let reserve = if let Amendment::Add(_) = next { MAX_AMENDMENTS_BYTES / 4 } else { 0 };
-    let bytes = encoded_bytes(&(amendments.log(), next)) + (outputs + 1) * ENTRY_BYTES;
+    let bytes =
+        encoded_bytes(&(amendments.log(), &amendments.succession, next)) + (outputs + 1) * ENTRY_BYTES;
     at_most("the size in bytes of the run's amendments", bytes, MAX_AMENDMENTS_BYTES - reserve)
 }
 

@@ -161,6 +161,8 @@ pub enum Request {
         name: String,
         at: Option<Position>,
         discard_unread: bool,
+        /// If this ends the main program of an input, the first of these guests that reads that input takes over.
+        next: Vec<String>,
     },
 
     /// The same as `Status`, but answered even while the control store hangs. It is then not [`Status::confirmed`].
@@ -250,6 +252,8 @@ pub struct Addition {
     pub force: bool,
     /// All older outputs end where it takes over. It must read every input of the run, and nothing else.
     pub replaces: bool,
+    /// The failed output, or guest, whose kept input it takes. It then starts there, unless `at` is given.
+    pub mends: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -39,6 +39,12 @@ pub enum RequestError {
     /// The new plan failed its rehearsal.
     #[error("the switch was called off, because {0}")]
     CalledOff(String),
+    /// A removal would end the main program, and leaves open which of these guests follows it. Commas part their names.
+    #[error(
+        "this ends the main program; say which guest takes over with --next (`next` in Python and HTTP), or first add \
+         one that starts there. These could: {0}"
+    )]
+    NoNextProgram(String),
 }
 
 impl RequestError {
@@ -46,9 +52,8 @@ impl RequestError {
     pub(crate) fn truncate(&mut self, bytes: usize) {
         use RequestError::*;
         match self {
-            Other(text) | DisksTooSmall(text) | Unprepared(text) | Unbuildable(text) | CalledOff(text) => {
-                text.truncate(text.floor_char_boundary(bytes))
-            }
+            Other(text) | DisksTooSmall(text) | Unprepared(text) | Unbuildable(text) | CalledOff(text)
+            | NoNextProgram(text) => text.truncate(text.floor_char_boundary(bytes)),
             NoRun | Stopped | Fenced | NotAbsent | InputLost { .. } => {}
         }
     }

@@ -32,6 +32,7 @@ pub(super) fn unduly_changed(
         Amendment::Gap { .. }
         | Amendment::Compacted(_)
         | Amendment::Fence(_)
+        | Amendment::Main(_)
         | Amendment::PastTakeovers(_) => return None,
     };
     // Nothing lies before position zero, and it has no snapshot.

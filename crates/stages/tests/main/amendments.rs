@@ -2,7 +2,9 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use retune_graph::{Fault, Graph, Guest, Position, Program, StageId};
+use retune_graph::{
+    Failure, Fault, Graph, Guest, Inference, MainTerm, Position, Program, StageId, StreamId, TermKind,
+};
 use retune_stages::random::Case;
 
 const POSITIONS: u64 = 2000;
@@ -154,14 +156,27 @@ fn an_output_ends_at_the_soonest_fault_of_a_position() {
 fn replace(host: &Graph, id: u64, guest: &Graph, from: u64) -> Graph {
     let both = join(host, id, guest, "x", from);
     let removals = both.handovers(id, Position(from));
-    removals.into_iter().fold(both, |graph, (at, outputs)| graph.with_removal(&outputs, at))
+    stated(removals.into_iter().fold(both, |graph, (at, outputs)| graph.with_removal(&outputs, at)), &[])
 }
 
-/// Each main program with its start. Retirement must not change them.
+/// Each main program of a run that an earlier release stored, with its start. Retirement must not change them.
+fn mains_after(graph: &Graph, failures: &[Failure]) -> Vec<(Option<u64>, u64)> {
+    let infer = |graph| Inference { graph, past_takeovers: &[], failures: failures.into() }.mains(0);
+    let retired = graph.with_retirement(Position(1 << 40));
+    assert_eq!(infer(graph), infer(&retired));
+    infer(graph).iter().map(|main| (main.guest, main.from.0)).collect()
+}
+
 fn mains(graph: &Graph) -> Vec<(Option<u64>, u64)> {
-    let mains = graph.mains_from(0, Position(0));
-    assert_eq!(mains, graph.with_retirement(Position(1 << 40)).mains_from(0, Position(0)));
-    mains.iter().map(|main| (main.guest, main.from.0)).collect()
+    mains_after(graph, &[])
+}
+
+/// With a term for each of those.
+fn stated(mut graph: Graph, failures: &[Failure]) -> Graph {
+    let term = |(guest, from)| MainTerm { guest, from: Position(from), kind: TermKind::Scan };
+    let terms = mains_after(&graph, failures).into_iter().skip(1).map(term).collect();
+    graph.succession.set_terms(&[terms]);
+    graph
 }
 
 #[test]
@@ -236,11 +251,13 @@ fn a_mend_comes_before_the_guests_that_ran_beside_the_failed_scan() {
         let graph = join(&resampling(16, 16, 1), 1, &program, "x", scan);
         let graph = graph.with_removal(&[0], graph.handover(0, Position(scan)));
         let failed = fail(&join(&graph, 2, &copy, "x", monitor), 1, fault);
-        assert_eq!(failed.main_at(0, Position(5000)).guest, Some(2));
+        let failures =
+            [Failure { stream: failed.outputs[1].stream, next_stream: StreamId(failed.streams.len()) }];
+        assert_eq!(stated(failed.clone(), &failures).main_at(0, Position(5000)).guest, Some(2));
         let mended = join(&join(&failed, 3, &program, "x", mend), 4, &copy, "x", mend);
-        let guests = Vec::from_iter(mains(&mended).into_iter().map(|it| it.0));
+        let guests = Vec::from_iter(mains_after(&mended, &failures).into_iter().map(|it| it.0));
         assert_eq!(guests, [None, Some(1), Some(3)], "a scan from {scan} that fails at {fault}");
         let late = join(&failed, 3, &program, "x", 3000);
-        assert_eq!(late.main_at(0, Position(5000)).guest, Some(2));
+        assert_eq!(stated(late, &failures).main_at(0, Position(5000)).guest, Some(2));
     }
 }

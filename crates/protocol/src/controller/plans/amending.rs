@@ -10,6 +10,7 @@ use retune_graph::{Endpoint, Fault, Graph, Position, Slice};
 
 use super::Switcher;
 use super::cut::{earliest_cut, earliest_live_cut, has_lost_none};
+use super::main_program::Role;
 use super::orders::{REPLAN_INTERVAL, STALL_TIMEOUT, wait_of_planning};
 use super::planner::{Approved, Planner, Refusal, Replan};
 use super::replacing::plan_replacement;
@@ -58,9 +59,8 @@ pub struct Baggage {
     /// The updates under which its tables were staged.
     pub tables: Vec<u64>,
     pub subscriptions: Vec<Subscription>,
-    /// Whether the removals of all older outputs come with it.
-    pub replaces: bool,
-    pub is_best_effort: bool,
+    /// With a replacement come the removals of all older outputs.
+    pub role: Role,
 }
 
 /// Where outputs end that an operator wants removed.
@@ -129,9 +129,7 @@ impl Switcher {
                 format!("the name `{}` has been used in this run; choose another", addition.name).into()
             );
         }
-        if addition.replaces && addition.is_best_effort {
-            return Err("a replacement cannot be best-effort, since no other output would be left".into());
-        }
+        let role = Role::of(&addition)?;
         let reached = seen.view().marks.ingested.max(finished);
         let is_late = |at| if addition.replaces { at < reached } else { !can_start_at(seen, at, false) };
         if let Some(at) = addition.at.filter(|&at| is_late(at)) {
@@ -155,7 +153,7 @@ impl Switcher {
         }
         match pending.prepared.take() {
             Some(Prepared::Addition(Ok(amending))) => {
-                let baggage = checked_baggage(seen, &addition, &amending)?;
+                let baggage = checked_baggage(seen, &addition, role, &amending)?;
                 return Ok((*amending, baggage));
             }
             Some(Prepared::Addition(Err(Refusal { is_temporary: true, .. })))
@@ -254,7 +252,10 @@ impl Switcher {
     }
 
     pub fn is_replacing(&self) -> bool {
-        self.order.as_ref().and_then(|order| order.baggage.as_ref()).is_some_and(|it| it.replaces)
+        self.order
+            .as_ref()
+            .and_then(|order| order.baggage.as_ref())
+            .is_some_and(|it| it.role == Role::Replacement)
     }
 
     pub fn take_baggage(&mut self) -> Baggage {
@@ -267,6 +268,7 @@ impl Switcher {
 fn checked_baggage(
     seen: Observed,
     addition: &Addition,
+    role: Role,
     amending: &Amending,
 ) -> Result<Baggage, RequestError> {
     let (view, old, new) = (seen.view(), &seen.running().graph, &amending.approved.plan.graph);
@@ -299,12 +301,7 @@ fn checked_baggage(
             return Err(kept.describe(old).into());
         }
     }
-    Ok(Baggage {
-        tables: addition.tables.clone(),
-        subscriptions,
-        replaces: addition.replaces,
-        is_best_effort: addition.is_best_effort,
-    })
+    Ok(Baggage { tables: addition.tables.clone(), subscriptions, role })
 }
 
 fn staged_table(seen: Observed<'_>, update: u64) -> Result<&TableEntry, RequestError> {

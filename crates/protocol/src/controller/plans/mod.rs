@@ -10,6 +10,7 @@ mod crawlers;
 pub mod cut;
 mod gate;
 mod link_tests;
+pub mod main_program;
 mod measurements;
 mod old_plans;
 pub mod orders;

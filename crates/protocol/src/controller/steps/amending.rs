@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use retune_graph::{Life, Position, StageId};
+use retune_graph::{Graph, Life, Position, StageId, Succession};
 
 use crate::controller::Controller;
 use crate::controller::callers::admission::check_room_to_subscribe;
@@ -15,11 +15,13 @@ use crate::controller::observed::observed;
 use crate::controller::plans::amending::{
     Amending, Baggage, End, are_stored, can_start_at, check_inputs_stay_read, find_end, shortened,
 };
+use crate::controller::plans::main_program::{self, Ending, Role, check_named, kept_for};
 use crate::controller::plans::orders::wait_of_proposal;
 use crate::controller::plans::planner::Refusal;
 use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
 use crate::controller::requests::{NotDone, Outcome, Pending, wait_for};
+use crate::controller::stored_succession::inferred_succession;
 use crate::model::block::SourceId;
 use crate::model::kept_input::{KeptInput, failed_outputs};
 use crate::model::view::{Amendment, GuestEntry};
@@ -37,7 +39,7 @@ impl Controller {
         outcome
     }
 
-    fn try_to_add(&mut self, addition: Addition, pending: &mut Pending) -> Outcome {
+    fn try_to_add(&mut self, mut addition: Addition, pending: &mut Pending) -> Outcome {
         if let Some(guest) = self.view().amendments.guests().find(|guest| guest.id == addition.id) {
             return Ok(Reply::Amended { at: guest.from });
         }
@@ -45,6 +47,10 @@ impl Controller {
         if matches!(&self.view().amendments.proposed, Some(Amendment::Add(guest)) if guest.id == addition.id)
         {
             return wait_for(wait_of_proposal(self.observed()));
+        }
+        if let Role::Ordinary { mends: Some(name) } = Role::of(&addition)? {
+            let kept = kept_for(self.view(), &self.observed().running().graph, &name)?;
+            addition.at = addition.at.or(kept.iter().map(|kept| kept.from).min());
         }
         let finished = if addition.replaces {
             let outputs = Vec::from_iter(self.observed().running().graph.outputs.numbers());
@@ -55,19 +61,42 @@ impl Controller {
         let (amending, baggage) =
             self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?;
         if let Amendment::Add(guest) = &amending.amendment {
-            let joined = &amending.approved.plan.graph;
-            self.source_notes.check_guest(
-                (self.observed(), &self.ingest),
-                joined,
-                guest,
-                baggage.replaces,
-            )?;
+            self.succession_with(&amending.approved.plan.graph, guest, &baggage.role)?;
         }
         pending.attempts += 1;
         (pending.polled, pending.finished) = (None, None);
         self.propose_amendment(amending, Some(baggage));
         pending.last_attempt = Some(self.view().plans.last_epoch);
         wait_for(Cause::Preparation)
+    }
+
+    /// The succession once this guest has joined, if the main programs would then read the sources' samples rightly.
+    fn succession_with(
+        &self,
+        joined: &Graph,
+        guest: &GuestEntry,
+        role: &Role,
+    ) -> Result<Succession, RequestError> {
+        let joined =
+            main_program::with_guest(self.view(), &self.observed().running().graph, joined, guest, role)?;
+        self.source_notes.check_guest(
+            (self.observed(), &self.ingest),
+            &joined,
+            guest,
+            *role == Role::Replacement,
+        )?;
+        Ok(joined.succession)
+    }
+
+    /// An earlier release stored no succession.
+    pub(in crate::controller) fn state_stored_succession(&mut self) {
+        let is_unstated =
+            self.view().amendments.succession.is_none() && !self.view().amendments.log().is_empty();
+        if is_unstated && self.log.draft.agrees_with(&self.log.committed) {
+            let succession = inferred_succession(self.view(), &self.observed().running().graph);
+            edit!(self, amendments).succession = Some(succession);
+            self.log.draft.refresh();
+        }
     }
 
     /// How far the nodes' input has finished these outputs. The marks may be far behind
@@ -148,9 +177,9 @@ impl Controller {
         let (latest_cut, replacement) = match &amendment {
             Amendment::Add(guest) => {
                 let baggage = self.switcher.take_baggage();
-                let replacement = baggage.replaces.then(|| guest.clone());
-                unclaimed =
-                    (!baggage.is_best_effort && baggage.subscriptions.is_empty()).then(|| guest.name.clone());
+                let replacement = (baggage.role == Role::Replacement).then(|| guest.clone());
+                unclaimed = (baggage.role != Role::BestEffort && baggage.subscriptions.is_empty())
+                    .then(|| guest.name.clone());
                 self.admit(guest, baggage).map(|()| (guest.from, replacement))?
             }
             _ => (Position(u64::MAX), None),
@@ -176,8 +205,8 @@ impl Controller {
     }
 
     fn admit(&mut self, guest: &GuestEntry, baggage: Baggage) -> Result<(), RequestError> {
-        let Baggage { tables, subscriptions, replaces, .. } = baggage;
-        if !can_start_at(self.observed(), guest.from, replaces) {
+        let Baggage { tables, subscriptions, role } = baggage;
+        if !can_start_at(self.observed(), guest.from, role == Role::Replacement) {
             return Err(format!(
                 "the stream reached the start of `{}` before the nodes were ready",
                 guest.name
@@ -189,7 +218,8 @@ impl Controller {
         }
         check_room_to_subscribe(self.observed(), &subscriptions)?;
         let joined = &self.observed().running().plans[&self.view().plans.last_epoch].graph;
-        self.source_notes.check_guest((self.observed(), &self.ingest), joined, guest, replaces)?;
+        let succession = self.succession_with(joined, guest, &role)?;
+        edit!(self, amendments).succession = Some(succession);
         for entry in edit!(self, tables).iter_mut().filter(|entry| tables.contains(&entry.update)) {
             entry.from = Some(Position(0));
         }
@@ -200,6 +230,7 @@ impl Controller {
     fn amend(&mut self, amendment: Amendment) {
         let version = self.log.next();
         edit!(self, amendments).push(version, amendment);
+        edit!(self, amendments).succession.get_or_insert_default();
         self.log.draft.refresh();
         self.record_fingerprint();
         self.switcher.tell_tuner_of_amendment(observed!(self));
@@ -210,6 +241,7 @@ impl Controller {
         name: &str,
         at: Option<Position>,
         discard_unread: bool,
+        next: &[String],
         pending: &mut Pending,
     ) -> Outcome {
         let graph = self.observed().current(None)?.graph.clone();
@@ -227,23 +259,22 @@ impl Controller {
             Some(at) => End::New(at),
             None => find_end(self.observed(), &outputs, finished, at, discard_unread, pending.attempts)?,
         };
+        let ending = |end| Ending { outputs: &outputs, at: end, asked: at, next, discard_unread };
         let wanted = match end {
             End::Already(end) => {
-                if discard_unread {
-                    self.discard_kept_input(&outputs, at)?;
+                match self.kept_to_discard(&outputs, at).filter(|_| discard_unread) {
+                    Some(from) => self.discard_kept_input(&ending(from))?,
+                    None => check_named(&graph, &ending(end))?,
                 }
                 return Ok(Reply::Amended { at: end });
             }
             End::New(at) => at,
         };
         check_inputs_stay_read(&graph, &outputs, wanted, discard_unread)?;
+        let ended = main_program::with_removal(self.view(), &graph, &ending(wanted))?;
         if !discard_unread {
             // A guest may take over as the main program.
-            let sources = self.source_notes.check(
-                (self.observed(), &self.ingest),
-                &graph.with_removal(&outputs, wanted),
-                wanted,
-            )?;
+            let sources = self.source_notes.check((self.observed(), &self.ingest), &ended, wanted)?;
             match self.check_ends(&Ends::from([(wanted, outputs.clone())]), &sources)? {
                 Verdict::Clear => {}
                 Verdict::Undecided => {
@@ -257,17 +288,33 @@ impl Controller {
                 }
             }
         }
-        self.remove_outputs(Amendment::Remove { outputs, at: wanted, fault: None })?;
+        self.commit_removal(&ending(wanted), ended.succession)?;
         self.decide(None, format!("the operator removed `{name}` at position {}", wanted.0));
         Ok(Reply::Amended { at: wanted })
     }
 
-    /// Lets the floor pass the input that is kept because these outputs have failed, unless they are to end `at` a later position.
-    fn discard_kept_input(&mut self, outputs: &[usize], at: Option<Position>) -> Result<(), RequestError> {
+    fn commit_removal(&mut self, ending: &Ending, succession: Succession) -> Result<(), RequestError> {
+        self.remove_outputs(Amendment::Remove {
+            outputs: ending.outputs.to_vec(),
+            at: ending.at,
+            fault: None,
+        })?;
+        edit!(self, amendments).succession = Some(succession);
+        self.log.draft.refresh();
+        Ok(())
+    }
+
+    /// Where to end these failed outputs so that their kept input is given up, unless they are to end `at` a later position.
+    fn kept_to_discard(&self, outputs: &[usize], at: Option<Position>) -> Option<Position> {
         let kept = KeptInput::all(self.view(), &self.observed().running().graph);
         let from = kept.filter(|kept| outputs.contains(&kept.output)).map(|kept| kept.from).min();
-        let Some(at) = at.or(from).filter(|&at| Some(at) <= from) else { return Ok(()) };
-        self.remove_outputs(Amendment::Remove { outputs: outputs.to_vec(), at, fault: None })?;
+        at.or(from).filter(|&at| Some(at) <= from)
+    }
+
+    fn discard_kept_input(&mut self, ending: &Ending) -> Result<(), RequestError> {
+        let (ended, at) =
+            (main_program::with_removal(self.view(), &self.observed().running().graph, ending)?, ending.at);
+        self.commit_removal(ending, ended.succession)?;
         self.decide(None, format!("the operator discarded the input that was kept from position {}", at.0));
         Ok(())
     }

@@ -90,7 +90,9 @@ impl Controller {
             }
             Request::Switch(switch) => self.switch(switch, pending),
             Request::Add(addition) => self.add(addition, pending),
-            Request::Remove { name, at, discard_unread } => self.remove(&name, at, discard_unread, pending),
+            Request::Remove { name, at, discard_unread, next } => {
+                self.remove(&name, at, discard_unread, &next, pending)
+            }
             Request::Tune { on } => {
                 self.observed().current(None)?;
                 edit!(self, plans).tune = on;

@@ -1,6 +1,6 @@
 //! What has been added to the running program and removed from it. Every process applies these to its graph in order.
 
-use retune_graph::{Fault, Numbers, Position, Takeover};
+use retune_graph::{Fault, Numbers, Position, Succession, Takeover};
 use serde::{Deserialize, Serialize};
 
 use super::{Compacted, Fence, PackedProgram};
@@ -15,9 +15,11 @@ pub struct Amendments {
     pub proposed: Option<Amendment>,
     /// Empty before cluster version 30.
     pub fence: Fence,
+    /// `None` before the first amendment, and in a run that an earlier release stored until a leader has opened it.
+    pub succession: Option<Succession>,
 }
 
-/// [`Amendments`] as they are sent and stored. A released form cannot gain a field, so a fence is the log's last entry.
+/// [`Amendments`] as they are sent and stored. A released form cannot gain a field, so the newer ones are the log's last entries.
 #[derive(Serialize, Deserialize)]
 struct Encoded {
     log: Vec<AmendmentEntry>,
@@ -26,6 +28,9 @@ struct Encoded {
 
 impl From<Amendments> for Encoded {
     fn from(mut amendments: Amendments) -> Encoded {
+        if let Some(succession) = amendments.succession.take() {
+            amendments.push(ViewVersion(0), Amendment::Main(succession));
+        }
         if !amendments.fence.is_empty() {
             amendments.push(ViewVersion(0), Amendment::Fence(amendments.fence.clone()));
         }
@@ -39,7 +44,11 @@ impl From<Encoded> for Amendments {
             Some(AmendmentEntry { amendment: Amendment::Fence(fence), .. }) => fence,
             _ => Fence::default(),
         };
-        Amendments { log, proposed, fence }
+        let succession = match log.pop_if(|it| matches!(it.amendment, Amendment::Main(_))) {
+            Some(AmendmentEntry { amendment: Amendment::Main(succession), .. }) => Some(succession),
+            _ => None,
+        };
+        Amendments { log, proposed, fence, succession }
     }
 }
 
@@ -76,8 +85,10 @@ pub enum Amendment {
     Compacted(Compacted),
     /// Only the encoding of [`Amendments::fence`].
     Fence(Fence),
-    /// A compaction's record of the main programs that it has kept. Not before cluster version 30.
+    /// The record of the main programs that compactions wrote up to c374c22e. It is read only to write the succession.
     PastTakeovers(Vec<Takeover>),
+    /// Only the encoding of [`Amendments::succession`].
+    Main(Succession),
 }
 
 /// Why an output has ended although nobody removed it.
@@ -129,14 +140,6 @@ impl Amendments {
             Amendment::Add(guest) => Some(guest),
             _ => None,
         })
-    }
-
-    pub fn past_takeovers(&self) -> &[Takeover] {
-        let found = self.log.iter().find_map(|entry| match &entry.amendment {
-            Amendment::PastTakeovers(takeovers) => Some(&takeovers[..]),
-            _ => None,
-        });
-        found.unwrap_or_default()
     }
 
     /// Why an output has ended. `None` if it goes on, or if the operator removed it.
@@ -191,6 +194,7 @@ impl Amendment {
             | Amendment::Gap { .. }
             | Amendment::Compacted(_)
             | Amendment::PastTakeovers(_)
+            | Amendment::Main(_)
             | Amendment::Fence(_) => None,
         }
     }

@@ -4,7 +4,7 @@
 use retune_graph::{Graph, Joined, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{Amendment, AmendmentEntry, Amendments, ClusterVersion};
+use super::{Amendment, AmendmentEntry, Amendments};
 use crate::limits::MAX_FORGOTTEN_NAMES;
 
 /// It follows the rewritten entries. The version of its own entry is that of `revision_at_floor`.
@@ -47,7 +47,6 @@ impl Amendments {
         forgotten: &[Joined],
         oldest: usize,
         floor: Position,
-        cluster_version: ClusterVersion,
     ) -> Amendments {
         // An amendment that the floor has yet to pass will rename snapshots, so it must keep its own revision.
         let (revision_at_floor, version) = self.last_change_before(floor);
@@ -57,7 +56,7 @@ impl Amendments {
         let (old, recent) = self.log.split_at(self.log.len() - (self.revision() - revision));
 
         // Guests come first. One may read a stage that only a forgotten guest had kept from ending.
-        let mut new = Amendments { fence: self.fence.clone(), ..Amendments::default() };
+        let mut new = Amendments { log: Vec::new(), ..self.clone() };
         let mut names = self.last_compaction().map_or(Vec::new(), |(_, compacted)| compacted.names.clone());
         let mut joined = graph.guests.iter();
         for entry in old {
@@ -75,10 +74,8 @@ impl Amendments {
             Amendment::Gap { next: joined.next().map_or(graph.next_numbers(), |guest| guest.first) },
         );
         new.log.extend(endings(old, forgotten));
-        let mut takeovers = graph.takeovers_before(floor);
-        takeovers.retain(|takeover| forgotten.iter().all(|it| it.id != takeover.guest));
-        if cluster_version >= ClusterVersion::V30 && !takeovers.is_empty() {
-            new.push(version, Amendment::PastTakeovers(takeovers));
+        if let Some(succession) = &mut new.succession {
+            forgotten.iter().for_each(|it| succession.forget(it.id, it.first.output..it.end.output));
         }
         names.drain(..names.len().saturating_sub(MAX_FORGOTTEN_NAMES));
         new.push(version, Amendment::Compacted(Compacted { revision, revision_at_floor, names }));
@@ -107,6 +104,7 @@ fn endings(log: &[AmendmentEntry], forgotten: &[Joined]) -> Vec<AmendmentEntry> 
             | Amendment::Gap { .. }
             | Amendment::Compacted(_)
             | Amendment::Fence(_)
+            | Amendment::Main(_)
             | Amendment::PastTakeovers(_) => {
                 continue;
             }
