@@ -10,16 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend |  | [test_changes_heirs.py](../../checks/finds/changes/test_changes_heirs.py) | No fix was tried |
-| [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan |  | [test_changes_overlap.py](../../checks/finds/changes/test_changes_overlap.py) | No fix was tried |
-| [B93](B93-repeated-packets-of-long-heaps.md) | Repeated packets of heaps that outlast `--wait` cost timely ones |  | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | No fix was tried. The fix of B90 or B91 made it worse |
-| [B90](B90-a-wrong-clock-beside-long-heaps.md) | One wrong clock costs the other antennas samples if heaps outlast `--wait` | with its tests | [test_gateway_long_heaps.py](../../checks/finds/gateway/test_gateway_long_heaps.py) | Fixed for a clock two heaps ahead. Half a heap ahead costs less than it did |
-| [B63](B63-one-repeated-or-lost-packet-keeps.md) | One repeated or lost packet keeps a whole late stretch out of `dump --salvage` |  | [test_audit_salvage.py](../../checks/finds/audit/test_audit_salvage.py) | No fix yet |
-| [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway takes before it hears of a `replace` can be misread | nothing | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | To refuse such a `replace` also refused right ones, and was undone |
-| [A102](A102-an-antenna-is-inherited-wrongly.md) | A heap that names no antenna can be stored under another |  | [test_gateway_names.py](../../checks/finds/gateway/test_gateway_names.py) | No fix yet |
-| [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believes a clock that is up to 0.1 s ahead, even with a shorter `--wait` |  | [test_short_wait.py](../../tests/large/test_short_wait.py) | No fix was tried |
-| [A120](A120-elections-widen-the-clock.md) | Each change of leader widens the tolerance for a clock that is ahead |  | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | No fix was tried |
-| [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lags is believed while the other antennas' heaps look early |  | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -63,6 +53,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A124](A124-replace-dropped-the-calibration.md) | `replace` dropped the tables that had been set live, in silence | with its tests | [test_carried_tables.py](../../tests/guests/test_carried_tables.py) | protocol, format. Some replacements need `--drop` or `--carry` |
+| [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend | with its tests | [test_stated_main.py](../../tests/guests/test_stated_main.py) | protocol, format |
+| [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan | with its tests | [test_mend_and_next_scan.py](../../tests/guests/test_mend_and_next_scan.py) | protocol, format |
+| [C118](C118-a-monitor-added-before-the-mend.md) | A best-effort guest that is added at a fault, before the mend, becomes the main program | with its tests | [test_heirs.py](../../tests/guests/test_heirs.py) | protocol, format |
+| [C125](C125-a-failed-side-guest-holds-a-queued-scan.md) | A side guest that has failed stops the stream at a handover by `add` and `remove` | with its tests | [test_stated_main.py](../../tests/guests/test_stated_main.py) | A `remove` beside several guests needs `--next` |
 | [A111](A111-vdif-heard-before-a-replacement.md) | Frames of VDIF that a gateway took before it heard of a `replace` could be misread | with its tests | [test_unheard_replacement.py](../../tests/gateway/test_unheard_replacement.py) | Input pauses while a change of `unpack` is committed |
 | [B74](B74-bursts-in-an-excess-are-missed.md) | Bursts inside an excess of power, or faint beside bright ones, are missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
 | [B88](B88-a-wide-burst-is-charged-for-itself.md) | A lone wide burst is charged for its own trial 0, and can be missed | with its tests | [test_trigger_numbers.py](../../tests/clients/test_trigger_numbers.py) | A search needs the stage `bursts`, and more cores |
@@ -82,10 +77,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A125](A125-calibrate-without-the-delays.md) | `calibrate` set useless gains on a tracking run if it was not given the delays | with its tests | [test_calibrating_while_tracking.py](../../tests/python/test_calibrating_while_tracking.py) | It waits for delays that were just set |
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source took sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A noisy antenna among three takes `leave_out` |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` let a blind majority set the gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Solving takes 3 to 7 times as long with 512 antennas |
-| [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend | with its tests | [test_stated_main.py](../../tests/guests/test_stated_main.py) | protocol, format |
-| [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan | with its tests | [test_mend_and_next_scan.py](../../tests/guests/test_mend_and_next_scan.py) | protocol, format |
-| [C118](C118-a-monitor-added-before-the-mend.md) | A best-effort guest that is added at a fault, before the mend, becomes the main program | with its tests | [test_heirs.py](../../tests/guests/test_heirs.py) | protocol, format |
-| [C125](C125-a-failed-side-guest-holds-a-queued-scan.md) | A side guest that has failed stops the stream at a handover by `add` and `remove` | with its tests | [test_stated_main.py](../../tests/guests/test_stated_main.py) | A `remove` beside several guests needs `--next` |
 | [B94](B94-the-only-copy-of-a-run.md) | A controller that was given `--dir` alone had the only copy of its run | with its tests | [test_only_copy.py](../../tests/control/test_only_copy.py) | It needs `--mirror` or `--no-mirror` |
 | [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |

@@ -67,11 +67,21 @@ class Client:
         best_effort: bool,
         force: bool,
         mends: str | None,
-    ) -> tuple[int, dict[str, int], list[str]]: ...
+        carry: dict[str, str],
+        drop: list[str],
+    ) -> tuple[int, dict[str, int], list[str], dict[str, str]]: ...
     def replace(
-        self, program: Loaded, name: str, inputs: dict[str, str], at: int | None, subscriptions: list[str], force: bool
-    ) -> tuple[int, dict[str, int], list[str]]: ...
-    def remove(self, name: str, at: int | None, discard_unread: bool, next: list[str]) -> int: ...
+        self,
+        program: Loaded,
+        name: str,
+        inputs: dict[str, str],
+        at: int | None,
+        subscriptions: list[str],
+        force: bool,
+        carry: dict[str, str],
+        drop: list[str],
+    ) -> tuple[int, dict[str, int], list[str], dict[str, str]]: ...
+    def remove(self, name: str, at: int | None, discard_unread: bool, next: list[str], drop: list[str]) -> int: ...
     def source(self, input: str, range: tuple[int, int] | None, ranges: dict[str, tuple[int, int]], host: str | None) -> Source: ...
     def consumer(
         self,

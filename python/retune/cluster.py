@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 import weakref
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
 from numbers import Integral
 from pathlib import Path
@@ -37,6 +37,8 @@ class Guest:
     """For each of its inputs, the token of the running program's stream that is its token 0."""
     outputs: list[str]
     """The names to give to `Cluster.read`."""
+    carried: dict[str, str] = field(default_factory=dict)
+    """Its tables that have contents from the running program, each with the table that it carries on from."""
 
 
 class Cluster:
@@ -98,6 +100,8 @@ class Cluster:
         best_effort: bool = False,
         force: bool = False,
         mends: str | None = None,
+        carry: str | Sequence[str] | Mapping[str, str] = (),
+        drop: str | Sequence[str] = (),
     ) -> Guest:
         """Adds a guest program to the running one, whose own outputs go on without a gap.
 
@@ -111,11 +115,13 @@ class Cluster:
             best_effort: The host never waits for it. If it has state and falls behind, readers get `Evicted`.
             force: Adds it even if the nodes are not expected to carry the load then.
             mends: The failed guest or output whose kept input it takes. It then starts there by default.
+            carry: Its tables that get the versions of the running ones of the same name, or a mapping to other names.
+                A guest that takes over gets those that were set live by default.
+            drop: The running tables that it is not to carry over, although they were set live.
         """
         names = _listed(subscriptions)
-        return Guest(
-            *self._client.add(program._check(), name, dict(inputs or {}), at, names, best_effort, force, mends)
-        )
+        options = at, names, best_effort, force, mends, _paired(carry), _listed(drop)
+        return Guest(*self._client.add(program._check(), name, dict(inputs or {}), *options))
 
     # When to use `force`: see crates/cli/src/commands/add.rs.
     def replace(
@@ -127,17 +133,27 @@ class Cluster:
         at: int | None = None,
         subscriptions: str | Sequence[str] = "default",
         force: bool = False,
+        carry: str | Sequence[str] | Mapping[str, str] = (),
+        drop: str | Sequence[str] = (),
     ) -> Guest:
         """Starts another program on the run's inputs at position `at`, and ends all older outputs there, with no gap.
 
         The arguments are those of `add`, but the program must read every input of the run, and nothing else.
+        Tables that were set live carry over to those of the same name, unless `program` was given new contents.
         """
         names = _listed(subscriptions)
-        return Guest(*self._client.replace(program._check(), name, dict(inputs or {}), at, names, force))
+        options = at, names, force, _paired(carry), _listed(drop)
+        return Guest(*self._client.replace(program._check(), name, dict(inputs or {}), *options))
 
     # When to use `discard_unread`: see crates/cli/src/commands/remove.rs.
     def remove(
-        self, name: str, *, at: int | None = None, discard_unread: bool = False, next: str | Sequence[str] = ()
+        self,
+        name: str,
+        *,
+        at: int | None = None,
+        discard_unread: bool = False,
+        next: str | Sequence[str] = (),
+        drop: str | Sequence[str] = (),
     ) -> int:
         """Ends an output or a guest at position `at`, or as soon as possible, and returns that position.
 
@@ -147,8 +163,9 @@ class Cluster:
             discard_unread: Lets it end in the past, so that output which has not been read is lost.
             next: The guest that takes over if this ends the main program, or one for each input. By default it is the
                 ordinary guest that starts there, or else the only one.
+            drop: The tables that were set live, and that the guest which takes over is to do without.
         """
-        return self._client.remove(name, at, discard_unread, _listed(next))
+        return self._client.remove(name, at, discard_unread, _listed(next), _listed(drop))
 
     def source(self, input: str, part: range | None = None, *, host: str | None = None, **axes: range) -> Source:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it.
@@ -368,6 +385,10 @@ def _command(verb: str, *words: str | Path) -> None:
 
 def _moment(when: object) -> str:
     return str(when) if isinstance(when, str | Integral) else time_text(when)
+
+
+def _paired(names: str | Sequence[str] | Mapping[str, str]) -> dict[str, str]:
+    return dict(names) if isinstance(names, Mapping) else {name: name for name in _listed(names)}
 
 
 def _listed(names: str | Sequence[str]) -> list[str]:

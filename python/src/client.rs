@@ -72,9 +72,20 @@ impl Client {
         best_effort: bool,
         force: bool,
         mends: Option<String>,
+        carry: BTreeMap<String, String>,
+        drop: Vec<String>,
     ) -> PyResult<Guest> {
-        let options =
-            AddOptions { name, inputs, at: at.map(Position), subscriptions, best_effort, force, mends };
+        let options = AddOptions {
+            name,
+            inputs,
+            at: at.map(Position),
+            subscriptions,
+            best_effort,
+            force,
+            mends,
+            carry,
+            drop,
+        };
         wait(py, self.0.add(&program.0, options)).map(guest)
     }
 
@@ -88,6 +99,8 @@ impl Client {
         at: Option<u64>,
         subscriptions: Vec<String>,
         force: bool,
+        carry: BTreeMap<String, String>,
+        drop: Vec<String>,
     ) -> PyResult<Guest> {
         let options = AddOptions {
             name,
@@ -97,6 +110,8 @@ impl Client {
             best_effort: false,
             force,
             mends: None,
+            carry,
+            drop,
         };
         wait(py, self.0.replace(&program.0, options)).map(guest)
     }
@@ -108,8 +123,9 @@ impl Client {
         at: Option<u64>,
         discard_unread: bool,
         next: Vec<String>,
+        drop: Vec<String>,
     ) -> PyResult<u64> {
-        let options = RemoveOptions { at: at.map(Position), discard_unread, next };
+        let options = RemoveOptions { at: at.map(Position), discard_unread, next, drop };
         wait(py, self.0.remove(name, options)).map(|at| at.0)
     }
 
@@ -266,8 +282,8 @@ fn part_options(first: Option<(usize, usize)>, ranges: Ranges) -> SourceOptions 
 }
 
 /// The fields of `retune.Guest`.
-type Guest = (u64, BTreeMap<String, u64>, Vec<String>);
+type Guest = (u64, BTreeMap<String, u64>, Vec<String>, BTreeMap<String, String>);
 
-fn guest(Added { from, inputs, outputs, .. }: Added) -> Guest {
-    (from.0, inputs.into_iter().map(|(input, (_, first))| (input, first)).collect(), outputs)
+fn guest(Added { from, inputs, outputs, carried, .. }: Added) -> Guest {
+    (from.0, inputs.into_iter().map(|(input, (_, first))| (input, first)).collect(), outputs, carried)
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use retune_formats::Stated;
-use retune_graph::{Diagnostic, Graph, Guest, Position, input_tap, is_input_tap};
+use retune_graph::{Diagnostic, Graph, Guest, Position, TableId, input_tap, is_input_tap};
 use retune_protocol::KeptInput;
-use retune_protocol::request::{Addition, Reply, Request};
-use retune_protocol::view::RunId;
+use retune_protocol::request::{Addition, Carrying, Reply, Request, TableSource};
+use retune_protocol::view::{RunId, View};
 use retune_stages::Loaded;
 use tokio::task::JoinSet;
 
@@ -35,6 +35,11 @@ pub struct AddOptions {
     pub force: bool,
     /// The failed guest or output whose kept input it takes. It then starts there, unless `at` is given.
     pub mends: Option<String>,
+    /// Tables of its own, each with the running table whose versions it gets. A guest that takes over gets those of
+    /// the same name by default, if they were set live.
+    pub carry: BTreeMap<String, String>,
+    /// The running tables that it is not to carry over.
+    pub drop: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,6 +50,8 @@ pub struct RemoveOptions {
     pub discard_unread: bool,
     /// If this ends the main program of an input, the first of these guests that reads that input takes over.
     pub next: Vec<String>,
+    /// The tables that were set live, and that the guest which takes over is to do without.
+    pub drop: Vec<String>,
 }
 
 /// A guest that has joined.
@@ -57,6 +64,8 @@ pub struct Added {
     pub outputs: Vec<String>,
     /// The outputs that it replaces, and where each ends.
     pub ended: BTreeMap<String, Position>,
+    /// Its tables that have contents from the running program, each with the table that it carries on from.
+    pub carried: BTreeMap<String, String>,
     /// Its own `frequency`, which labels its outputs, and that of what it reads, if the two differ.
     pub frequencies: Option<(f64, f64)>,
 }
@@ -71,6 +80,8 @@ impl AddOptions {
             best_effort: false,
             force: false,
             mends: None,
+            carry: BTreeMap::new(),
+            drop: Vec::new(),
         }
     }
 }
@@ -88,12 +99,13 @@ impl Client {
     }
 
     async fn join(&self, guest: &Loaded, options: AddOptions, replaces: bool) -> Result<Added> {
-        let AddOptions { name, inputs, at, subscriptions, best_effort, force, mends } = options;
+        let AddOptions { name, inputs, at, subscriptions, best_effort, force, mends, carry, drop: dropped } =
+            options;
         let (run, host) = self.run().await?;
         // A mend has the labels of the scan at its start, which may lie well before the present.
         let mended = mends.as_ref().map_or(Vec::new(), |name| host.outputs_called(name));
         let start = at.or(self.operator.look(|operator| {
-            let kept = KeptInput::all(&operator.resolved().view, &*operator.resolved().run.as_ref()?.graph);
+            let kept = KeptInput::all(&operator.resolved().view, &operator.resolved().run.as_ref()?.graph);
             kept.filter(|kept| mended.contains(&kept.output)).map(|kept| kept.from).min()
         }));
         inputs.keys().try_for_each(|input| find_input(&guest.graph, input).map(drop))?;
@@ -134,10 +146,14 @@ impl Client {
             force,
             replaces,
             mends,
+            carrying: Carrying { carry: carry.into_iter().collect(), drop: dropped, sources: sources(guest) },
         };
         match client.request(Request::Add(addition)).await? {
             Reply::Amended { at } => {
-                Ok(Added { frequencies, ..Added::of(&join(at)?, id, &name, at, replaces) })
+                let joined = join(at)?;
+                let carried =
+                    self.operator.until_seen(|it| Ok(carried(&it.resolved().view, run, id, &joined))).await?;
+                Ok(Added { frequencies, carried, ..Added::of(&joined, id, &name, at, replaces) })
             }
             other => Err(unexpected(other)),
         }
@@ -165,12 +181,36 @@ impl Client {
     /// Ends an output, or all those of a guest, and with them the stages that nothing else needs. Returns the position
     /// at which they end. What lies before it can still be read.
     pub async fn remove(&self, name: &str, options: RemoveOptions) -> Result<Position> {
-        let RemoveOptions { at, discard_unread, next } = options;
-        match self.request(Request::Remove { name: name.into(), at, discard_unread, next }).await? {
+        let RemoveOptions { at, discard_unread, next, drop } = options;
+        match self.request(Request::Remove { name: name.into(), at, discard_unread, next, drop }).await? {
             Reply::Amended { at } => Ok(at),
             other => Err(unexpected(other)),
         }
     }
+}
+
+fn sources(guest: &Loaded) -> Vec<TableSource> {
+    let source = |table: TableId| match guest.table_file(table) {
+        _ if guest.is_replaced(table) || guest.program.defines.contains_key(&guest.graph[table].name) => {
+            TableSource::Given
+        }
+        Some(_) => TableSource::File,
+        None => TableSource::Program,
+    };
+    guest.graph.tables.numbers().map(TableId).map(source).collect()
+}
+
+/// See [`Added::carried`]. `None` until the view has the guest, which is the last of `joined`.
+fn carried(view: &View, run: RunId, guest: u64, joined: &Graph) -> Option<BTreeMap<String, String>> {
+    if view.run_id() == Some(run) && view.amendments.guests().all(|it| it.id != guest) {
+        return None;
+    }
+    let own = joined.guests.last().map_or(0..0, |it| it.first.table..it.end.table);
+    let links = own.filter(|&it| view.inheritance.is_changed(&view.tables, it)).filter_map(|heir| {
+        let from = joined.tables.get(view.inheritance.link(heir)?.from_table)?;
+        Some((joined.tables[heir].name.clone(), from.name.clone()))
+    });
+    Some(links.collect())
 }
 
 /// Builds a guest again, with the values that overrule its defaults, since its stages' arguments may be worked out from
@@ -234,6 +274,7 @@ impl Added {
             inputs: inputs.collect(),
             outputs: outputs.collect(),
             ended: ends.collect(),
+            carried: BTreeMap::new(),
             frequencies: None,
         }
     }

@@ -13,7 +13,6 @@ use retune_protocol::Failure;
 use retune_protocol::request::Request;
 use retune_protocol::view::{TableEntry, View};
 
-use crate::submit::FROM_THE_PROGRAM;
 use crate::{Client, Error, Result};
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
@@ -66,7 +65,7 @@ impl Client {
             match bytes {
                 Some(bytes) => folder.keep(&version, shape, &bytes)?,
                 // Whoever replays the history has the program.
-                None if version.origin == FROM_THE_PROGRAM => {}
+                None if version.origin == TableEntry::FROM_THE_PROGRAM => {}
                 None => lost.push(version),
             }
         }

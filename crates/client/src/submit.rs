@@ -16,9 +16,6 @@ use crate::client::unexpected;
 use crate::endpoint::find_output;
 use crate::{Client, DEFAULT_SUBSCRIPTION, Error, Result};
 
-/// The origin of a table that no file holds.
-pub(crate) const FROM_THE_PROGRAM: &str = "the program";
-
 /// How often the controller hears that a submitter is still there.
 const SUBMITTING_EVERY: Duration = Duration::from_secs(1);
 
@@ -195,7 +192,7 @@ pub(crate) fn first_versions(loaded: &Loaded) -> Result<Vec<(TableEntry, Bytes)>
         let origin = match file {
             Some(file) => file.display().to_string(),
             None if loaded.is_replaced(TableId(table)) => "an array".into(),
-            None => FROM_THE_PROGRAM.into(),
+            None => TableEntry::FROM_THE_PROGRAM.into(),
         };
         (entry(table, &bytes, origin), bytes)
     });

@@ -148,6 +148,9 @@ fn view() -> View {
             "update": 301, "table": 302, "hash": vec![200; 32], "chunk_hashes": [vec![201; 32]], "bytes": 303,
             "origin": "o", "from": 304, "expired": true,
         }])),
+        inheritance: section(json!({
+            "originals": {"301": [1, 2, 3, 4, 5, 6, 7, 8]}, "links": {"302": {"from_table": 303, "until": 304}},
+        })),
         subscriptions: section(json!([{
             "name": "s", "output": 301, "slice": {"beam": range(302, 303)}, "since": 304, "confirmed": 305,
             "is_best_effort": true,

@@ -75,6 +75,10 @@ struct Guest {
     #[serde(default)]
     force: bool,
     mends: Option<String>,
+    #[serde(default)]
+    carry: BTreeMap<String, String>,
+    #[serde(default)]
+    drop: Vec<String>,
 }
 
 /// What a submission and a guest have in common. `serde` cannot both flatten fields and refuse unknown ones.
@@ -92,6 +96,7 @@ struct Removal {
     at: Option<Position>,
     discard_unread: bool,
     next: Vec<String>,
+    drop: Vec<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -170,12 +175,15 @@ async fn join(client: Client, name: String, body: Bytes, replaces: bool) -> Answ
         best_effort,
         force,
         mends,
+        carry,
+        drop: dropped,
     } = block_in_place(|| parse(&body))?;
     drop(body);
     let loaded = block_in_place(|| Files { program, file, defines, includes, tables }.load())?;
     let usual = AddOptions::named(&name);
     let subscriptions = subscriptions.unwrap_or(usual.subscriptions);
-    let options = AddOptions { name, inputs, at, subscriptions, best_effort, force, mends };
+    let options =
+        AddOptions { name, inputs, at, subscriptions, best_effort, force, mends, carry, drop: dropped };
     let added =
         if replaces { client.replace(&loaded, options).await } else { client.add(&loaded, options).await }?;
     let inputs = added
@@ -184,6 +192,9 @@ async fn join(client: Client, name: String, body: Bytes, replaces: bool) -> Answ
         .map(|(input, (stream, first))| (input, json!({ "stream": stream, "first": first })));
     let mut answer =
         json!({ "from": added.from, "inputs": inputs.collect::<Value>(), "outputs": added.outputs });
+    if !added.carried.is_empty() {
+        answer["carried"] = json!(added.carried);
+    }
     if replaces {
         answer["ended"] = json!(added.ended);
     }
@@ -191,8 +202,8 @@ async fn join(client: Client, name: String, body: Bytes, replaces: bool) -> Answ
 }
 
 pub async fn remove(Order(client): Order, Path(name): Path<String>, _: NoQuery, body: Bytes) -> Answer {
-    let Removal { at, discard_unread, next } = parse(&body)?;
-    Ok(Json(json!({ "at": client.remove(&name, RemoveOptions { at, discard_unread, next }).await? })))
+    let Removal { at, discard_unread, next, drop } = parse(&body)?;
+    Ok(Json(json!({ "at": client.remove(&name, RemoveOptions { at, discard_unread, next, drop }).await? })))
 }
 
 pub async fn stop(Order(client): Order, _: NoQuery, body: Bytes) -> Answer {

@@ -49,6 +49,12 @@ struct GuestArgs {
     /// Hold its outputs for this subscription, or with NAME=OUTPUT only that one; may be repeated
     #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscriptions: Vec<String>,
+    /// Give this table the versions of the running one of the same name, or of THEIRS; may be repeated [default, if it takes over: each that was set live]
+    #[arg(long, value_name = "TABLE[=THEIRS]")]
+    carry: Vec<String>,
+    /// Do not carry over this running table, although it was set live; may be repeated
+    #[arg(long, value_name = "TABLE")]
+    drop: Vec<String>,
     /// Start it even if the nodes are not expected to carry the load then
     // Gets past a forecast that is too gloomy. That gain was not measured. Off because a guest that is too
     // heavy holds up its host: one took the nodes from 2.11 to 4.02 core-seconds a GB
@@ -87,6 +93,7 @@ impl GuestArgs {
         let loaded = self.program.load()?;
         let stem = self.program.program.file_stem().unwrap_or_default().to_string_lossy();
         let name = self.name.unwrap_or(stem.into());
+        let carry = self.carry.iter().map(|it| it.split_once('=').unwrap_or((it, it)));
         let options = AddOptions {
             name: name.clone(),
             inputs: inputs.into_iter().collect(),
@@ -94,6 +101,8 @@ impl GuestArgs {
             subscriptions: self.subscriptions,
             best_effort: role == Role::BestEffortGuest,
             force: self.force,
+            carry: carry.map(|(mine, theirs)| (mine.into(), theirs.into())).collect(),
+            drop: self.drop,
             mends: if let Role::Guest { mends } = &role { mends.clone() } else { None },
         };
         let added = cluster.with_client(async |client| {
@@ -113,6 +122,7 @@ impl GuestArgs {
             say!("input {input} reads {stream} from token {first}");
         }
         added.outputs.iter().for_each(|output| say!("output {output}"));
+        added.carried.iter().for_each(|(table, from)| say!("table {table} carries on from {from}"));
         added.ended.iter().for_each(|(output, at)| say!("{output} ends at position {}", at.0));
         if let Some((own, read)) = added.frequencies {
             note!(

@@ -23,12 +23,19 @@ pub struct Remove {
     /// The guest that takes over if this ends the main program; repeat it if the inputs need different ones [default: the ordinary guest that starts there, or else the only one]
     #[arg(long, value_name = "GUEST")]
     next: Vec<String>,
+    /// Let the guest that takes over do without this table, although it was set live; may be repeated
+    #[arg(long, value_name = "TABLE")]
+    drop: Vec<String>,
 }
 
 impl Remove {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        let options =
-            RemoveOptions { at: self.at.map(Position), discard_unread: self.discard_unread, next: self.next };
+        let options = RemoveOptions {
+            at: self.at.map(Position),
+            discard_unread: self.discard_unread,
+            next: self.next,
+            drop: self.drop,
+        };
         let at =
             cluster.with_client(async |client| client.remove(&self.name, options).await.into_diagnostic())?;
         say!("{} ends at position {}", self.name, at.0);

@@ -138,7 +138,8 @@ impl Request {
             Submit(submission) => check_submission(submission),
             Switch(switch) => check_switch(switch),
             Add(addition) => check_addition(addition),
-            Remove { name, at, next, .. } => {
+            Remove { name, at, next, drop, .. } => {
+                check_table_names(drop)?;
                 at_most("the length of an output's name", name.len(), MAX_TEXT_BYTES)?;
                 check_names("the length of the next guests' names", next)?;
                 check_token(at.map_or(0, |at| at.0))
@@ -295,7 +296,9 @@ pub(crate) fn check_packed_run(run: &Run) -> Checked {
 }
 
 fn check_addition(addition: &Addition) -> Checked {
-    let Addition { name, program, taps, at, tables, subscriptions, mends, .. } = addition;
+    let Addition { name, program, taps, at, tables, subscriptions, mends, carrying, .. } = addition;
+    check_table_names(carrying.carry.iter().flat_map(|(mine, theirs)| [mine, theirs]).chain(&carrying.drop))?;
+    at_most("the number of a guest's tables", carrying.sources.len(), tables.len())?;
     check_names("the length of a mended guest's name", mends)?;
     at_most("the length of a guest's name", name.len(), MAX_NAME_BYTES)?;
     at_most("the size of the guest in bytes", encoded_bytes(&(program, taps)), MAX_PROGRAM_BYTES / 4)?;
@@ -306,6 +309,11 @@ fn check_addition(addition: &Addition) -> Checked {
 
 fn check_names<'a>(what: &'static str, names: impl IntoIterator<Item = &'a String>) -> Checked {
     at_most(what, names.into_iter().map(|name| name.len() + 1).sum(), MAX_TEXT_BYTES)
+}
+
+fn check_table_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Checked {
+    let bytes = names.into_iter().map(|name| name.len() + 1).sum();
+    at_most("the length of the tables' names", bytes, crate::limits::MAX_TABLES_BYTES)
 }
 
 /// Whether there is room for one more amendment, and then to remove so many outputs. Guests leave a quarter of the

@@ -163,6 +163,8 @@ pub enum Request {
         discard_unread: bool,
         /// If this ends the main program of an input, the first of these guests that reads that input takes over.
         next: Vec<String>,
+        /// The tables that were set live, and that the guest which takes over is not to have.
+        drop: Vec<String>,
     },
 
     /// The same as `Status`, but answered even while the control store hangs. It is then not [`Status::confirmed`].
@@ -254,6 +256,30 @@ pub struct Addition {
     pub replaces: bool,
     /// The failed output, or guest, whose kept input it takes. It then starts there, unless `at` is given.
     pub mends: Option<String>,
+    pub carrying: Carrying,
+}
+
+/// What the operator has said of the tables that a guest could carry over from the running program.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Carrying {
+    /// Tables of the guest, each with the running table that it carries on from.
+    pub carry: Vec<(String, String)>,
+    /// The running tables that are not carried over.
+    pub drop: Vec<String>,
+    /// For each table of the guest, in order.
+    pub sources: Vec<TableSource>,
+}
+
+/// Where a table's first contents come from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum TableSource {
+    /// They are listed in the program, or are a stage's default.
+    #[default]
+    Program,
+    /// A file that the program names.
+    File,
+    /// The operator gave them with this command.
+    Given,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

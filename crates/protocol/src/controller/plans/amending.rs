@@ -30,7 +30,7 @@ use crate::model::view::{Amendment, GuestEntry, PackedProgram, Subscription, Tab
 use crate::settings::CONTACT_TIMEOUT;
 use crate::wire::bounds::{check_amendments, check_axes};
 use crate::wire::report::ClientReport;
-use crate::wire::request::{Addition, RequestError, Target};
+use crate::wire::request::{Addition, Carrying, RequestError, Target};
 use crate::{Time, ViewVersion};
 
 /// Unless it is told otherwise, a guest starts this far ahead of the input, which is the time for planning and preparing.
@@ -61,6 +61,7 @@ pub struct Baggage {
     pub subscriptions: Vec<Subscription>,
     /// With a replacement come the removals of all older outputs.
     pub role: Role,
+    pub carrying: Carrying,
 }
 
 /// Where outputs end that an operator wants removed.
@@ -251,11 +252,8 @@ impl Switcher {
         });
     }
 
-    pub fn is_replacing(&self) -> bool {
-        self.order
-            .as_ref()
-            .and_then(|order| order.baggage.as_ref())
-            .is_some_and(|it| it.role == Role::Replacement)
+    pub fn proposed_role(&self) -> Option<&Role> {
+        Some(&self.order.as_ref()?.baggage.as_ref()?.role)
     }
 
     pub fn take_baggage(&mut self) -> Baggage {
@@ -301,7 +299,7 @@ fn checked_baggage(
             return Err(kept.describe(old).into());
         }
     }
-    Ok(Baggage { tables: addition.tables.clone(), subscriptions, role })
+    Ok(Baggage { tables: addition.tables.clone(), subscriptions, role, carrying: addition.carrying.clone() })
 }
 
 fn staged_table(seen: Observed<'_>, update: u64) -> Result<&TableEntry, RequestError> {
@@ -332,7 +330,10 @@ pub fn can_start_at(seen: Observed, from: Position, replaces: bool) -> bool {
 /// Whether these staged versions are safely stored. Fails if one has been displaced.
 pub fn are_stored(seen: Observed, updates: &[u64]) -> Result<bool, RequestError> {
     let view = seen.view();
-    let report = |node| seen.report(node).filter(|report| report.version >= view.tables.changed);
+    // A node that has heard of a guest's proposal has heard of its tables, whatever others have been set since.
+    let proposed = view.amendments.proposed.as_ref().map(|_| view.amendments.changed);
+    let known = proposed.map_or(view.tables.changed, |it| it.min(view.tables.changed));
+    let report = |node| seen.report(node).filter(|report| report.version >= known);
     updates.iter().try_fold(true, |are_stored, &update| {
         let hash = &staged_table(seen, update)?.hash;
         let has_it = |&node: &_| report(node).is_some_and(|it| it.tables.contains(hash));

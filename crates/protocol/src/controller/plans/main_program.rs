@@ -78,6 +78,7 @@ pub struct Ending<'a> {
     /// What the operator gave. Behind a stage that peeks, the outputs end later.
     pub asked: Option<Position>,
     pub next: &'a [String],
+    pub drop: &'a [String],
     pub discard_unread: bool,
 }
 

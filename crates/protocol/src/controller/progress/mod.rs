@@ -9,6 +9,7 @@ pub mod eviction;
 pub mod flow;
 pub mod frontier;
 pub mod history;
+pub mod inheriting;
 mod input;
 mod leading_sources;
 mod loan;

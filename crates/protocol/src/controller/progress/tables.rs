@@ -13,8 +13,9 @@ use crate::limits::MAX_TABLES_BYTES;
 use crate::machine::ms;
 use crate::model::block::Hash;
 use crate::model::storage::table_bytes;
-use crate::model::view::TableEntry;
+use crate::model::view::{Inheritance, TableEntry};
 use crate::settings::upload_time;
+use crate::wire::bounds::encoded_bytes;
 use crate::wire::request::RequestError;
 use crate::{Time, ViewVersion};
 
@@ -53,23 +54,41 @@ pub fn tables_with(
     seen: Observed,
     entry: &TableEntry,
 ) -> Result<(Vec<TableEntry>, Option<Position>), RequestError> {
-    if !has_room_for(seen, entry) {
+    // One staged version for each table, so that abandoned ones do not pile up.
+    let mut tables = seen.view().tables.to_vec();
+    tables.retain(|old| old.from.is_some() || old.table != entry.table);
+    tables.push(TableEntry { from: None, expired: false, ..entry.clone() });
+    let reserved = encoded_bytes(&*seen.view().inheritance) + Inheritance::TABLE_BYTES;
+    let forgotten = make_room(seen, &mut tables, &[entry.table], reserved)?;
+    Ok((tables, forgotten))
+}
+
+/// Fails unless there is room for these versions, of which the `grown` tables have new ones, and for so many `reserved`
+/// bytes of their budget. Returns the last position that is forgotten to make it.
+pub fn make_room(
+    seen: Observed,
+    tables: &mut Vec<TableEntry>,
+    grown: &[usize],
+    reserved: usize,
+) -> Result<Option<Position>, RequestError> {
+    let budget = MAX_TABLES_BYTES.saturating_sub(reserved);
+    if !has_room_for(seen, tables, grown, budget) {
         let problem =
             "the nodes hold as many versions as they have room for; try again once output has passed one";
         return Err(problem.into());
     }
-    // One staged version for each table, so that abandoned ones do not pile up.
+    let forgotten = forget_oldest(tables, budget);
+    if grown.is_empty() {
+        return Ok(forgotten);
+    }
     let mut view = seen.view().clone();
-    let tables = view.tables.edit(ViewVersion(0));
-    tables.retain(|old| old.from.is_some() || old.table != entry.table);
-    tables.push(TableEntry { from: None, expired: false, ..entry.clone() });
-    let forgotten = forget_oldest(tables);
+    view.tables.edit(ViewVersion(0)).clone_from(tables);
     check_disks(&view, &seen.running().graph, seen.running().longest_span()).map_err(|why| {
         why.refusal(format!(
             "with one more version of a table {why}, or try again once output has passed an older one"
         ))
     })?;
-    Ok((view.tables.to_vec(), forgotten))
+    Ok(forgotten)
 }
 
 /// Refuses a version of a table that would act on no firing from this position on.
@@ -91,18 +110,16 @@ pub fn check_is_live(seen: Observed, table: usize, from: Position) -> Result<(),
 }
 
 /// Every version that is still needed lies on every node's disk, and may lie in its memory.
-fn has_room_for(seen: Observed, entry: &TableEntry) -> bool {
-    let view = seen.view();
-    let stays = |old: &&TableEntry| !old.expired && (old.from.is_some() || old.table != entry.table);
-    let needed = || view.tables.iter().filter(stays).chain([entry]);
+fn has_room_for(seen: Observed, tables: &[TableEntry], grown: &[usize], budget: usize) -> bool {
+    let (view, needed) = (seen.view(), || tables.iter().filter(|it| !it.expired));
     let mut profiles = view.roster.serving().filter_map(|node| Some(&view.roster.get(node)?.profile));
     let fits = profiles.all(|profile| {
         let bytes = needed().map(|it| table_bytes(profile.footprint, it)).fold(0, u64::saturating_add);
         bytes <= profile.memory_bytes.min(profile.disk_bytes) / 2
     });
     // With no room for a second version, a table could never change.
-    let fits_nodes = fits || needed().filter(|it| it.table == entry.table).count() == 2;
-    fits_nodes && recorded_bytes(needed()) <= MAX_TABLES_BYTES
+    let fits_nodes = fits || grown.iter().all(|&table| needed().filter(|it| it.table == table).count() == 2);
+    fits_nodes && recorded_bytes(needed()) <= budget
 }
 
 /// The position to name for an update that is about to be asked for. `None` if the tables are fixed.
@@ -180,9 +197,9 @@ fn recorded_bytes<'a>(entries: impl IntoIterator<Item = &'a TableEntry>) -> usiz
 }
 
 /// By position, so that what is left of each table's history has no holes. Returns the last position that went.
-fn forget_oldest(tables: &mut Vec<TableEntry>) -> Option<Position> {
+fn forget_oldest(tables: &mut Vec<TableEntry>, budget: usize) -> Option<Position> {
     let mut last = None;
-    while recorded_bytes(&*tables) > MAX_TABLES_BYTES {
+    while recorded_bytes(&*tables) > budget {
         let expired = (0..tables.len()).filter(|&index| tables[index].expired);
         let Some(oldest) = expired.min_by_key(|&index| tables[index].from) else { break };
         last = tables.remove(oldest).from;
@@ -216,7 +233,7 @@ mod tests {
         };
         let mut tables: Vec<_> = (0..1000).rev().map(|from| entry(0, from, from < 999)).collect();
         tables.push(entry(1, 0, false));
-        forget_oldest(&mut tables);
+        forget_oldest(&mut tables, MAX_TABLES_BYTES);
         let left: Vec<u64> = tables.iter().map(|entry| entry.update).collect();
         assert_eq!(left, (873..1000).rev().chain([0]).collect::<Vec<_>>());
     }

@@ -20,6 +20,7 @@ use crate::controller::plans::orders::wait_of_proposal;
 use crate::controller::plans::planner::Refusal;
 use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
+use crate::controller::progress::inheriting::{self, Bequest, Tables};
 use crate::controller::requests::{NotDone, Outcome, Pending, wait_for};
 use crate::controller::stored_succession::inferred_succession;
 use crate::model::block::SourceId;
@@ -61,7 +62,7 @@ impl Controller {
         let (amending, baggage) =
             self.switcher.prepare_guest(observed!(self), addition, finished, pending, &mut self.jobs)?;
         if let Amendment::Add(guest) = &amending.amendment {
-            self.succession_with(&amending.approved.plan.graph, guest, &baggage.role)?;
+            self.records_with(&amending.approved.plan.graph, guest, &baggage)?;
         }
         pending.attempts += 1;
         (pending.polled, pending.finished) = (None, None);
@@ -70,22 +71,41 @@ impl Controller {
         wait_for(Cause::Preparation)
     }
 
-    /// The succession once this guest has joined, if the main programs would then read the sources' samples rightly.
-    fn succession_with(
+    /// The succession and the tables once this guest has joined, if the main programs would then read the sources' samples
+    /// rightly, and no table that was set live is lost unasked.
+    fn records_with(
         &self,
         joined: &Graph,
         guest: &GuestEntry,
-        role: &Role,
-    ) -> Result<Succession, RequestError> {
-        let joined =
-            main_program::with_guest(self.view(), &self.observed().running().graph, joined, guest, role)?;
+        baggage: &Baggage,
+    ) -> Result<(Succession, Tables), RequestError> {
+        let (old, role) = (&self.observed().running().graph, &baggage.role);
+        let joined = main_program::with_guest(self.view(), old, joined, guest, role)?;
         self.source_notes.check_guest(
             (self.observed(), &self.ingest),
             &joined,
             guest,
             *role == Role::Replacement,
         )?;
-        Ok(joined.succession)
+        let mended =
+            joined.succession.mends.iter().find(|it| it.guest == guest.id).and_then(|it| it.outputs.last());
+        let takes_over =
+            |&input: &usize| joined.succession.terms(input).iter().any(|it| it.guest == Some(guest.id));
+        let bequest = match (mended, (0..old.inputs.len()).find(takes_over)) {
+            _ if *role == Role::Replacement => Bequest::All,
+            (Some(&output), _) => Bequest::Of(old.outputs[output].life.guest),
+            (None, Some(input)) => Bequest::Of(old.main_at(input, guest.from).guest),
+            (None, None) => Bequest::None,
+        };
+        let tables = inheriting::with_guest(
+            self.observed(),
+            &joined,
+            guest,
+            &baggage.tables,
+            &baggage.carrying,
+            bequest,
+        )?;
+        Ok((joined.succession, tables))
     }
 
     /// An earlier release stored no succession.
@@ -120,10 +140,11 @@ impl Controller {
         else {
             return Ok(true);
         };
-        let (joined, replaces) =
-            (&self.observed().running().plans[&plan.epoch].graph, self.switcher.is_replacing());
+        let role = self.switcher.proposed_role().expect("a guest is proposed with its baggage");
+        let (run, replaces) = (self.observed().running(), *role == Role::Replacement);
+        let joined = main_program::with_guest(view, &run.graph, &run.plans[&plan.epoch].graph, guest, role)?;
         let sources =
-            self.source_notes.check_guest((self.observed(), &self.ingest), joined, guest, replaces)?;
+            self.source_notes.check_guest((self.observed(), &self.ingest), &joined, guest, replaces)?;
         if !replaces && sources.is_empty() {
             return Ok(true);
         }
@@ -205,25 +226,23 @@ impl Controller {
     }
 
     fn admit(&mut self, guest: &GuestEntry, baggage: Baggage) -> Result<(), RequestError> {
-        let Baggage { tables, subscriptions, role } = baggage;
-        if !can_start_at(self.observed(), guest.from, role == Role::Replacement) {
+        let Baggage { tables, subscriptions, role, .. } = &baggage;
+        if !can_start_at(self.observed(), guest.from, *role == Role::Replacement) {
             return Err(format!(
                 "the stream reached the start of `{}` before the nodes were ready",
                 guest.name
             )
             .into());
         }
-        if !are_stored(self.observed(), &tables)? {
+        if !are_stored(self.observed(), tables)? {
             return Err(format!("the tables of `{}` are no longer on two nodes", guest.name).into());
         }
-        check_room_to_subscribe(self.observed(), &subscriptions)?;
+        check_room_to_subscribe(self.observed(), subscriptions)?;
         let joined = &self.observed().running().plans[&self.view().plans.last_epoch].graph;
-        let succession = self.succession_with(joined, guest, &role)?;
+        let (succession, tables) = self.records_with(joined, guest, &baggage)?;
         edit!(self, amendments).succession = Some(succession);
-        for entry in edit!(self, tables).iter_mut().filter(|entry| tables.contains(&entry.update)) {
-            entry.from = Some(Position(0));
-        }
-        edit!(self, subscriptions).extend(subscriptions);
+        self.store_tables(tables);
+        edit!(self, subscriptions).extend(baggage.subscriptions);
         Ok(())
     }
 
@@ -241,7 +260,7 @@ impl Controller {
         name: &str,
         at: Option<Position>,
         discard_unread: bool,
-        next: &[String],
+        (next, drop): (&[String], &[String]),
         pending: &mut Pending,
     ) -> Outcome {
         let graph = self.observed().current(None)?.graph.clone();
@@ -259,7 +278,7 @@ impl Controller {
             Some(at) => End::New(at),
             None => find_end(self.observed(), &outputs, finished, at, discard_unread, pending.attempts)?,
         };
-        let ending = |end| Ending { outputs: &outputs, at: end, asked: at, next, discard_unread };
+        let ending = |end| Ending { outputs: &outputs, at: end, asked: at, next, drop, discard_unread };
         let wanted = match end {
             End::Already(end) => {
                 match self.kept_to_discard(&outputs, at).filter(|_| discard_unread) {
@@ -288,18 +307,21 @@ impl Controller {
                 }
             }
         }
-        self.commit_removal(&ending(wanted), ended.succession)?;
+        self.commit_removal(&ending(wanted), ended)?;
         self.decide(None, format!("the operator removed `{name}` at position {}", wanted.0));
         Ok(Reply::Amended { at: wanted })
     }
 
-    fn commit_removal(&mut self, ending: &Ending, succession: Succession) -> Result<(), RequestError> {
+    fn commit_removal(&mut self, ending: &Ending, ended: Graph) -> Result<(), RequestError> {
+        let removed = ended.outputs[ending.outputs[0]].life.guest;
+        let tables = inheriting::with_handover(self.observed(), &ended, removed, ending.drop)?;
         self.remove_outputs(Amendment::Remove {
             outputs: ending.outputs.to_vec(),
             at: ending.at,
             fault: None,
         })?;
-        edit!(self, amendments).succession = Some(succession);
+        edit!(self, amendments).succession = Some(ended.succession);
+        self.store_tables(tables);
         self.log.draft.refresh();
         Ok(())
     }
@@ -314,7 +336,7 @@ impl Controller {
     fn discard_kept_input(&mut self, ending: &Ending) -> Result<(), RequestError> {
         let (ended, at) =
             (main_program::with_removal(self.view(), &self.observed().running().graph, ending)?, ending.at);
-        self.commit_removal(ending, ended.succession)?;
+        self.commit_removal(ending, ended)?;
         self.decide(None, format!("the operator discarded the input that was kept from position {}", at.0));
         Ok(())
     }
@@ -391,6 +413,7 @@ impl Controller {
         self.record_fingerprint();
         let graph = self.observed().running().graph.clone();
         edit!(self, tables).retain(|entry| graph.tables.place(entry.table).is_some());
+        edit!(self, inheritance).prune(&graph);
         edit!(self, subscriptions).retain(|it| graph.outputs.get(it.output).is_some());
         if last_forgotten > self.view().marks.last_forgotten {
             edit!(self, marks).last_forgotten = last_forgotten;

@@ -9,6 +9,7 @@ use crate::controller::ingest::sources::{credible, vouched};
 use crate::controller::log::edit;
 use crate::controller::progress::eviction::is_evicting;
 use crate::controller::progress::history::{explain_lack_of_room, saved_tables};
+use crate::controller::progress::inheriting::{Tables, with_update};
 use crate::controller::progress::subscriptions::{Start, find_start};
 use crate::controller::progress::tables::{
     check_is_live, is_ready_to_set, passed_tables, tables_with, too_late, unused_tables,
@@ -243,13 +244,23 @@ impl Controller {
         if !is_ready_to_set(self.observed(), hash, at, safe_since) {
             return wait_for(Cause::Tables { bytes });
         }
-        let tables = edit!(self, tables);
-        let entry = TableEntry { from: Some(from), ..tables.remove(index) };
-        // Beyond the horizon nothing has been computed, so a version at the same position can be replaced.
-        tables.retain(|old| old.table != table || old.from != Some(from));
-        tables.push(entry);
-        self.prune_history();
+        let tables = with_update(self.observed(), index, from).inspect_err(|_| self.unstage(&[update]))?;
+        self.store_tables(tables);
         Ok(Reply::TableSet { from })
+    }
+
+    pub(super) fn store_tables(&mut self, Tables { versions, inheritance, forgotten, .. }: Tables) {
+        let identity = |it: &TableEntry| (it.update, it.from);
+        if !versions.iter().map(identity).eq(self.view().tables.iter().map(identity)) {
+            *edit!(self, tables) = versions;
+            self.prune_history();
+        }
+        if inheritance != *self.view().inheritance {
+            *edit!(self, inheritance) = inheritance;
+        }
+        if forgotten > self.view().marks.last_forgotten {
+            edit!(self, marks).last_forgotten = forgotten;
+        }
     }
 
     fn expire_tables(&mut self, floor: Position) {

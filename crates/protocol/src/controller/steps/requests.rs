@@ -90,8 +90,8 @@ impl Controller {
             }
             Request::Switch(switch) => self.switch(switch, pending),
             Request::Add(addition) => self.add(addition, pending),
-            Request::Remove { name, at, discard_unread, next } => {
-                self.remove(&name, at, discard_unread, &next, pending)
+            Request::Remove { name, at, discard_unread, next, drop } => {
+                self.remove(&name, at, discard_unread, (&next, &drop), pending)
             }
             Request::Tune { on } => {
                 self.observed().current(None)?;
@@ -282,6 +282,7 @@ impl Controller {
         edit!(self, sources).clear();
         *edit!(self, source_hosts) = Default::default();
         edit!(self, tables).clear();
+        *edit!(self, inheritance) = Default::default();
         edit!(self, subscriptions).clear();
         *edit!(self, history) = Default::default();
         self.reset_roster();

@@ -82,6 +82,7 @@ impl View {
             sources,
             source_hosts,
             tables,
+            inheritance,
             subscriptions,
             marks,
             is_stopping,
@@ -100,7 +101,7 @@ impl View {
         at_most("the size of the sources' hosts", encoded_bytes(&**source_hosts), MAX_SOURCE_HOSTS_BYTES)?;
         at_most(
             "the size of the table versions",
-            encoded_bytes(&(&**tables, saved_versions)),
+            encoded_bytes(&(&**tables, &**inheritance, saved_versions)),
             MAX_TABLES_BYTES,
         )?;
         at_most("the size of the subscriptions", encoded_bytes(&**subscriptions), MAX_SUBSCRIPTIONS_BYTES)?;

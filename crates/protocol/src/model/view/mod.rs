@@ -15,6 +15,7 @@ mod fills;
 mod fingerprint;
 mod format;
 mod history;
+mod inheritance;
 mod jury;
 mod packed_plan;
 mod placement;
@@ -48,6 +49,7 @@ pub use fills::*;
 pub use fingerprint::*;
 pub use format::*;
 pub use history::*;
+pub use inheritance::*;
 pub use jury::*;
 pub use packed_plan::*;
 pub use placement::*;
@@ -161,6 +163,7 @@ sections! {
     sources: Vec<SourceEntry>,
     source_hosts: SourceHosts,
     tables: Vec<TableEntry>,
+    inheritance: Inheritance,
     subscriptions: Vec<Subscription>,
     marks: Watermarks,
     // Set while a plain `stop` makes sure that nothing is unread. Nodes take no new input meanwhile.

@@ -197,6 +197,9 @@ pub struct TableEntry {
 }
 
 impl TableEntry {
+    /// The origin of contents that a program lists, or takes from a stage's default.
+    pub const FROM_THE_PROGRAM: &str = "the program";
+
     /// Whether it has a position, and the nodes still keep its contents.
     pub fn is_kept(&self) -> bool {
         self.from.is_some() && !self.expired
