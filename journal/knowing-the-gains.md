@@ -11,6 +11,7 @@ Blind antennas still set the scale in faint skies ([A112](bugs/A112-a-blind-majo
 The antennas are split into eight groups, and each is regressed on the four brightest beams of the *other* groups. Those beams know nothing of its noise.
 So for a blind antenna, what the brightest predicts, over what none does, follows Fisher's F, whatever the sky. Benjamini and Hochberg's rule then passes antennas, so that on average at most 1% of those are blind.
 Only they set the scale. The power that no beam predicts is the antenna's own noise, so the rule of a fifth no longer takes a second source for it.
+Where the other groups cannot form a beam, [one antenna stands in for it](bugs/A126-sound-antennas-in-one-group.md).
 
 ## Two skies with the same visibilities
 

@@ -15,6 +15,14 @@ Its guest has a `channelize` of its own, which then took no delay out. So the ga
 It takes `max_delay` and the table of delays from the running program, unless they are given. It refuses if the gains serve spectra with different delays, or if the delays change during the measurement.
 [The design](../knowing-the-gains.md#the-delays) has the other options.
 
+## An independent test
+
+Runs of 3 to 20 antennas had fractional delays, turning fringes and noise. With a bright source the gains left the beam 97% of its power or more, on average over the band, also at later calls, with `every` and with `leave_out`.
+Two polarisations, two antennas, a sky of noise and a dozen bad arguments were refused. `delays` without `max_delay` was refused too, against the manual, and now takes the run's.
+It also found [A126](A126-sound-antennas-in-one-group.md).
+
+A source that is barely detected gives gains in a few channels and 0 in the rest: once in 15 channels of 16. `calibrate` sets such a table like any other, as it did at c374c22e.
+
 ## Tests
 
 [test_calibrating_while_tracking.py](../../tests/python/test_calibrating_while_tracking.py)

@@ -58,6 +58,8 @@ def calibrate(
     delays = _Delays.before(client, table, tokens) if channelize and "delays" not in channelize else None
     if delays:
         channelize = {"max_delay": delays.max_delay, "delays": delays.contents} | channelize
+    elif "delays" in channelize and "max_delay" not in channelize and (tracking := client.tracking(table)):
+        channelize["max_delay"] = tracking[1]
     every = integrate if every is None else every
     guest = _correlator(input, token, unpack, channelize, integrate, every)
     # Check all this now, since the guest uses up its name and may take long.

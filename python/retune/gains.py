@@ -18,6 +18,8 @@ _FALSE_SHARE = 0.01
 """On average, at most this part of the antennas that pass the test are blind."""
 _FALSE_CHANNEL = 1e-6
 """The chance that a channel of noise passes for one with a source."""
+_FALSE_BASELINE = 1e-8
+"""An antenna's source is beyond doubt if noise would give any baseline as much only with this chance."""
 _WEAKEST = 0.2
 """An antenna is left out if the source stands out from its noise less than this much of what is usual."""
 _LEAST_NOISE = 1e-4
@@ -185,7 +187,8 @@ def _working(found: _Channel) -> Array:
 
 
 def _judge(coherence: Array, levels: Array, spectra: float) -> _Channel:
-    source, own = _regress(coherence)
+    regressions = _regress(coherence), _regress_on_best_antenna(coherence)
+    source, own = max(regressions, key=lambda it: _count_beyond_doubt(it[0] / it[1], spectra))
     sees, voltages = _is_detected(source / own, spectra), np.zeros(len(own), complex)
     significance = np.sqrt(spectra * source / own)
     if not sees.any():
@@ -211,6 +214,22 @@ def _regress(coherence: Array) -> tuple[Array, Array]:
     powers = (beams.conj() * shared).sum(axis=1).real.clip(min=_LEAST_NOISE)
     parts = np.abs(shared[groups, antennas]) ** 2 / powers[groups]
     return parts[:, -1], (1 - parts.sum(axis=1)).clip(min=_LEAST_NOISE)
+
+
+def _regress_on_best_antenna(coherence: Array) -> tuple[Array, Array]:
+    """The same, with one antenna of the strongest baseline as the only beam. That one is regressed on the other.
+
+    The other groups form no beam on the source unless two of their antennas see it, and then this finds more.
+    """
+    shared = np.abs(coherence - np.eye(len(coherence))) ** 2
+    best = shared.max(axis=1).argmax()
+    source = shared[best]
+    source[best] = source.max()
+    return source, (1 - source).clip(min=_LEAST_NOISE)
+
+
+def _count_beyond_doubt(ratios: Array, spectra: float) -> int:
+    return int(np.count_nonzero(_chances(ratios, spectra) < _FALSE_BASELINE / len(ratios) ** 2))
 
 
 def _brightest_beams(coherence: Array, members: ArrayLike = True) -> Array:
@@ -243,10 +262,14 @@ def _times(matrix: Array, beams: Array) -> Array:
     return np.tensordot(matrix, beams, (1, 1)).swapaxes(0, 1)
 
 
+def _chances(ratios: Array, spectra: float) -> Array:
+    """That a blind antenna has such a ratio of source to noise, which follows Fisher's F."""
+    return np.asarray(np.exp(-max(spectra - min(_BEAMS, len(ratios) - 1), 0) * np.log1p(ratios)))
+
+
 def _is_detected(ratios: Array, spectra: float) -> Array:
-    """Benjamini and Hochberg's rule. For a blind antenna, the ratio of source to noise follows Fisher's F."""
-    count = len(ratios)
-    chances = np.exp(-max(spectra - min(_BEAMS, count - 1), 0) * np.log1p(ratios))
+    """Benjamini and Hochberg's rule."""
+    count, chances = len(ratios), _chances(ratios, spectra)
     ranked = np.sort(chances)
     passing = np.flatnonzero(ranked <= _FALSE_SHARE * np.arange(1, count + 1) / count)
     if ranked[0] > _FALSE_CHANNEL / count or len(passing) < 2:

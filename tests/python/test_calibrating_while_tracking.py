@@ -98,6 +98,10 @@ def test_delays_that_are_given_overrule_those_of_the_run(bed):
     assert_in_phase(array.calibrate(max_delay=24, delays=pointing(1))[0])
 
 
+def test_delays_that_are_given_need_no_max_delay(bed):
+    assert_in_phase(Array(bed, tracking(pointing(2))).calibrate(delays=pointing(1))[0])
+
+
 def test_a_slew_during_the_measurement_leaves_the_gains_unchanged(bed):
     array = Array(bed, tracking(pointing(1)))
     solving = Call(retune.calibrate, array.cluster, "ci8[antenna=12]", integrate=65536, **FILTER_BANK)

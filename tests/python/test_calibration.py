@@ -309,3 +309,21 @@ def test_the_significance_has_the_law_of_noise_if_blind_and_is_the_sources_snr_i
     # The beam of the n others that see the source has 1/n of its power as noise.
     others = antennas * 7 // 16
     assert np.median(significance[sees]) == pytest.approx((1024 * others / (others + 2)) ** 0.5, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("antennas", "sound"),
+    [(16, [2, 13]), (8, [6, 7]), (64, range(0, 64, 8)), (64, [3, *range(0, 64, 8)])],
+    ids=["two of 16", "two of 8", "every eighth", "every eighth and one"],
+)
+def test_sound_antennas_among_blind_ones_get_gains_whatever_their_numbers(antennas, sound):
+    rng, sees = np.random.default_rng(11), np.isin(np.arange(antennas), sound)
+    true = np.exp(2j * np.pi * rng.random(antennas))
+    voltages = 8 * true * (noise(rng, 32, 1024, 1) * sees + noise(rng, 32, 1024, antennas))
+    sums = (voltages.transpose(0, 2, 1) @ voltages.conj())[:, *np.tril_indices(antennas)]
+
+    corrected = retune.solve_gains(pairs(sums, np.int64), integrate=1024) * true[:, None]
+
+    assert corrected[sees].all(), f"{np.mean(corrected[sees] == 0):.0%} of the sound gains are 0"
+    assert not corrected[~sees].any()
+    np.testing.assert_allclose(corrected[sees] / true[sees][0], 1, atol=0.25)
