@@ -227,7 +227,8 @@ impl Storage {
         cx.load.written(cx.agent.now, label.len, cx.frame_bytes());
         let owed = self.block_index.written(label, is_synced, cx.agent.view().roster.changed);
         let held = self.block_index.held.get(&label.key).copied().filter(|held| held.item.label == label);
-        held.into_iter().for_each(|held| cx.note_if_overruled(held.item));
+        // It gets its receipt even if a later block has overtaken it, so that it is not kept.
+        cx.note_if_overruled(held.map_or(Item { label, replicated: 0 }, |held| held.item));
         // Only now, after the sync: the source forgets a block once two nodes have said this.
         let receipt = cx.receipt().filter(|_| is_synced && cx.is_current(label.run));
         let receipt = receipt.map(|receipt| self.receipt_key.sign(label, receipt));
@@ -409,6 +410,10 @@ mod tests {
     /// Returns the node's reply, if it has one at once.
     fn tell(node: &mut Node, message: Message, body: &'static [u8]) -> Option<Message> {
         node.dispatch(PEER, message, body.into(), None);
+        reply(node)
+    }
+
+    fn reply(node: &mut Node) -> Option<Message> {
         node.cx
             .agent
             .out
@@ -509,5 +514,28 @@ mod tests {
             node.storage.follow(&mut node.cx, 1 << 30, &old, has_restarted);
             assert_eq!(node.cx.receipt().unwrap().needs_view, ViewVersion(2));
         }
+    }
+
+    #[test]
+    fn the_receipt_for_a_block_that_its_successor_overtook_does_not_settle_it() {
+        let mut informed = one_of_three(2, 2);
+        let [first, flushed, whole] = [&b"s"[..], b"sam", b"samples!"].map(|it| label(Incarnation(1), it));
+        let copy = |label| Message::Put(Item { label, replicated: 0 });
+        assert_eq!(put(&mut informed, Incarnation(1), b"s"), Ok(()));
+        tell(&mut informed, copy(flushed), b"sam");
+        // The whole block waits for a slow read of the first. The successor's is compared in memory, and goes ahead.
+        informed.storage.block_index.uncache(KEY);
+        tell(&mut informed, copy(whole), b"samples!");
+        assert!(informed.storage.block_index.is_being_read(first));
+        informed.storage.written(&mut informed.cx, flushed, Ok(()));
+        assert_eq!(put(&mut informed, Incarnation(2), b"sam"), Ok(()));
+        assert!(informed.storage.block_index.resume_writes(first, Some(&"s".into())).is_empty());
+        informed.storage.written(&mut informed.cx, whole, Ok(()));
+
+        let message = reply(&mut informed).unwrap();
+        assert!(matches!(message, Message::Stored { label, .. } if label == whole));
+        let mut stale = missed_by_the_scan();
+        tell(&mut stale, message, b"");
+        assert!(!serves(&mut stale, 8));
     }
 }
