@@ -22,6 +22,11 @@ A folder that had no mirror opens as before, once its nodes have confirmed it, a
 
 Two folders on one file system are accepted, since `up` has no other, and they still outlast a deleted or damaged file.
 
+## An independent test
+
+A run was fed between ten kills of its controller. Either folder was in turn deleted, deleted while in use, damaged, and put back from an old copy. No acknowledged token was lost, and the output was exact.
+A mirror inside `--dir` was accepted if it was named through a link or `..`. The check now follows those too.
+
 ## Tests
 
 [test_only_copy.py](../../tests/control/test_only_copy.py)

@@ -22,6 +22,16 @@ def test_a_controller_refuses_to_keep_all_its_records_in_one_folder(tmp_path, fo
         assert not (tmp_path / "data").exists()
 
 
+@pytest.mark.parametrize("mirror", ["link", "link/mirror", "other/../first/mirror"])
+def test_a_mirror_that_leads_into_the_folder_by_another_name_is_refused(tmp_path, mirror):
+    (tmp_path / "first/inner").mkdir(parents=True)
+    (tmp_path / "other").mkdir()
+    (tmp_path / "link").symlink_to("first/inner")
+    with Plant(tmp_path) as plant:
+        status, text = plant.attempt(f"controller --dir first --mirror {mirror}", 20)
+        assert status == 1 and "holds the other" in text, text
+
+
 def test_a_folder_that_had_no_mirror_gets_one_and_its_run_survives_its_loss(tmp_path):
     def restart_with_a_mirror():
         plant.spawn("controller", "controller --dir data/controller --mirror data/mirror")

@@ -107,7 +107,8 @@ impl Controller {
 /// Refuses a mirror that would be deleted together with the folder that it mirrors.
 fn check_apart(dir: &Path, mirror: &Path) -> Result<()> {
     let (first, second) = (absolute(dir).into_diagnostic()?, absolute(mirror).into_diagnostic()?);
-    if first.starts_with(&second) || second.starts_with(&first) {
+    let are_nested = |first: &Path, second: &Path| first.starts_with(second) || second.starts_with(first);
+    if are_nested(&first, &second) || are_nested(&resolved(&first), &resolved(&second)) {
         bail!(
             help = "give --mirror a folder on another disk",
             "one of {} and {} holds the other, so both would be lost together",
@@ -116,6 +117,12 @@ fn check_apart(dir: &Path, mirror: &Path) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Where a folder is or would be made, once links and `..` are followed.
+fn resolved(path: &Path) -> PathBuf {
+    let through = |start: &Path| Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?));
+    path.ancestors().find_map(through).unwrap_or_else(|| path.into())
 }
 
 /// Fills absent sources from a thread of its own, so that zeros never delay the controller.
