@@ -80,6 +80,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [B94](B94-the-only-copy-of-a-run.md) | A controller that was given `--dir` alone had the only copy of its run | with its tests | [test_only_copy.py](../../tests/control/test_only_copy.py) | It needs `--mirror` or `--no-mirror` |
 | [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |
+| [A127](A127-a-receipt-for-an-overtaken-block.md) | The receipt for a block that had been overtaken could settle its overruled part | with its test | [ingress.rs](../../crates/protocol/src/node/storage/ingress.rs) | None |
+| [A126](A126-sound-antennas-in-one-group.md) | Sound antennas got no gain if nearly all of them were in one of the solver's groups | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | One more pass over each channel's matrix |
 | [A122](A122-a-block-that-is-overruled-in-part.md) | After a source was replaced, a node could compute from samples that its successor had overruled | with its tests | [test_overruled_in_part.py](../../tests/ingest/test_overruled_in_part.py) | Protocol: a receipt has one more number |
 | [A123](A123-flags-that-were-fed-ahead.md) | Flags that were fed ahead called a damaged frame real | with its tests | [test_flags_fed_ahead.py](../../tests/ingest/test_flags_fed_ahead.py) | Such a feed, gateway or fill is refused |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway was killed, real zeros were flagged as missing | with its tests | [test_real_zeros.py](../../tests/gateway/test_real_zeros.py) | format; a block with a loss is copied once more |
