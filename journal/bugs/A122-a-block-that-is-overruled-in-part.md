@@ -52,6 +52,20 @@ These were reasoned about, and not built.
 
 The drawn seeds had never met it. It needs a flush, a block on one node, a scan that misses that node and a late view, all within the 3 s before the node is marked down.
 
+## An independent test
+
+A reading of the fix found [A127](A127-a-receipt-for-an-overtaken-block.md). Two campaigns on real processes found nothing more. They ran 09a1afde, and had A127's fix for their last 12 minutes.
+
+| campaign | c374c22e | with the fix |
+|---|---|---|
+| The staged race, drawn with a paused first source, a second successor, a drain, the right to feed alone, and restarts of a partner, the missed node or the controller | 54 of 72 had wrong output or a refused successor | 0 of 72 |
+| Random faults on 3 to 5 nodes and two controllers, for half an hour | 0 of 33 shorter runs | 0 of 58 |
+
+In the second, every source flushed parts of frames and sent bytes of its own. Sources were killed, paused, replaced or filled, while nodes were paused, killed, cut off, drained or told late, and leaders were lost.
+Its 862 sources had 7.8 million tokens acknowledged, and 409 began inside a frame. Three readers, one of them after a restart of all nodes, and 233 dumps agreed with each other and with every acknowledgement.
+It never hit A122 in c374c22e, so it shows only that the fix has broken nothing there. Neither build hung. After the last fault, the stream ended within 3.7 s at c374c22e and 5.1 s with the fix, on a crowded machine.
+Gateways, lost disks and write-offs were not tried.
+
 ## Cost
 
 Protocol: a receipt has one more number, of a few bytes. Nothing that is stored changes. A node that has no such block asks for no newer view than before.
