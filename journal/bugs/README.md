@@ -81,6 +81,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |
 | [A127](A127-a-receipt-for-an-overtaken-block.md) | The receipt for a block that had been overtaken could settle its overruled part | with its test | [ingress.rs](../../crates/protocol/src/node/storage/ingress.rs) | None |
+| [A128](A128-most-of-the-band-gets-zero.md) | `calibrate` set most of the band to 0 if it barely detected its source | with its test | [test_calibrating_a_faint_source.py](../../tests/python/test_calibrating_a_faint_source.py) | A source in a narrow band is refused |
 | [A126](A126-sound-antennas-in-one-group.md) | Sound antennas got no gain if nearly all of them were in one of the solver's groups | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | One more pass over each channel's matrix |
 | [A122](A122-a-block-that-is-overruled-in-part.md) | After a source was replaced, a node could compute from samples that its successor had overruled | with its tests | [test_overruled_in_part.py](../../tests/ingest/test_overruled_in_part.py) | Protocol: a receipt has one more number |
 | [A123](A123-flags-that-were-fed-ahead.md) | Flags that were fed ahead called a damaged frame real | with its tests | [test_flags_fed_ahead.py](../../tests/ingest/test_flags_fed_ahead.py) | Such a feed, gateway or fill is refused |

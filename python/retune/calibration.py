@@ -78,6 +78,11 @@ def calibrate(
     finally:
         cluster.remove(name, discard_unread=True)
     gains, significance = fit_gains(visibilities, response, integrate=integrate, leave_out=leave_out)
+    if (lost := np.count_nonzero(~gains.any(axis=0))) * 2 > gains.shape[1]:
+        raise ValueError(
+            f"the source was not detected in {lost} of {gains.shape[1]} channels, which would have no signal, so the "
+            "gains are unchanged; raise `integrate`, or choose a brighter source"
+        )
     result = Calibration((gains, cluster.set_table(table, gains)))
     result.significance = significance
     return result
