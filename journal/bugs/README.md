@@ -10,6 +10,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [A130](A130-a-refusal-while-no-controller-runs.md) | A successor with another folder misreads a sender that was refused while no controller ran |  | [test_gateway_refusal_in_an_outage.py](../../checks/finds/gateway/test_gateway_refusal_in_an_outage.py) | No fix was tried |
+| [A131](A131-ones-that-no-source-has-checked.md) | A user's 1 is taken for some samples that a feed has stored as missing |  | [test_gateway_flags_taken_over.py](../../checks/finds/gateway/test_gateway_flags_taken_over.py) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
