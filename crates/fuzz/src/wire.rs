@@ -30,10 +30,9 @@ pub fn run(input: &[u8]) {
         Message::Request { request, .. } => _ = request.check_bounds(),
         Message::Put(Item { label, .. }) | Message::Write { label, .. } if label.fits(body) => {
             let body = Bytes::copy_from_slice(body);
-            assert!(
-                body.len() <= 2 * label.plain_body_len() + 4096,
-                "a block may be far smaller than its body"
-            );
+            let samples = label.without_flags(&body).len();
+            assert!(samples <= 2 * label.len + 4096, "a block may be far smaller than its body");
+            assert!(body.len() - samples <= 8 * label.len, "a block may be far smaller than its flags");
             let (whole, part) = (label.content(&body, label.len).bytes, label.len / 3..label.len / 2);
             assert_eq!(label.unpack(&body, part.clone()), whole[part]);
         }

@@ -45,10 +45,27 @@ mod tests {
 
     #[test]
     fn the_rows_that_an_earlier_release_stored_are_read() {
-        let mut pending: PendingFlags = postcard::from_bytes(&[7, 11, 64, 4, 4, 1, 4, 3, 1]).unwrap();
+        let mut pending: PendingFlags = postcard::from_bytes(&[7, 11, 64, 3, 4, 1, 4, 1]).unwrap();
         let rows = [(7, vec![1, 1, 1]), (8, vec![1, 0, 1]), (9, vec![1, 0, 1]), (10, vec![0, 1, 0])];
         assert_eq!(pending.read(0..20, 3), rows.clone().into());
         pending.cut(10 * 64 + 5);
         assert_eq!(pending.read(8..20, 3), rows[1..3].iter().cloned().collect());
+    }
+
+    #[test]
+    fn any_rows_are_read_from_their_runs() {
+        for pattern in 0..1 << 12 {
+            let flags = Vec::from_iter((0..12).map(|bit| (pattern >> bit & 1) as u8));
+            let rows_before = [1; 3].iter().chain(&flags);
+            let differs = Vec::from_iter(flags.iter().zip(rows_before).map(|(flag, before)| flag != before));
+            let lengths = differs.chunk_by(PartialEq::eq).map(|run| run.len() as u64);
+            let mut runs = Vec::from_iter(differs[0].then_some(0).into_iter().chain(lengths));
+            runs.pop();
+            let pending = PendingFlags { rows: 7..11, stretch: 64, runs, is_open: true };
+            for (first, end) in (0..4).flat_map(|first| (first..=4).map(move |end| (first, end))) {
+                let rows = (7 + first as u64..).zip(flags[3 * first..3 * end].chunks(3).map(Vec::from));
+                assert_eq!(pending.read(7 + first as u64..7 + end as u64, 3), BTreeMap::from_iter(rows));
+            }
+        }
     }
 }
