@@ -62,3 +62,16 @@ A list has at most 262,145 runs, so that a hostile one cannot take a node's memo
 | sound VDIF | 0.51, 0.73, 0.50 | 0.65, 0.62, 0.56 | 0.36, 0.49, 0.32 | 0.49, 0.38, 0.40 |
 | VDIF that lacks 2% of its frames | 0.68, 0.78, 0.76 | 0.70, 0.59, 0.59 | 0.40, 0.38, 0.46 | 0.54, 0.38, 0.38 |
 | VDIF of 256 kB | 0.22, 0.20, 0.24 | 0.24, 0.19, 0.21 | 0.04 each | 0.04, 0.03, 0.04 |
+
+## An independent test
+
+It ran for half an hour on real processes, at 0532dc5c and then at 9b409efb, and checked the stream and its flags against what was sent. Some real stretches were all zeros.
+
+| what ran | what was seen |
+|---|---|
+| 107 runs of damaged VDIF files in two slices, with 637 kills of a feed. Some came with the leader's or a node's, a pause or a fill. In 35 runs, c374c22e began the feeds and was killed | Every sample and flag was exact. |
+| [The runs of gateways](stated-layout.md#an-independent-test) | No stored sample lost its flag, and no missing one was called real. |
+| Flags of 70 antennas, and of antennas and channels, after a kill with the leader and the loss of two disks in turn | A gateway, a fill and a close ended with exact flags. Only the second kind had flags left to copy. |
+| A killed gateway of c374c22e | No sample was wrong. Its last 96 to 160 stretches of real zeros were flagged as missing, as the changelog warns. |
+| `fill_after` on a slice whose flags were only ever the user's | The user's ones stand for its zeros, whether they came before or after. The manual says so, and no promise covers it. |
+| A user who takes the flags from a feed, or completes its last stretch | [A131](bugs/A131-ones-that-no-source-has-checked.md) |

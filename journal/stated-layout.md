@@ -48,3 +48,17 @@ The hold of 0.1 s for a new sender's first packets went too. A packet now waits 
 - Firmware without descriptors needs `--layout plain`. With it, a sender of another layout is misread until its descriptors come, where the wait used to cover 2.5 s.
 - A socket that changes its layout and does not say so, or says so while no gateway listens, is still misread. It sends just what an unchanged one does.
 - For each packet, the decoder reads one more flag of its sender. The lookup of the host's describer and the entry in the table of waiting senders are gone.
+
+## An independent test
+
+It ran for half an hour on real processes, at 0532dc5c and then at 9b409efb, with four antennas at a low rate. It checked the stream, its flags, the salvage files and dumps against what was sent.
+A gateway that was killed was excused its last 3 s, and what the cluster had not acknowledged 2 s before.
+
+| what ran | what was seen |
+|---|---|
+| 93 runs with 1,223 faults: kills with and without the leader, stops, pauses, standbys, lost nodes and disks, fills, and senders that changed their port or layout. Some had `--layout`, and some only the right to feed | Of 154,375 heaps, none was lost. No wrong sample was real, and nothing hung. All 1,014 undescribed heaps that were counted came back in a dump or its `.doubted` file. |
+| 33 runs of VDIF with 300 tries to `replace` the `unpack` beside such faults, of which 208 were taken. Also kills of the command, the leader and the gateway inside the fence | Of 58,572 frames, none was lost or misread. |
+| spead2's senders on new ports, and on the same port for another antenna | No sample was wrong. `status` and the alert's metric named each sender that could not be used. |
+| A contradiction while no controller ran, and then a gateway with another folder | [A130](bugs/A130-a-refusal-while-no-controller-runs.md) |
+| A contradiction of `--layout` while a lone gateway still held that sender's samples | They were stored as real. That is the stated cost, but c374c22e took them back. |
+| New descriptors of a socket that had fitted, of which the packet with the samples' type was lost | It was still believed, as if it had sent none. |
