@@ -156,7 +156,7 @@ def mutations(a):
 
     def to_node():
         number = old_frame(a)
-        label = [run, b"\0", number, 0, 1, BLOCK_BYTES, 0, 0, b"\1" + bytes(32)]
+        label = [run, b"\0", number, 0, 1, BLOCK_BYTES, 0, 0, b"\1" + bytes(32), rogue.NO_FLAGS]
         via = random.choice([[b"\0\0", number, 0], [b"\1", a.target["epoch"], 0, a.frame, 0], [b"\0\1", 0, 0, 0]])
         name = [random.randrange(4), number * FRAME, number * FRAME + 5, b"\1", 0, 5]
         choices = [[b"\4", 1, run, 1, *name, *via, b"\1", 0, b"\0"], [encode(FETCH), run, b"\0", number, 0]]
@@ -343,7 +343,7 @@ def switches(a):
 def staged_tables(a):
     def some(_):
         entry = encode(random.getrandbits(60), 0, os.urandom(32), 0, 1 << 20, "o" * 4000, 0, False)
-        label = encode(a.run, 2, os.urandom(32), 0, 0, 1 << 20, 0, 0, 0, 0)
+        label = encode(a.run, 2, os.urandom(32), 0, 0, 1 << 20, 0, 0, 0, 0, rogue.NO_FLAGS)
         return [frame(encode(PUT, label), bytes(1 << 20)), a.request(STAGE_TABLE, a.run, entry) * 20]
 
     a.crowd([a.nodes[0], a.controller], 8, lambda it: some(it)[it % 2], pause=0.02)
