@@ -55,3 +55,24 @@ Whether levels drift is decided anew in each round. Otherwise a train of bright 
 
 - A burst whose sweep is much shorter than its width is an undispersed pulse, to within the noise. Only the other beams can tell it from interference. It is kept in the events, as kind 2.
 - A ripple whose crests follow the dispersion law is a train of wide smooth bursts. The one false candidate among the ripples had the greatest width and trial.
+
+## An independent test
+
+A tester who had not written the stage made 30 kinds of sky with a generator of their own: Gaussian bursts with fractional delays, 48 channels from 800 to 600 MHz, 150 trials and 1 to 33 beams.
+They had steps, ramps, surges, ripples, dropouts, outages, NaN, spikes, transmitters, pairs, crossing sweeps and few powers. Real clusters searched them. That found [A135](bugs/A135-bursts-beside-spikes-and-new-gains.md).
+These counts are from a seed that was first used after its main fixes. They leave out sweeps longer than `trials`, to which both searches gave too low a `dm`.
+
+| 1,687 bursts | c374c22e | `bursts` |
+|---|--:|--:|
+| missed | 207 | 9 |
+| false | 1,780, of which 1,643 were in spectra of 64 powers or fewer | 3 |
+
+With all the fixes, seeds 90210 and 90211 of [the results above](#results) gave 7 misses as before, and no false candidate.
+
+- **Gains that glide are the weak spot.** Seven of those 9 misses were among 69 bursts beside a gain that halves, rises by half or triples, and then recovers within a few hundred spectra. The old search missed 22 of them.
+  On another seed, such surges gave 3 misses and 1 false candidate for 174 bursts, and ramps of 10 to 25% gave 1 and 1. No model has their shape, so they are cut into changes, whose levels absorb a part of a burst. Beside ripples and interference too, a few bursts had only a fifth of their `snr`.
+- **Kills.** 100 kills of a trigger that dumped, with switches and in one run a node's death, lost none of 160 bursts. Every dump had the samples that were fed, and the events had the reference's bits.
+  On disks too small for a sweep, 59 kills lost none of 13 bursts, and repeated one with other numbers. Six lines lacked files, with warnings and a status of 1.
+- **Guests and `replace`.** All three outputs had each burst of their stretch, with the right `sample` and dump. That includes one whose sweep crossed the takeover.
+- **The upgrade from c374c22e** lost a burst that had ended 52 spectra before the stop. The old subscription still holds its input, so the changelog now has that dumped and searched, which found it.
+- **The planner** assumed 13 cores for the whole array's quiet sky, where 25 were measured. Its figure is now doubled.

@@ -55,6 +55,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A135](A135-bursts-beside-spikes-and-new-gains.md) | `bursts` gave wrong numbers or false candidates beside spikes, new gains, uneven pulses and few powers | with its tests | [test_bursts_beside_trouble.py](../../tests/programs/test_bursts_beside_trouble.py) | One more fit of the levels for each burst |
 | [A124](A124-replace-dropped-the-calibration.md) | `replace` dropped the tables that had been set live, in silence | with its tests | [test_carried_tables.py](../../tests/guests/test_carried_tables.py) | protocol, format. Some replacements need `--drop` or `--carry` |
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend | with its tests | [test_stated_main.py](../../tests/guests/test_stated_main.py) | protocol, format |
 | [A119](A119-a-fault-in-the-overlap-of-two-scans.md) | If an output fails while two scans overlap, its mend takes over in place of the next scan | with its tests | [test_mend_and_next_scan.py](../../tests/guests/test_mend_and_next_scan.py) | protocol, format |

@@ -1,10 +1,12 @@
 """From a burst in the synthetic sky to a candidate and its voltages."""
 
 import json
+import re
 
 import numpy as np
 import pytest
-from array_site import ANTENNAS, CHANNELS, INTEGRATE
+from array_site import ANTENNAS, CHANNELS, INTEGRATE, ROOT, SMALL
+from burst_kit import defines
 
 import retune
 
@@ -104,6 +106,24 @@ def test_an_open_candidate_is_printed_before_full_disks_let_its_scores_go(site):
     printed, warnings = trigger.communicate()
     assert "the disks are full" in warnings
     assert [json.loads(it)["beam"] for it in printed.splitlines()] == [5]
+
+
+def test_the_changelogs_steps_find_a_burst_that_a_search_with_a_boxcar_left_unsifted(site):
+    site.submit("scores", nodes=2, trials=200)
+    takeover, search = BURST.at + 8 * SPECTRUM, " ".join(defines(**SMALL, trials=200))
+    site.retune(f"{FEED} --until {takeover}")
+    site.retune(f"replace {ROOT}/programs/frb.toml --name scan2 --at {takeover} {search}")
+    site.retune(f"{FEED} --until {LENGTH} --close")
+    start = int(re.search(r"confirmed (\d+)", site.retune("status"))[1])
+    site.retune(f"dump --from {start} --to {takeover + 600 * SPECTRUM} -o between.npy")
+    site.retune("read scores --to unsifted.npy")
+    assert "{" not in site.retune("trigger scan2.scores")
+
+    site.retune("stop")
+    site.submit_to_running("frb", "--keep 5", trials=200)
+    site.retune("feed antennas --from between.npy --close")
+    [found] = candidates(site, site.start("trigger"))
+    assert (found["beam"], start + found["sample"]) == (5, pytest.approx(BURST.at, abs=4 * SPECTRUM))
 
 
 def test_what_cannot_work_is_refused(site):

@@ -104,7 +104,7 @@ def test_the_stream_goes_on_if_the_trigger_can_write_no_file(bed):
     assert trigger.returncode == 1 and b"2 of the dumps" in warnings
 
 
-def test_a_dump_that_is_lost_is_told_of_at_once_and_fails_the_trigger(bed):
+def with_a_lost_dump(bed):
     cluster, samples = on_small_disks(bed, [700])
     arguments = ["--dump", dumps := bed.folder / "dumps"]
     trigger = Trigger(bed, *arguments)
@@ -116,6 +116,22 @@ def test_a_dump_that_is_lost_is_told_of_at_once_and_fails_the_trigger(bed):
     require(eventually(lambda: "were released before" in trigger.warnings(), 60), "the dump to be lost")
     assert [it["files"] for it in trigger.printed()] == [[]]
     dumps.unlink()
+    return cluster, trigger, dumps
+
+
+def test_a_dump_that_was_lost_before_a_kill_is_never_called_saved(bed):
+    cluster, trigger, dumps = with_a_lost_dump(bed)
+    [printed] = trigger.kill()
+    assert "samples {start}..{end} were released".format(**printed["samples"]) in trigger.warnings()
+    trigger = Trigger(bed, "--dump", dumps)
+    cluster.source("antennas").close()
+    repeats = trigger.finish(status=None)
+    assert repeats in ([], [printed]) and trigger.process.returncode == len(repeats)
+    assert not list(dumps.iterdir())
+
+
+def test_a_dump_that_is_lost_is_told_of_at_once_and_fails_the_trigger(bed):
+    cluster, trigger, _ = with_a_lost_dump(bed)
     cluster.source("antennas").close()
     trigger.finish(status=None)
     assert trigger.process.returncode == 1 and "1 of the dumps" in trigger.warnings()

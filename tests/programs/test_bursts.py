@@ -51,7 +51,7 @@ def test_the_bits_never_change():
         program.run(powers=powers.astype("f4"), threads=2),
     ):
         assert set(made["scores"][..., 0].flat) >= {SWEEP, UNPROVEN, CHANGE}
-        assert hashlib.sha256(made["scores"].tobytes()).hexdigest()[:16] == "8e67e43af035bb59"
+        assert hashlib.sha256(made["scores"].tobytes()).hexdigest()[:16] == "8aec47c1fb72ae47"
 
 
 @pytest.mark.parametrize(("channels", "trials"), [(1, 1), (1, 9), (2, 1), (3, 300), (17, 40)])

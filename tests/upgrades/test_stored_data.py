@@ -151,8 +151,8 @@ def test_a_search_with_a_boxcar_keeps_its_bits_and_is_replaced_by_one_that_the_t
     site.retune(
         f"reference program.toml {stored_trigger.DEFINES} --input antennas=sky.npy --output scores=all.npy"
     )
-    scores = site.load("scores.npy")
-    assert len(scores) and scores.tobytes() in site.load("all.npy").tobytes()
+    # The old trigger had confirmed 39 tokens, and the output ends with the block of 256 spectra that was under way.
+    assert site.load("scores.npy").tobytes() == site.load("all.npy")[39:48].tobytes()
 
 
 def test_an_old_tracking_guest_keeps_its_bits_beside_a_new_one(site):

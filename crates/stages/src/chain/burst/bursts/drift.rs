@@ -1,4 +1,4 @@
-//! How much a slow drift of the levels explains, such as a ripple that moves across the band.
+//! How much a slow drift of the levels explains, such as a ripple that moves across the band, or else one step of each.
 //!
 //! A drift is a straight line for each channel in each stretch of time. Stretches are counted from the window's end.
 
@@ -13,6 +13,13 @@ const CHANCE: f64 = 5.0;
 pub(super) struct Drift {
     pub stretch: usize,
     /// It compares with the square of a significance.
+    pub explained: f32,
+}
+
+/// A new gain for each channel, as after a calibration. Some rise and some fall, so no one change of level fits it.
+pub(super) struct Step {
+    /// The first spectrum that has them.
+    pub time: usize,
     pub explained: f32,
 }
 
@@ -70,11 +77,29 @@ pub(super) fn best_drift(residuals: &Residuals) -> Drift {
             let cells = rows.iter().flat_map(|row| row.rchunks(joined));
             let lines = cells.filter_map(|it| it.iter().fold(Moments::default(), Moments::plus).explained());
             let (sum, freedom) = lines.fold((0.0, 0.0), |(sum, freedom), it| (sum + it, freedom + 2.0));
-            let explained = (sum - freedom - CHANCE * f64::sqrt(2.0 * freedom)) as f32;
+            let explained = beyond_chance(sum, freedom);
             if explained > best.explained {
                 best = Drift { stretch: joined * SHORTEST, explained };
             }
         }
     }
     best
+}
+
+pub(super) fn best_step(residuals: &Residuals) -> Step {
+    let mut squares = vec![0.0; residuals.length()];
+    for (values, variances) in (0..residuals.channels()).map(|it| residuals.channel(it)) {
+        let (all, mut sum, mut count) = (variances.iter().map(|&it| f64::from(it)).sum::<f64>(), 0.0, 0.0);
+        for (square, (&value, &variance)) in squares.iter_mut().zip(values.iter().zip(variances)) {
+            // A channel's residuals add up to nothing, so the sum of the later ones follows from that of the earlier.
+            *square += sum * sum * all / f64::max(count * (all - count), all.max(1.0));
+            (sum, count) = (sum + f64::from(value), count + f64::from(variance));
+        }
+    }
+    let time = (0..squares.len()).max_by(|&a, &b| squares[a].total_cmp(&squares[b])).unwrap_or(0);
+    Step { time, explained: beyond_chance(squares[time], residuals.channels() as f64) }
+}
+
+fn beyond_chance(squares: f64, freedom: f64) -> f32 {
+    (squares - freedom - CHANCE * f64::sqrt(2.0 * freedom)) as f32
 }

@@ -9,15 +9,19 @@ use std::ops::Range;
 
 use super::boxes::{Interval, Totals};
 use super::changes::{Band, best_change};
-use super::drift::best_drift;
+use super::drift::{best_drift, best_step};
 use super::event::{Event, EventKind};
 use super::levels::{Labels, Levels, Residuals, residual, steadiness};
 use super::sweeps::{Sweep, Sweeps, within};
+use super::track::Track;
 use super::{FLOOR, WIDEST};
 
 /// A sweep is proven if its squared significance is so much greater than that of any change of level. That is what a
 /// burst of 8 standard deviations has over a change that is too faint to be fitted.
 const MARGIN: f32 = 8.0 * 8.0 - FLOOR * FLOOR;
+/// A proven sweep also has this significance over an undispersed change of any shape. A bright change that is no boxcar
+/// can leave a sweep the margin without that.
+const DISPERSED: f32 = 4.0;
 /// A channel that has this much of a significance has all of it, but for rounding.
 const ALONE: f32 = 0.99;
 
@@ -33,6 +37,13 @@ pub(super) struct Explainer<'a> {
 struct Fits {
     change: Interval,
     sweep: Sweep,
+    track: Track,
+}
+
+/// A sweep that won, and the powers that were left of it then, channel by channel.
+struct Burst {
+    fits: Fits,
+    powers: Vec<Vec<f32>>,
 }
 
 /// The best of each model, and what they were fitted to.
@@ -40,6 +51,8 @@ struct Round {
     fits: Fits,
     band: Band,
     levels: Levels,
+    /// The spectrum from which each channel has a new gain of its own, if that explains more than all else.
+    step: Option<usize>,
 }
 
 impl Fits {
@@ -49,7 +62,7 @@ impl Fits {
 
     fn is_swept(&self) -> bool {
         let (change, sweep) = (self.change.significance, self.sweep.significance);
-        change < FLOOR || sweep * sweep >= change * change + MARGIN
+        change < FLOOR || (sweep * sweep >= change * change + MARGIN && self.track.dispersed >= DISPERSED)
     }
 
     /// A drift explains a part of every burst and step in the window, so it must beat several of the best.
@@ -68,7 +81,7 @@ impl Fits {
         let change = Event { kind: EventKind::Change, snr: 0.0, time, trial: 0, width };
         let swept = event(EventKind::Unproven, &self.sweep, self.sweep.significance);
         let is_alike = swept.snr > significance - 1.0 && swept.follows(&change, (width + swept.width) as f64);
-        if is_alike && width <= WIDEST { swept } else { change }
+        if is_alike && width <= WIDEST && self.track.is_rare(swept.snr) { swept } else { change }
     }
 }
 
@@ -87,17 +100,23 @@ impl<'a> Explainer<'a> {
         let (mut round, mut rounds_left) = (self.fit(&labels, &steadiness), rounds);
         while rounds_left > 0 && round.fits.greatest() >= FLOOR && !abandoned() {
             rounds_left -= 1;
-            if (0..channels).any(|channel| self.lone_times(&round.fits, channel).is_some()) {
+            if let Some(step) = round.step {
+                labels.set_apart(step..length);
+            } else if (0..channels).any(|channel| self.lone_times(&round.fits, channel).is_some()) {
                 for channel in 0..channels {
                     let Some(times) = self.lone_excesses(&round.fits, channel) else { continue };
                     // A transmitter that comes and goes would use up the rounds, so the second time its channel goes whole.
                     self.leave_out(channel, if suspects.insert(channel) { times } else { 0..length });
                 }
             } else if round.fits.is_swept() {
-                self.leave_out_sweep(&round.fits.sweep);
-                bursts.push(round.fits.sweep);
+                let burst = self.burst(round.fits);
+                self.leave_out_sweep(&burst.fits.sweep, burst.fits.sweep.significance);
+                // A very bright burst had raised the levels, which hid most of its strength.
+                let snr = self.snr(&burst, &Levels::fit(&self.left, &labels, None), &steadiness);
+                self.leave_out_sweep(&burst.fits.sweep, snr);
+                bursts.push(burst);
             } else {
-                let repeats = Vec::from_iter(self.repeats(&round).take(rounds_left));
+                let repeats = Vec::from_iter(self.repeats(&round, &steadiness).take(rounds_left));
                 rounds_left -= repeats.len();
                 for fits in [&round.fits].into_iter().chain(&repeats) {
                     labels.set_apart(fits.change.times.clone());
@@ -108,7 +127,11 @@ impl<'a> Explainer<'a> {
         }
         let Round { fits, levels, .. } = round;
         for burst in &bursts {
-            events.push(event(EventKind::Sweep, burst, self.snr(burst, powers, &levels, &steadiness)));
+            let snr = self.snr(burst, &levels, &steadiness);
+            let Fits { sweep, track, .. } = &burst.fits;
+            // It may have won only because the change that it follows was too faint to be fitted.
+            let kind = if track.dispersed >= DISPERSED { EventKind::Sweep } else { EventKind::Unproven };
+            events.extend(track.is_rare(snr).then(|| event(kind, sweep, snr)));
         }
         if fits.greatest() >= FLOOR {
             let (snr, time) = (fits.greatest(), length as i64 - 1);
@@ -123,26 +146,49 @@ impl<'a> Explainer<'a> {
         if flat.fits.greatest() < FLOOR {
             return flat;
         }
-        match best_drift(&self.residuals) {
-            drift if drift.explained <= flat.fits.for_a_drift_to_beat() => flat,
-            drift => self.fit_against(Levels::fit(&self.left, labels, Some(drift.stretch)), steadiness),
+        let drift = best_drift(&self.residuals);
+        if drift.explained <= flat.fits.for_a_drift_to_beat() {
+            return flat;
+        }
+        match best_step(&self.residuals) {
+            step if step.explained >= drift.explained => Round { step: Some(step.time), ..flat },
+            _ => self.fit_against(Levels::fit(&self.left, labels, Some(drift.stretch)), steadiness),
         }
     }
 
     fn fit_against(&mut self, levels: Levels, steadiness: &[f32]) -> Round {
         self.residuals.measure(&self.left, &levels, steadiness);
         let (change, band) = best_change(&self.residuals);
-        Round { fits: Fits { change, sweep: self.sweeps.best(&self.residuals) }, band, levels }
+        let sweep = self.sweeps.best(&self.residuals);
+        Round { fits: self.fits(change, sweep, steadiness), band, levels, step: None }
+    }
+
+    fn fits(&self, change: Interval, sweep: Sweep, steadiness: &[f32]) -> Fits {
+        Fits { change, sweep, track: Track::of(&self.residuals, &self.times(&sweep), steadiness) }
+    }
+
+    /// The spectra of a sweep that the window has, in each channel.
+    fn times(&self, sweep: &Sweep) -> Vec<Range<usize>> {
+        let of = |channel| within(&self.sweeps.times(sweep, channel), self.residuals.length());
+        (0..self.residuals.channels()).map(of).collect()
+    }
+
+    fn burst(&self, fits: Fits) -> Burst {
+        let channels = self.residuals.channels();
+        let of = |(channel, times): (usize, Range<usize>)| {
+            times.map(|time| self.left[time * channels + channel]).collect()
+        };
+        Burst { powers: self.times(&fits.sweep).into_iter().enumerate().map(of).collect(), fits }
     }
 
     /// The other pulses of a train whose best has won, which so need no search of all trials each.
     /// No sweep was stronger than that pulse, so only a short one can have half of its significance in its spectra.
-    fn repeats(&self, round: &Round) -> impl Iterator<Item = Fits> {
+    fn repeats(&self, round: &Round, steadiness: &[f32]) -> impl Iterator<Item = Fits> {
         let is_brief = round.fits.change.times.len() <= WIDEST / 4;
         let changes = is_brief.then(|| round.band.repeats(&round.fits.change, self.residuals.length()));
-        let fit = |change: Interval| Fits {
-            sweep: self.sweeps.best_through(&self.residuals, &change.times),
-            change,
+        let fit = |change: Interval| {
+            let sweep = self.sweeps.best_through(&self.residuals, &change.times);
+            self.fits(change, sweep, steadiness)
         };
         changes.into_iter().flatten().map(fit).filter(|it| !it.is_swept())
     }
@@ -177,22 +223,22 @@ impl<'a> Explainer<'a> {
     }
 
     /// With a margin, since no burst is quite a boxcar. The wings of a brighter one stand out further.
-    fn leave_out_sweep(&mut self, sweep: &Sweep) {
-        let quarters = 1 + [50.0, 500.0, 5000.0].into_iter().filter(|&it| sweep.significance >= it).count();
+    fn leave_out_sweep(&mut self, sweep: &Sweep, snr: f32) {
+        let quarters = 1 + [50.0, 500.0, 5000.0].into_iter().filter(|&it| snr >= it).count();
         let margin = sweep.width * quarters / 4 + 2;
         let wider = Sweep { end: sweep.end + margin as i64, width: sweep.width + 2 * margin, ..*sweep };
-        for channel in 0..self.residuals.channels() {
-            self.leave_out(channel, within(&self.sweeps.times(&wider, channel), self.residuals.length()));
+        for (channel, times) in self.times(&wider).into_iter().enumerate() {
+            self.leave_out(channel, times);
         }
     }
 
     /// Against levels that no burst has raised, and with their uncertainty counted as noise.
-    fn snr(&self, burst: &Sweep, powers: &[f32], levels: &Levels, steadiness: &[f32]) -> f32 {
-        let (mut sum, mut variance) = (0.0, 0.0);
+    /// What had been explained before it won, such as a spike that it crosses, is no part of it.
+    fn snr(&self, burst: &Burst, levels: &Levels, steadiness: &[f32]) -> f32 {
+        let (mut sum, mut variance, times) = (0.0, 0.0, self.times(&burst.fits.sweep));
         for (channel, &steady) in steadiness.iter().enumerate().filter(|(_, it)| **it > 0.0) {
             let (mut count, mut uncertainties) = (0.0, 0.0);
-            for time in within(&self.sweeps.times(burst, channel), self.residuals.length()) {
-                let power = powers[time * steadiness.len() + channel];
+            for (time, &power) in times[channel].clone().zip(&burst.powers[channel]) {
                 if let Some((level, uncertainty)) = levels.at(time, channel).filter(|_| power > 0.0) {
                     sum += f64::from(residual(power, level, steady));
                     (count, uncertainties) = (count + 1.0, uncertainties + f64::from(uncertainty));

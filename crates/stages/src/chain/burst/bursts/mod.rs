@@ -10,6 +10,7 @@ mod event;
 mod explain;
 mod levels;
 mod sweeps;
+mod track;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use retune_graph::{Definition, Diagnostic, Elem, Fault, Firing, Op, Shape, Site};
@@ -123,6 +124,6 @@ impl Op for Bursts {
     /// For a quiet sky, which takes one round.
     fn seconds(&self) -> f64 {
         let rows = self.trials as f64 * f64::from(self.channels.ilog2() + 8) + 24.0 * self.channels as f64;
-        self.beams as f64 * self.window as f64 * rows * 0.3e-9
+        self.beams as f64 * self.window as f64 * rows * 0.6e-9
     }
 }
