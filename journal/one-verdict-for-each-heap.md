@@ -70,3 +70,25 @@ So a packet costs about 40 ns more, and neither version allocates for one that i
 - Zeros come up to one heap later.
 - After a change of leader while no majority is heard, a gateway that starts has an unset clock. It used to inherit a set one.
 - The code is no shorter. Three queues became one, but the votes and the clock moved from the leader into each gateway.
+
+## An independent test
+
+A tester who had written none of this ran random scenes of 16 s on real processes, for half an hour on crowded cores. Each stretch's bytes named its true time and antenna, and the time of each packet was recorded.
+A scene had three to eight antennas, one or two slices with or without standbys, heaps of 0.02 to 0.64 s, and a `--wait` of 0.05 to 0.5 s. Timestamps wrapped at 40 or 48 bits.
+Clocks stepped and drifted, and packets were delayed, held, repeated, shuffled and lost. Gateways were paused, stopped and killed, controllers paused and killed, and nodes paused.
+
+In over 400 scenes, no packet that a surviving gateway heard was missing from both the stream and the salvage files, no flag disagreed with its samples, and nothing hung.
+In two scenes, c374c22e wrote the salvage files. After the upgrade, the dumps had the same bits as its own.
+
+It found five bugs, all now fixed: [A140](bugs/A140-a-copy-of-an-early-packet.md), [A141](bugs/A141-stragglers-of-a-clock-that-was-put-right.md), [A142](bugs/A142-a-lagging-clock-with-no-controller.md),
+[A143](bugs/A143-the-first-reply-of-a-new-leader.md) and [B106](bugs/B106-a-vote-from-inside-a-burst.md). Most of the scenes ran before those fixes.
+These cases remain, and the manual's limits did not state them. Each has a twin with right clocks.
+
+| what was seen | its twin |
+|---|---|
+| Three antennas of five were delayed by 0.7 s, and 182 timely packets of the other two missed the stream. With c374c22e, 186 did. Without a controller, a gateway's clock stayed back until the controller returned. | The array stalled, and two clocks ran on. |
+| Half of the clocks were wrong alike. After one delay of the array, they were believed until the end, and the right half was doubted. | The halves have the other roles. |
+| Two clocks of five lagged by 1 s. The array was then held up for 2 s, and 460 of their earlier packets came into the dump. | Their paths had a steady delay of 1 s. The dump need not take those either, so this could be made stricter. |
+| A clock was one long heap ahead, and its burst took over half of `--wait`. The first packets were flagged as real. | A right sender sends each packet as it is sampled. |
+
+Not tested were VDIF, heaps of several antennas, `--close`, `.dada` files of doubted samples, and high rates. One scene had heaps of 5.12 s, beyond the manual's 4 s. Its bursts took over a second, and one heap of every sound antenna was doubted.

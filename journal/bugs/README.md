@@ -89,6 +89,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A122](A122-a-block-that-is-overruled-in-part.md) | After a source was replaced, a node could compute from samples that its successor had overruled | with its tests | [test_overruled_in_part.py](../../tests/ingest/test_overruled_in_part.py) | Protocol: a receipt has one more number |
 | [A123](A123-flags-that-were-fed-ahead.md) | Flags that were fed ahead called a damaged frame real | with its tests | [test_flags_fed_ahead.py](../../tests/ingest/test_flags_fed_ahead.py) | Such a feed, gateway or fill is refused |
 | [A89](A89-a-killed-gateways-real-zeros.md) | After a lone gateway was killed, real zeros were flagged as missing | with its tests | [test_real_zeros.py](../../tests/gateway/test_real_zeros.py) | format; a block with a loss is copied once more |
+| [A140](A140-a-copy-of-an-early-packet.md) | A delayed copy of an early packet was believed | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | A checksum for each early packet |
+| [A141](A141-stragglers-of-a-clock-that-was-put-right.md) | While no controller answered, stragglers of a lagging clock were believed once it was put right | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | None |
+| [A142](A142-a-lagging-clock-with-no-controller.md) | While no controller answered, a clock that fell behind and was put right was believed | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | With no controller, a loss after a long delay leaves the samples before it doubted |
+| [A143](A143-the-first-reply-of-a-new-leader.md) | The first reply of a new leader widened the clock by the whole outage | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | The clock follows a new leader one report later |
+| [B106](B106-a-vote-from-inside-a-burst.md) | The leader kept a vote from inside a burst, and timely heaps were doubted | with its tests | [clocks.rs](../../crates/gateway/tests/main/clocks.rs) | None |
 | [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lagged was believed while the other antennas' heaps looked early | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | A lone antenna that falls behind is salvaged |
 | [A120](A120-elections-widen-the-clock.md) | Each change of leader widened the tolerance for a clock that was ahead | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | Protocol |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believed a clock that was up to 0.1 s ahead, even with a shorter `--wait` | with its tests | [test_short_wait.py](../../tests/gateway/test_short_wait.py) |  |

@@ -92,7 +92,7 @@ pub struct LeaderTime {
 /// The controller's count of the votes for one input.
 #[derive(Clone, Debug)]
 pub struct ArrayClock {
-    /// The vote of each antenna that lasts longest.
+    /// The newest vote of each antenna.
     ballots: Vec<Option<Ballot>>,
     /// When an active gateway last heard each antenna, in seconds, for each band.
     heard_by_active: BTreeMap<Vec<usize>, Vec<f64>>,
@@ -183,8 +183,11 @@ impl ArrayClock {
         for vote in &report.votes {
             let heard_at = now - vote.age.as_secs_f64();
             let expires_at = heard_at + vote.lifetime.as_secs_f64();
+            // A slow report makes its votes look newer than they are, so one that has gone further replaces them too.
+            let gives_way =
+                |it: Ballot| expires_at >= it.expires_at || (expires_at > now && vote.position > it.position);
             for antenna in self.antennas_of(vote) {
-                if self.ballots[antenna].is_none_or(|it| expires_at >= it.expires_at) {
+                if self.ballots[antenna].is_none_or(gives_way) {
                     self.ballots[antenna] =
                         Some(Ballot { position: vote.position, heard_at, margin, expires_at });
                 }

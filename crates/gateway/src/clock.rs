@@ -148,7 +148,9 @@ impl Clock {
             self.min_offset = if is_first { start } else { self.min_offset.max(start) };
             self.max_offset = self.max_offset.max(self.min_offset);
         }
-        for bounds in reply.last_agreed.filter(|_| !self.is_set()).into_iter().chain(reply.bounds) {
+        // The first call to a new leader may have waited through the whole outage, so its reply's time is vague.
+        let live = reply.bounds.filter(|_| known.is_some() || !self.is_set());
+        for bounds in reply.last_agreed.filter(|_| !self.is_set()).into_iter().chain(live) {
             self.follow(bounds, moment);
         }
         self.last_majority = reply.bounds.map(|it| (answered_at, it.not_passed)).or(self.last_majority);

@@ -144,7 +144,14 @@ impl Intake {
         let furthest = if is_behind { self.furthest() } else { 0 };
         let (ledger, mut content) = (&mut self.ledgers[span.lane], Content::First);
         if is_ahead {
-            ledger.hear_early(seen.arrival);
+            ledger.hear_early(
+                seen.arrival,
+                span,
+                self.settings.bytes_of(&(stamp.heap_start..stamp.heap_end)),
+            );
+        } else if ledger.repeats_early(span) && !window.is_taken(span) {
+            // The original still waits, or has been salvaged.
+            return window.count_repeat();
         } else {
             window.note_placed(seen.end);
             content = ledger.hear(stamp, span, || window.has_heard(span));
@@ -159,7 +166,8 @@ impl Intake {
             // It may be only the oldest of a burst, whose other packets nothing has passed.
             ledger.lag_from(seen.arrival + SIGN_REACH);
         }
-        let is_overtaken = is_behind && (is_passed || ledger.is_lagging(seen.arrival));
+        let is_overtaken =
+            is_behind && (is_passed || ledger.is_lagging(seen.arrival) || ledger.was_lagging_at(span.start));
         if is_overtaken {
             self.heard.raise(seen.arrival, seen.end);
         }
@@ -300,19 +308,34 @@ impl Intake {
     fn settle(&mut self, window: &mut Window, now: Duration, key: Key) -> Verdict {
         let first_open = window.first_open();
         let entry = window.waiting().get(key).expect("its key has just been looked up");
-        entry.verdict = judge(&entry.heap, &self.ledgers[key.lane], &self.clock, &self.settings, now);
+        let (heap, ledger) = (&mut entry.heap, &mut self.ledgers[key.lane]);
+        let votes_end = |heap: &Heap| {
+            let length = heap.end - heap.start;
+            heap.last_arrival + votes::window(&self.settings, length) + self.settings.tolerance()
+        };
+        if heap.was_behind
+            && !heap.is_overtaken
+            && ledger.timely_end > heap.bytes.end
+            && self.clock.is_behind(heap.best)
+            && (now >= votes_end(heap) || ledger.was_lagging_at(heap.bytes.start))
+        {
+            // Its antenna is in time again, and no count has shown that the array was as late.
+            heap.is_overtaken = true;
+            ledger.lagged_until = ledger.timely_end;
+        }
+        entry.verdict = judge(heap, ledger, &self.clock, &self.settings, now);
         let (verdict, heap) = (entry.verdict, &mut entry.heap);
         if verdict == Verdict::CaughtUp {
             heap.caught_up_at.get_or_insert(now.max(heap.last_arrival));
-        } else if verdict == Verdict::Behind && !heap.is_overtaken {
-            let votes_last = votes::window(&self.settings, heap.end - heap.start) + self.settings.tolerance();
-            if now >= heap.last_arrival + votes_last && self.clock.has_counted(heap.last_arrival + votes_last)
-            {
-                // No majority was as late, so its antenna has fallen behind alone.
-                heap.is_overtaken = true;
-                self.ledgers[key.lane].lag_from(now);
-                self.heard.raise(now, heap.reach);
-            }
+        } else if verdict == Verdict::Behind
+            && !heap.is_overtaken
+            && now >= votes_end(heap)
+            && self.clock.has_counted(votes_end(heap))
+        {
+            // No majority was as late, so its antenna has fallen behind alone.
+            heap.is_overtaken = true;
+            self.ledgers[key.lane].lag_from(now);
+            self.heard.raise(now, heap.reach);
         }
         let (is_closed, start) = (heap.reach <= first_open, heap.bytes.start);
         match verdict {

@@ -1,6 +1,7 @@
 //! What one lane has sent lately, without its samples. A heap that comes late is judged by this.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crc_fast::CrcAlgorithm;
@@ -22,6 +23,8 @@ pub(crate) struct Ledger {
     /// The bytes that have been heard and were not ahead of the clock, and those of them that came in time.
     pub heard: RangeSet,
     pub timely: RangeSet,
+    /// The bytes of the heaps of which a packet was ahead of the clock.
+    early: RangeSet,
     /// The furthest byte that came in time, by the clock of its arrival or by one that has gone back to it.
     pub timely_end: u64,
     /// The start of the last heap of which a packet came in time, and the furthest such packet.
@@ -34,6 +37,8 @@ pub(crate) struct Ledger {
     pub second_at: Option<Duration>,
     /// From then on it counts as behind the rest of the array, until it sends a packet in time.
     lags_from: Option<Duration>,
+    /// Where that packet began. What comes late from before it is still of the time in which the lane was behind.
+    pub lagged_until: u64,
     /// The furthest byte that it had reached near a sign of a wrong clock: an early packet, or a second content.
     pub suspect_end: u64,
     /// The reach of a sign begins again with the first packet after it, since a silence clears nobody.
@@ -58,26 +63,42 @@ impl Ledger {
         Ledger { kept_fingerprints, ..Ledger::default() }
     }
 
-    pub fn hear_early(&mut self, arrival: Duration) {
+    /// Notes an early packet, whose heap has the bytes `heap`.
+    pub fn hear_early(&mut self, arrival: Duration, span: Span, heap: Range<u64>) {
+        self.early.insert(heap);
+        self.early.keep_last(MAX_RUNS);
+        self.remember(fingerprint(span));
         self.note(arrival, true);
+    }
+
+    /// Whether a packet is a copy of one whose heap came early. Its delay must not hide what that has shown.
+    pub fn repeats_early(&self, span: Span) -> bool {
+        self.early.within(span.range()).next().is_some() && self.knows(fingerprint(span))
+    }
+
+    fn knows(&self, fingerprint: u64) -> bool {
+        self.fingerprints.iter().rev().any(|it| *it == fingerprint)
+    }
+
+    fn remember(&mut self, fingerprint: u64) {
+        if self.fingerprints.len() == self.kept_fingerprints {
+            self.fingerprints.pop_front();
+        }
+        self.fingerprints.push_back(fingerprint);
     }
 
     /// Notes a packet that is not early. `is_held` says whether an earlier one left the same bytes in the frames.
     pub fn hear(&mut self, stamp: Stamp, span: Span, is_held: impl FnOnce() -> bool) -> Content {
-        let digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, span.bytes);
-        let fingerprint = digest ^ span.start ^ (span.bytes.len() as u64).rotate_right(16);
+        let fingerprint = fingerprint(span);
         let content = if self.heard.within(span.range()).next().is_none() {
             Content::First
-        } else if is_held() || self.fingerprints.iter().rev().any(|it| *it == fingerprint) {
+        } else if is_held() || self.knows(fingerprint) {
             Content::Copy
         } else {
             Content::Second
         };
-        if content == Content::First {
-            if self.fingerprints.len() == self.kept_fingerprints {
-                self.fingerprints.pop_front();
-            }
-            self.fingerprints.push_back(fingerprint);
+        if content == Content::First && !stamp.is_ahead {
+            self.remember(fingerprint);
         }
         self.heard.insert(span.range());
         self.heard.keep_last(MAX_RUNS);
@@ -93,7 +114,9 @@ impl Ledger {
                 self.timely_heap = Some((stamp.heap_start, stamp.seen));
             }
             // One that has waited for the clock says nothing of its antenna since it came.
-            self.lags_from.take_if(|_| arrival >= self.late_at);
+            if self.lags_from.take_if(|_| arrival >= self.late_at).is_some_and(|it| it <= arrival) {
+                self.lagged_until = span.start;
+            }
         }
         self.second_at = self.second_at.max((content == Content::Second).then_some(arrival));
         if content != Content::Copy {
@@ -110,6 +133,11 @@ impl Ledger {
 
     pub fn is_lagging(&self, time: Duration) -> bool {
         self.lags_from.is_some_and(|it| it <= time)
+    }
+
+    /// Whether some byte lies before the packet with which it last stopped lagging.
+    pub fn was_lagging_at(&self, byte: u64) -> bool {
+        byte < self.lagged_until
     }
 
     /// Whether a packet of a late heap came in time, and not much before the rest, by the clock that found those late.
@@ -129,6 +157,11 @@ impl Ledger {
             self.suspect_end = self.heard.ranges().last().map_or(0, |it| it.end);
         }
     }
+}
+
+fn fingerprint(span: Span) -> u64 {
+    let digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, span.bytes);
+    digest ^ span.start ^ (span.bytes.len() as u64).rotate_right(16)
 }
 
 #[cfg(test)]

@@ -143,6 +143,10 @@ impl Window {
         self.salvage.save(cause, span);
     }
 
+    pub fn count_repeat(&mut self) {
+        self.salvage.counts.repeated += 1;
+    }
+
     pub fn poll_salvage(&mut self) -> Option<Salvaged> {
         self.salvage.pop()
     }

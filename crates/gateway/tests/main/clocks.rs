@@ -1,5 +1,7 @@
 //! Each gateway keeps its own clock.
 
+use retune_array_clock::{ArrayClock, LeaderTime, Report, Vote};
+
 use crate::digitiser::*;
 use crate::staged::{finish, four_antennas, lag};
 use crate::world::{Setup, World};
@@ -68,4 +70,28 @@ fn a_playback_that_is_slower_than_the_sample_rate_loses_nothing() {
         world.run(SECOND);
         assert_eq!(finish(world, &["Stream"]).stream.len() as Tick, 4 * 100 * STRETCH, "{widths:?}, {pause}");
     }
+}
+
+#[test]
+fn a_slow_report_from_inside_a_burst_does_not_hide_the_vote_of_its_end() {
+    let mut leader = ArrayClock::new(1);
+    let epoch = leader.exchange(time(0), &[], &Report::default(), 0).at.epoch;
+    // A heap of 64 ticks arrives from 64 to 66. The first report takes 3 ticks, and the second none.
+    let replies = [(65, 68, 32, 65), (70, 70, 64, 66)].map(|(made, read, end, arrival)| {
+        let (age, silence) = (time(made - arrival), time(0));
+        let report = Report {
+            sample_rate: position(SECOND) as f64,
+            votes: vec![Vote {
+                antennas: 0..1,
+                position: position(end),
+                age,
+                lifetime: time(SECOND),
+                silence,
+            }],
+            echo: Some(LeaderTime { epoch, time: time(made) }),
+            ..Report::default()
+        };
+        leader.exchange(time(read), &[], &report, 0)
+    });
+    assert_eq!(replies.map(|it| it.bounds.unwrap().surely_reached), [32, 68].map(position));
 }
