@@ -114,3 +114,8 @@ class Site:
             assert "panicked" not in log.read_text(), log
         for blocks in self.folder.glob("cluster/node*/blocks"):
             blocks.unlink()
+
+
+def plain_layout(*options):
+    """The words that state the plain layout, unless `options` state one. Most senders here have no descriptors."""
+    return [] if any("--layout" in str(it) for it in options) else ["--layout=plain"]

@@ -11,8 +11,7 @@ from pathlib import Path
 import numpy as np
 import spead2
 import spead2.send
-from array_site import ANTENNAS, PATIENCE, noise, wait_for
-from edge_tools import plain_layout
+from array_site import ANTENNAS, PATIENCE, noise, plain_layout, wait_for
 
 HEAP = 2048
 """Samples in a heap."""
