@@ -19,7 +19,7 @@ Only a 1 over a missing sample is refused. A 0 over a real one may be a user's m
 Two cases are left, and the manual tells users to send flags after their samples:
 
 - On a slice whose flags were all the user's, nothing links the two inputs, so `fill_after` checks nothing. To guess the link from the name `arrived` could stop an unattended stream for good.
-- A user's source of flags is checked against every fill, but only against the blocks that are stored when it opens. If it takes the flags from a live gateway or feed, the samples that those have under way are not checked. That is [A131](A131-ones-that-no-source-has-checked.md).
+- A user's source of flags was checked against every fill, but only against the blocks that were stored when it opened. That was mended as [A131](A131-ones-that-no-source-has-checked.md).
 
 ## Tests
 

@@ -120,6 +120,11 @@ pub enum Error {
         "these flags call the stretch at sample {sample} real, but its samples were stored as missing or are being filled with zeros"
     )]
     FalseFlag { sample: u64 },
+    #[error(
+        "these flags call the stretch at sample {sample} real, but it is not stored yet, and a feed or a gateway may \
+         still store it as missing; send its flag once its samples are acknowledged"
+    )]
+    EarlyFlag { sample: u64 },
     #[error(transparent)]
     Failed(#[from] Failure),
 }

@@ -10,12 +10,12 @@ use std::time::Duration;
 use retune_formats::FlagGrid;
 use retune_graph::overlap;
 use retune_protocol::BlockFlags;
-use retune_protocol::view::SourceEntry;
+use retune_protocol::view::{SourceEntry, View};
 use tokio::time::timeout;
 
 use super::survey::Survey;
 use crate::flags::{FlagPair, FlagSink, Unstated};
-use crate::{Error, Receipts, Result, Samples, Source, SourceOptions};
+use crate::{Error, Failure, Receipts, Result, Samples, Source, SourceOptions};
 
 /// A fill that has not begun after so long is taken to have failed. It must not keep the real source out.
 const FILL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -75,9 +75,18 @@ pub(super) struct PlacedFlags {
     rows: Range<u64>,
     /// The rows in which the stream has zeros in the place of the files' samples.
     filled: Vec<Range<u64>>,
+    /// A view in which the source of the flags is this feed's.
+    opened: View,
 }
 
 impl PlacedFlags {
+    /// Fails if another source has the flags in this `view`. One that opened before the feed's record was written does
+    /// not know that losses may come.
+    pub fn check_ours(&self, view: &View) -> Result<()> {
+        let opener = |view: &View| self.pair.flags.source(view).map(|it| view.sources[it].opener);
+        if opener(view) == opener(&self.opened) { Ok(()) } else { Err(Failure::Fenced.into()) }
+    }
+
     /// Those for the block of these tokens.
     pub fn of_tokens(&self, tokens: Range<u64>) -> Result<BlockFlags> {
         let stretch = self.pair.stretch();
@@ -115,8 +124,8 @@ impl FlagFeed {
         let stored = samples.extent().min(pair.client.view().input_end(pair.samples.input));
         sink.copy(&pair, stored / stretch, Unstated::Stop).await?;
         flags.check_start(tokens.start, sink.source.position())?;
-        let filled = pair.filled_rows(&samples.view());
-        let placed = Arc::new(PlacedFlags { pair, flags: flags.rows, rows, filled });
+        let (filled, opened) = (pair.filled_rows(&samples.view()), sink.source.own_view()?);
+        let placed = Arc::new(PlacedFlags { pair, flags: flags.rows, rows, filled, opened });
         Ok(FlagFeed { placed, sink, samples: samples.receipts() })
     }
 

@@ -296,6 +296,7 @@ impl Feed {
             let position = self.source.position();
             if self.record_due.take_if(|due| position >= *due).is_some() {
                 self.claim(self.record.clone()).await?;
+                flags.map_or(Ok(()), |it| it.check_ours(&self.source.view()))?;
             }
             let before_record = self.record_due.map_or(u64::MAX, |due| due - position);
             let count = self.source.frame_rest().min(self.tokens_left()).min(before_record);

@@ -20,6 +20,8 @@ pub(crate) struct MissingFlags {
     pair: FlagPair,
     /// Those in the samples' blocks, as runs of rows with the number of the first. Runs with no 0 are left out.
     rows: VecDeque<(u64, Vec<u8>)>,
+    /// The first row whose samples were not yet stored, if a feed or a gateway may still store them as missing.
+    unknown_from: Option<u64>,
 }
 
 impl FlagPair {
@@ -86,33 +88,70 @@ impl FlagPair {
 
     /// For a user's source of flags, which begins at row `first`.
     pub async fn missing_flags(&self, first: u64) -> Result<MissingFlags> {
-        let end =
-            Survey::of(&self.client, &self.graph, &self.samples, true).await?.held.extent / self.stretch();
+        // Whatever ends such a source does so after its last sample, so this is asked before the samples are read.
+        self.client.status().await?;
+        let may_lose = self.may_lose_samples();
+        let extent = Survey::of(&self.client, &self.graph, &self.samples, true).await?.held.extent;
+        let end = extent / self.stretch();
         let (mut stored, mut rows) = (self.stored(first..end, Unstated::Real), VecDeque::new());
         while let Some(run) = stored.next().await? {
             rows.extend(Some(run).filter(|(_, flags)| flags.contains(&0)));
         }
-        Ok(MissingFlags { pair: self.clone(), rows })
+        if !may_lose
+            && first <= end
+            && !self.filled_rows(&self.client.view()).iter().any(|it| it.contains(&end))
+        {
+            let mut begun = vec![1; self.width()];
+            let last = extent.min(self.client.view().input_end(self.samples.input));
+            self.clear_stored_losses(end * self.stretch()..last, &mut begun).await?;
+            rows.push_back((end, begun));
+        }
+        Ok(MissingFlags { pair: self.clone(), rows, unknown_from: may_lose.then_some(end) })
+    }
+
+    /// Whether the samples' source may be one that states flags. If it is silent, it may only be paused.
+    fn may_lose_samples(&self) -> bool {
+        let view = self.client.view();
+        let record = self.samples.record(&view);
+        let is_open = self.samples.source(&view).is_some_and(|it| view.sources[it].end.is_none());
+        is_open && (record.gateway.is_some() || record.log.has_unfinished())
     }
 }
 
 impl MissingFlags {
-    /// Refuses rows, from row `first` on, that call a missing sample real.
+    /// Refuses rows, from row `first` on, that call a sample real which is missing or may come to be.
     pub async fn check(&mut self, first: u64, flags: &[u8]) -> Result<()> {
+        if self.first_unknown(first, flags).is_some() {
+            *self = self.pair.missing_flags(first).await?;
+        }
         if self.first_over_a_fill(first, flags).is_some() {
             // The reply brings the newest view, in which the samples' source may have ended the fill.
             self.pair.client.status().await?;
         }
         let row = self.first_over_a_loss(first, flags).or(self.first_over_a_fill(first, flags));
-        row.map_or(Ok(()), |row| Err(Error::FalseFlag { sample: row * self.pair.stretch() }))
+        let stretch = self.pair.stretch();
+        match (row, self.first_unknown(first, flags)) {
+            (Some(row), _) => Err(Error::FalseFlag { sample: row * stretch }),
+            (None, Some(row)) => Err(Error::EarlyFlag { sample: row * stretch }),
+            (None, None) => Ok(()),
+        }
+    }
+
+    fn first_unknown(&self, first: u64, flags: &[u8]) -> Option<u64> {
+        let from = self.unknown_from?;
+        self.real_rows(first, flags).find(|&number| number >= from)
+    }
+
+    /// The numbers of the rows that call any sample real.
+    fn real_rows(&self, first: u64, flags: &[u8]) -> impl Iterator<Item = u64> {
+        let rows = (first..).zip(flags.chunks(self.pair.width()));
+        rows.filter(|(_, row)| row.iter().any(|&it| it != 0)).map(|(number, _)| number)
     }
 
     /// A fill may have begun since the source opened, and its zeros may be yet to come.
     fn first_over_a_fill(&self, first: u64, flags: &[u8]) -> Option<u64> {
         let filled = self.pair.filled_rows(&self.pair.client.view());
-        let real =
-            (first..).zip(flags.chunks(self.pair.width())).filter(|(_, row)| row.iter().any(|&it| it != 0));
-        real.map(|(number, _)| number).find(|number| filled.iter().any(|it| it.contains(number)))
+        self.real_rows(first, flags).find(|number| filled.iter().any(|it| it.contains(number)))
     }
 
     fn first_over_a_loss(&mut self, first: u64, flags: &[u8]) -> Option<u64> {

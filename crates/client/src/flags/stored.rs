@@ -20,6 +20,7 @@ pub(crate) enum Unstated {
     /// It is real unless it is all zeros. A gateway has always zeroed the whole of a stretch that was not real.
     ReadOff,
     Missing,
+    /// It is real, but for what a source with flags has called missing in its earlier tokens.
     Real,
 }
 
@@ -73,6 +74,38 @@ impl FlagPair {
         }
         Ok(end)
     }
+
+    /// Clears each flag of a `row` that is 0 for any of these `tokens`, which must be acknowledged.
+    pub async fn clear_stored_losses(&self, tokens: Range<u64>, row: &mut [u8]) -> Result<()> {
+        let Some(source) = self.samples.source(&self.client.view()).filter(|_| !tokens.is_empty()) else {
+            return Ok(());
+        };
+        let (retriever, input) = (self.client.retriever().await?, self.samples.input);
+        for frame in frame_of(&self.graph, input, tokens.start)..=frame_of(&self.graph, input, tokens.end - 1)
+        {
+            let all = frame_tokens(&self.graph, input, frame);
+            let (start, end) = (tokens.start.saturating_sub(all.start), tokens.end.min(all.end) - all.start);
+            retriever.request_block(source, frame, end)?;
+            let block = retriever.take_block(source, frame).await?.unwrap_or_default();
+            self.clear_losses(
+                &block,
+                start as usize * self.token_bytes()..end as usize * self.token_bytes(),
+                row,
+            );
+        }
+        Ok(())
+    }
+
+    /// The same, for some `bytes` of one block.
+    fn clear_losses(&self, block: &Content, bytes: Range<usize>, row: &mut [u8]) {
+        if block.flags.has_any(bytes.clone()) {
+            let mut theirs = vec![0; row.len()];
+            for stated in bytes.step_by(self.token_bytes()).filter_map(|it| block.flags.row_at(it)) {
+                stated.write_to(&mut theirs);
+                row.iter_mut().zip(&theirs).for_each(|(flag, theirs)| *flag &= theirs);
+            }
+        }
+    }
 }
 
 impl StoredFlags<'_> {
@@ -86,7 +119,15 @@ impl StoredFlags<'_> {
                 Some((retriever, source)) => retriever.take_block(source, frame).await?,
                 None => None,
             };
-            let known = self.read(rows.clone(), frame, &block.unwrap_or_default(), &mut flags);
+            let (pair, block) = (self.pair, block.unwrap_or_default());
+            let known = self.read(rows.clone(), frame, &block, &mut flags);
+            // The first stretch may begin in an earlier frame.
+            let (start, first) =
+                (rows.start * pair.stretch(), frame_tokens(&pair.graph, pair.samples.input, frame).start);
+            let last = (start + pair.stretch() - first) as usize * pair.token_bytes() - 1;
+            if self.unstated == Unstated::Real && block.flags.row_at(last).is_none() {
+                pair.clear_stored_losses(start..first, &mut flags[..pair.width()]).await?;
+            }
             if known < flags.len() {
                 (self.unasked, self.asked) = Default::default();
                 flags.truncate(known);
@@ -143,7 +184,10 @@ impl StoredFlags<'_> {
             } else {
                 match (self.unstated, offset(number * stretch)) {
                     (Unstated::Stop, _) => return index * width,
-                    (Unstated::Real, _) => row.fill(1),
+                    (Unstated::Real, start) => {
+                        row.fill(1);
+                        pair.clear_losses(block, start.unwrap_or(0)..end, row);
+                    }
                     // If a source with flags has begun the stretch, the rest may be padding.
                     (Unstated::ReadOff, Some(start))
                         if !block.is_empty() && !block.flags.has_any(start..end) =>
