@@ -47,11 +47,11 @@ def check(bed, frames):
     )
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_output_resumes_after_a_replay_of_over_a_million_states(bed):
     check(bed, frames=22_000)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_output_resumes_after_a_shorter_replay(bed):
     check(bed, frames=8_000)

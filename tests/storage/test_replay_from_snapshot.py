@@ -33,12 +33,12 @@ def kill_one_of_three_under_a_chain(bed, stages):
     )
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_a_program_with_many_states_survives_the_loss_of_a_node(bed):
     kill_one_of_three_under_a_chain(bed, stages=1500)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_a_program_with_fewer_states_survives(bed):
     kill_one_of_three_under_a_chain(bed, stages=200)
 
@@ -60,11 +60,11 @@ def kill_behind_an_absent_reader(bed, kills):
     assert peak_mib(bed) <= 1.25 * 96, f"a node with --memory 96MiB went from {before} to {peak_mib(bed)} MiB resident"
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_a_long_replay_stays_within_memory(bed):
     kill_behind_an_absent_reader(bed, ["n0"])
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_the_backlog_itself_stays_within_memory(bed):
     kill_behind_an_absent_reader(bed, [])

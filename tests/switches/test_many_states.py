@@ -58,12 +58,12 @@ def work_off_a_backlog(bed, switch):
     assert_in_time(gap < 5, f"no output for {gap:.1f} s. The nodes are {states}", *gaps(arrivals, began, ended, over=5))
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_a_switch_behind_a_small_backlog_does_not_freeze_the_nodes(bed):
     work_off_a_backlog(bed, switch=True)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_a_small_backlog_alone_does_not_freeze_the_nodes(bed):
     work_off_a_backlog(bed, switch=False)
 
@@ -84,17 +84,17 @@ def stall_of_a_live_stream(bed, stages, switch):
     assert_in_time(stall <= 0.5, f"output stalled for {stall:.2f} s", *gaps(arrivals, began, ended, over=0.5 + 1 / rate))
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_a_switch_of_many_states_stalls_for_at_most_500_ms(bed):
     stall_of_a_live_stream(bed, stages=2000, switch=True)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_many_states_flow_evenly_without_a_switch(bed):
     stall_of_a_live_stream(bed, stages=2000, switch=False)
 
 
-@pytest.mark.timed
+@pytest.mark.timed(cores=6)
 def test_control_a_switch_of_fewer_states_keeps_the_promise(bed):
     stall_of_a_live_stream(bed, stages=200, switch=True)
 
