@@ -13,7 +13,24 @@ Its steps ran one after another, although tests of real processes mostly wait: t
 | `CARGO_INCREMENTAL=0` | An incremental build has 256 units of code, and a profile of the simulator showed small functions that were not inlined. It also wrote 5 GB. |
 | Timed tests take four cores, or six if they pin nodes or run the harness | Each waits for cores of its own, so eight run at once where five did. |
 
-The changes were not timed one by one, since each run takes the whole machine.
+The changes were not timed one by one, since each run takes the whole machine. Together, from a clean clone of 56b65003 on 32 cores, they gave **22 min 55 s, which misses the aim of 20.**
+Other tests ran on the machine during the first minutes, and the tools of the system were installed already.
+
+| job | from, s | to, s |
+|---|--:|--:|
+| Build | 0 | 237 |
+| Rust tests on real clocks | 237 | 440 |
+| The Python package | 237 | 400 |
+| Untimed Python tests | 440 | 809 |
+| Lints and docs | 440 | 607 |
+| The simulator and the other Rust tests | 237 | 959 |
+| Timed Python tests | 959 | 1,367 |
+
+The run took 27,800 core-seconds, which is 870 s of the whole machine. So the first 959 s can shrink only with less work. These are untried:
+
+- `maturin develop` compiles 26 crates again, for about 800 core-seconds. `cargo build --workspace --lib` makes an extension that works as well.
+- A few long tests have one thread, such as `a_plan_that_the_links_cannot_carry_is_withdrawn_unnoticed` and those of `phases`. They start late, and end the simulator's job almost alone.
+- The timed tests gained less than planned, since there are now 121 and many need six cores.
 
 Not done: running the simulator at idle priority beside the timed tests. It would hide five minutes, but the witness would have to overlook that work, and could not tell what it costs in shared caches.
 The simulator's profile is flat: `memmove` has 7%, the allocator 6%, and nothing else over 4%.
@@ -28,6 +45,8 @@ It took "other work" to be the cores' busy time, less that of the test's process
 
 The witness now adopts orphans, and judges no interval in which one of the test's processes has ended. That errs towards failing a test.
 A scene that hangs or crashes is a plain failure, and its test demands that the promise was exercised and kept, where it had only demanded that it was not broken.
+
+That paid at once. A change of the test kit left `checks/outside` unable to import a module. Its exit status was 1, which all three tests had accepted as a verdict.
 
 A control group would give an exact account, but needs root, and differs between v1 and v2.
 
@@ -46,3 +65,15 @@ The two are now separate tests with the same limits, which run side by side.
 | The size of a slice's log of files | A unit test has the first limits again. |
 | `test_kurtosis.py`, `test_replacement_stalls.py` | **Still eased.** They wait for the mends of G8 and E20. |
 | `a_snapshot_does_not_retire_…` | **Still** proves its case only with a leader that keeps slow nodes. |
+
+## Leads from the first runs
+
+| what was seen | what is known |
+|---|---|
+| The scene `gone_back` of `checks/outside` reports P46 and P132 as broken | **The scene is wrong.** Its controller has been given a mirror, which mends the store that the scene puts back. With `--no-mirror` in place of that in `machine.py`, it passed. That edit is still to be made. |
+| `slow_guest`, seed 65500: the sound guest is evicted with the slow ones (P127) | In 3 of 10 runs, and in 3 of 9 at c374c22e. Not traced. |
+| `busy_plan`, seed 65502: "the cores cannot carry even the present plan" | Also at c374c22e. Both were development builds. One run also broke P141, with a delay that rose from 1.05 to 1.78 s. |
+| `crawler`, seed 65498: a slow node cost 5.1 s against 2.5 for a dead one (P128) | Only on a crowded machine. It passed on six free cores. |
+| `test_a_start_waits_for_the_newer_copy_while_it_hangs` failed once, at a load of 300 | Its controller began 12 s late, so it never had to wait. The cause of that delay was not found. |
+
+The other 60 scenes that ran broke no promise. They ran on a crowded machine, on a build from before the fixes of A126 to A143 and B106.
