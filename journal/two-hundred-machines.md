@@ -179,3 +179,15 @@ So these machines can compute the whole telescope, and it is taking the input in
 1. Half of raw TCP is the limit, with over a third of the cores idle. Fewer packets for each block is still the likeliest gain.
 2. The stall behind a backlog, and the bad start of a second run.
 3. Submitting takes 13 to 28 s, while the tables spread. The start is now agreed after that, so no run was lost to it.
+
+## The fourth and fifth sets: the questions, written before the machines were borrowed
+
+The fourth set is 24 machines of 4 cores and a few small ones, for about ten minutes. Each has the load of one of the 200.
+
+1. Why does computing take 5.0 core-seconds a GB on these machines, when a quiet core needs 2.1? Their processors are not ours, so only they can say.
+2. What else do a node and a source spend there, by function, and do the scripts work on separate hosts?
+
+The fifth is 200 machines, once the dealer steers by queues and sources send the look-ahead. Sixty machines could not tell the designs apart, and the lab's links cost no processor time.
+
+3. What rate holds under drift, beside raw TCP, c374c22e and the probe on the same set?
+4. Where does the time go at that rate, and why are the last frames last?

@@ -119,7 +119,11 @@ trial() {
         launch meter "${part[@]}" meter "${watched[@]}" ${INTERFACE:+--interface "$INTERFACE"}
         launch disturber "${part[@]}" disturber "${watched[@]}"
     fi
+    local watcher
+    python3 "${0%/*}/spent.py" watch "$WORK/pids" >"$folder/spent.json" </dev/null &
+    watcher=$! && disown
     wait
+    kill "$watcher"
     rm -f "$WORK"/pids/{source,consumer,conductor,meter,disturber}*
 }
 
@@ -206,9 +210,10 @@ pack() {
         # Digits below a tenth of a millisecond would be most of the archive.
         thin <"$file" | sed -E 's/^(\{"at":-?[0-9]+\.[0-9]{4})[0-9]+,/\1,/' >"$packed/${file##*/}"
     done
-    cp "$folder"/{arguments,start} "$packed"
+    cp "$folder"/{arguments,start,spent.json} "$packed"
+    for file in $(compgen -G "$WORK/logs/node*"); do python3 "${0%/*}/spent.py" fold "$file"; done >"$packed/frames.json"
     for file in "$WORK"/logs/*; do
-        if [[ -s $file ]]; then tail -n 300 "$file" >"$packed/${file##*/}"; fi
+        if [[ -s $file ]]; then grep -v TRACE "$file" | tail -n 300 >"$packed/${file##*/}"; fi
     done
     tar -C "$WORK/packed" -cJf "$2/$1-machine$ME.tar.xz" "$1"
     rm -r "$WORK/packed"
