@@ -1,12 +1,12 @@
 """Members of etcd that run under `retune etcd`."""
 
 import contextlib
-import fcntl
 import json
 import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import numpy as np
 
@@ -15,6 +15,18 @@ from testbed import RETUNE, eventually, free_port, require
 
 PROGRAM = '[inputs]\nx = "f32[lane=4]"\n[tables]\ngains = 1.0\n[stages.gain]\nfrom = "x"\n[outputs]\nout = "gain"\n'
 UPDATES = [0, 10**9]
+
+
+def is_alive(group):
+    """Whether any thread of a process group has yet to close its files. A zombie has closed them."""
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            if os.getpgid(int(process)) == group:
+                for task in os.listdir(f"/proc/{process}/task"):
+                    with contextlib.suppress(OSError):
+                        if Path(f"/proc/{process}/task/{task}/stat").read_text().rsplit(") ")[-1][0] not in "ZX":
+                            return True
+    return False
 
 
 class Members:
@@ -77,9 +89,9 @@ class Members:
             self.running.remove(index)
         for index in members:
             self.bed.processes[f"etcd{index}"].wait()
-            # etcd may outlive its guard by a moment, and holds this lock until it has gone.
-            with contextlib.suppress(FileNotFoundError), open(self.data / f"etcd{index}/member/snap/db") as database:
-                fcntl.flock(database, fcntl.LOCK_SH)
+            # etcd may outlive its guard by a moment, and holds its lock and its ports until it has gone.
+            group = self.bed.processes[f"etcd{index}"].pid
+            require(eventually(lambda: not is_alive(group), 60), "etcd to end")
 
     def copy_disk(self, index):
         self.signal(index, signal.SIGSTOP)
