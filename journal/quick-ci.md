@@ -70,7 +70,7 @@ The two are now separate tests with the same limits, which run side by side.
 
 | what was seen | what is known |
 |---|---|
-| The scene `gone_back` of `checks/outside` reports P46 and P132 as broken | **The scene is wrong.** Its controller has been given a mirror, which mends the store that the scene puts back. With `--no-mirror` in place of that in `machine.py`, it passed. That edit is still to be made. |
+| The scene `gone_back` of `checks/outside` reports P46 and P132 as broken | The scene was wrong. Its controller had been given a mirror, which mended the store that the scene puts back. It has none now. |
 | `slow_guest`, seed 65500: the sound guest is evicted with the slow ones (P127) | In 3 of 10 runs, and in 3 of 9 at c374c22e. Not traced. |
 | `busy_plan`, seed 65502: "the cores cannot carry even the present plan" | Also at c374c22e. Both were development builds. One run also broke P141, with a delay that rose from 1.05 to 1.78 s. |
 | `crawler`, seed 65498: a slow node cost 5.1 s against 2.5 for a dead one (P128) | Only on a crowded machine. It passed on six free cores. |

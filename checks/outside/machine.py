@@ -96,7 +96,7 @@ class Machine:
                 ],
             )
         for name in self.controllers:
-            folders = ["--dir", self.data / name, "--mirror", self.data / f"mirror-of-{name}"]
+            folders = ["--dir", self.data / name, "--no-mirror"]
             store = ["--etcd", self.etcd] if etcd else folders
             self.start(
                 name,
