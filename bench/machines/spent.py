@@ -30,24 +30,28 @@ PHASES = {
 }
 
 
-def counters(pids: Path) -> Counter[str]:
+def counters(pids: Path) -> dict[str, float]:
     """Seconds of processor time, and bytes, since the machine began."""
-    found: Counter[str] = Counter()
+    found: dict[str, float] = defaultdict(float)
     ticks = Path("/proc/stat").read_text().split()[1:]
     found.update({state: int(count) / TICKS for state, count in zip(STATES, ticks, strict=False)})
     for line in Path("/proc/diskstats").read_text().splitlines():
         words = line.split()
         if Path("/sys/block", words[2], "device").exists():
-            found.update({"MB written": int(words[9]) * 512e-6, "disk busy": int(words[12]) / 1e3})
+            found["MB written"] += int(words[9]) * 512e-6
+            found["disk busy"] += int(words[12]) / 1e3
     for file in pids.iterdir():
         role = file.name.rstrip("0123456789")
         with suppress(OSError):
             process = Path("/proc", file.read_text().strip())
-            found[role] += sum(map(int, (process / "stat").read_text().rsplit(")")[-1].split()[11:13])) / TICKS
+            found[role] += (
+                sum(map(int, (process / "stat").read_text().rsplit(")")[-1].split()[11:13])) / TICKS
+            )
             for task in (process / "task").iterdir():
                 ran, waited, _ = map(int, (task / "schedstat").read_text().split())
                 name = (task / "comm").read_text().strip().rstrip("0123456789- ")
-                found.update({f"{role}: {name}": ran / 1e9, f"{role}: {name}, waiting for a core": waited / 1e9})
+                found[f"{role}: {name}"] += ran / 1e9
+                found[f"{role}: {name}, waiting for a core"] += waited / 1e9
     return found
 
 
