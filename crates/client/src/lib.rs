@@ -35,6 +35,7 @@ pub mod gateway;
 #[cfg(test)]
 mod golden_wire;
 mod history;
+mod packers;
 mod record;
 mod recording;
 mod retriever;
@@ -55,6 +56,7 @@ pub use error::{Error, Result};
 pub use feed::{Feed, FeedOptions, FeedPosition, Flags, close_input};
 pub use flags::check_fill;
 pub use history::SavedHistory;
+pub use packers::MIN_WINDOW;
 pub use record::check_notes;
 pub use recording::{Format, Recording, RecordingEvent, SpeadOptions, Transport};
 pub use retriever::{Retrieval, Retriever};

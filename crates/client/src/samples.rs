@@ -17,6 +17,8 @@ use crate::{Error, Result};
 const SKY_TOKENS: usize = 4096;
 /// So much is still in a cache when it is packed.
 const READ_BYTES: usize = 2 << 20;
+/// One core reads less than 5 GB/s, even from memory, so these share any longer read.
+const READERS: usize = 4;
 
 /// Tokens of one slice of an input.
 pub struct Samples {
@@ -192,7 +194,15 @@ impl Samples {
         let token_bytes = self.token_bytes();
         let mut buffer = Buffer::new(count * token_bytes);
         match &self.origin {
-            Origin::File { reader, holds_more: false } => reader.read_into(tokens.start, &mut buffer)?,
+            Origin::File { reader, holds_more: false } if buffer.len() <= READ_BYTES => {
+                reader.read_into(tokens.start, &mut buffer)?
+            }
+            Origin::File { reader, holds_more: false } => {
+                let each = count.div_ceil(READERS);
+                buffer.par_chunks_mut(each * token_bytes).enumerate().try_for_each(|(index, chunk)| {
+                    reader.read_into(tokens.start + (index * each) as u64, chunk)
+                })?
+            }
             Origin::File { reader, holds_more: true } => {
                 let mut all = Buffer::new(count * self.whole.bytes());
                 reader.read_into(tokens.start, &mut all)?;

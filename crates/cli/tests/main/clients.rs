@@ -2,7 +2,10 @@
 
 use std::fs;
 use std::ops::Range;
+use std::sync::mpsc;
+use std::time::Duration;
 
+use retune_client::Client;
 use retune_formats::npy::{Reader, Writer};
 use retune_graph::{Elem, Shape};
 
@@ -180,4 +183,40 @@ fn mistakes_are_explained() {
     assert_refused(&local, "read beams --to out.npy", "another reader");
     local.retune("stop");
     assert!(reader.outcome().unwrap_err().contains("stopped"));
+}
+
+#[test]
+fn frames_that_are_made_out_of_turn_enter_the_stream_in_order() {
+    let (local, runtime) = (running("", 500_000), tokio::runtime::Runtime::new().unwrap());
+    let (input, readers) =
+        (Reader::open(local.path("in.npy"), &CHAIN.input_shape()).unwrap(), local.read(CHAIN));
+    let has_packers = std::thread::available_parallelism().unwrap().get() > 1;
+    let (overtaken, overtakings) = mpsc::channel();
+    runtime.block_on(async {
+        let client = Client::open(local.lineup().cluster_file()).await.unwrap();
+        let mut source = client.source("antennas", Default::default()).await.unwrap();
+        let next = |position: u64, count: u64| input.read(position..position + count).unwrap();
+        for _ in 0..2 {
+            let (frame, (made, later_is_made)) = (source.frame_rest(), mpsc::channel());
+            let (tokens, overtaken) = (next(source.position(), frame), overtaken.clone());
+            let slowly = move || {
+                if has_packers && later_is_made.recv_timeout(Duration::from_secs(60)).is_ok() {
+                    overtaken.send(()).unwrap();
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+                tokens
+            };
+            source.send_made(frame, slowly).await.unwrap();
+            let tokens = next(source.position(), frame);
+            source.send_made(frame, move || (made.send(()), tokens).1).await.unwrap();
+            // Neither a piece of a frame nor a flush may pass them.
+            source.dispatch();
+            source.send(next(source.position(), 100)).await.unwrap();
+            source.send(next(source.position(), frame - 100)).await.unwrap();
+        }
+        source.send(next(source.position(), 500_000 - source.position())).await.unwrap();
+        source.close().await.unwrap();
+    });
+    assert_eq!(overtakings.try_iter().count(), if has_packers { 2 } else { 0 });
+    local.check(CHAIN, readers, "run");
 }

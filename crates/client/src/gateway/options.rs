@@ -12,7 +12,7 @@ use retune_graph::{Graph, Slice};
 use super::Subnet;
 use super::coverage::Coverage;
 use super::decoder::Decoder;
-use crate::{Error, Result, SourceOptions};
+use crate::{Error, MIN_WINDOW, Result};
 
 const MIN_QUEUE_BYTES: usize = 16 << 20;
 
@@ -66,7 +66,7 @@ pub struct GatewayOptions {
 impl GatewayOptions {
     /// The memory, besides the buffer, for transposed copies of the frames that are on their way to the nodes.
     pub(super) fn source_bytes(&self) -> usize {
-        SourceOptions::default().unacknowledged_bytes.min(2 * self.queue_bytes() - self.undecoded_bytes())
+        MIN_WINDOW.min(2 * self.queue_bytes() - self.undecoded_bytes())
     }
 
     /// The same for packets that have been read, and wait for the decoder.

@@ -101,7 +101,7 @@ impl Post {
             let name = &self.names[which];
             let options = SourceOptions {
                 slice: self.coverage.slices()[which].clone(),
-                unacknowledged_bytes: self.unacknowledged_bytes,
+                unacknowledged_bytes: Some(self.unacknowledged_bytes),
                 host: self.host.clone(),
                 ..SourceOptions::default()
             };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use retune_client::{Client, ClusterFile, Packing, Source, SourceOptions};
+use retune_client::{Client, ClusterFile, MIN_WINDOW, Packing, Source, SourceOptions};
 
 use super::gate::{Gate, Length};
 use super::{persist, recollect};
@@ -140,7 +140,7 @@ impl Sender<'_> {
             let options = SourceOptions {
                 range: tap.range(),
                 slice: Default::default(),
-                unacknowledged_bytes: room.max(SourceOptions::default().unacknowledged_bytes),
+                unacknowledged_bytes: Some(room.max(MIN_WINDOW)),
                 packing: if scenario.cluster.packing { Packing::IfShorter } else { Packing::Never },
                 host: self.host.map(String::from),
             };

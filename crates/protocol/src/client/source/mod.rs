@@ -234,7 +234,12 @@ impl Source {
     }
 
     pub fn has_room(&self) -> bool {
-        self.writer().is_some_and(|writer| self.filling == Filling::Done && writer.has_room(self.most_bytes))
+        self.has_room_within(self.most_bytes)
+    }
+
+    /// The same, for a caller that sets the bound anew each time.
+    pub fn has_room_within(&self, most_bytes: usize) -> bool {
+        self.writer().is_some_and(|writer| self.filling == Filling::Done && writer.has_room(most_bytes))
     }
 
     /// The tokens to the end of the current frame. Pushing exactly a frame saves a copy.
