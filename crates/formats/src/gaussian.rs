@@ -1,11 +1,14 @@
 //! Seeded Gaussian voltages, as a digitiser gives them: each is a pure function of (seed, token, place).
 //!
 //! Drawing each value on its own would cost more than sending it. But a sum of Gaussians is Gaussian, so a
-//! token is the sum of four stretches of ready-made noise, and only where they start is drawn. There are
-//! 2^48 such sums, so the data does not repeat.
+//! token is the sum of four stretches of ready-made noise. Where they start follows a fixed shuffle for a *burst*
+//! of tokens, and only each burst's place in that shuffle is drawn. There are 2^48 bursts, so the data does not repeat.
 
 use std::array::from_fn;
+use std::collections::BTreeMap;
 use std::f64::consts::SQRT_2;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use multiversion::multiversion;
 use retune_graph::{Elem, Region, Shape};
@@ -19,14 +22,23 @@ const POOL: usize = 4096;
 const STRETCH: usize = 1024;
 /// Bytes that are summed at a time.
 const VECTOR: usize = 16;
-/// Narrow tokens whose draws are made together.
-const BATCH: usize = 128;
+const LINE: usize = 64;
+/// The tokens that share one draw.
+const BURST: usize = 32;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Gaussian {
     /// Each goes on with its own beginning, so that a stretch may start anywhere.
     pools: Box<[[i8; POOL + 2 * STRETCH]; 4]>,
+    /// The starts of each pool's stretches. It goes on with its own beginning too.
+    shuffles: Box<[[u16; POOL + BURST]; 4]>,
+    /// For each narrow slice that was asked for, by its offset and length.
+    columns: Mutex<BTreeMap<(usize, usize), Arc<Columns>>>,
 }
+
+/// A narrow slice's part of each pool's stretches, end to end in the order of the shuffle. So a whole burst is the sum
+/// of four runs of bytes, however few each token has.
+type Columns = [Vec<i8>; 4];
 
 /// Bytes of a token that lie side by side within one stretch.
 struct Run {
@@ -47,12 +59,12 @@ impl Gaussian {
         for value in i8::MIN..=i8::MAX {
             sorted.resize((share_up_to(value) * POOL as f64).round() as usize, value);
         }
-        let shuffled = |pool: usize| {
-            let mut order: Vec<usize> = (0..POOL).collect();
-            order.sort_by_cached_key(|&index| draw(pool as u64, index as u64));
-            from_fn(|index| sorted[order[index % POOL]])
-        };
-        Gaussian { pools: Box::new(from_fn(shuffled)) }
+        let pool = |pool: usize| shuffle(pool).map(|index: u16| sorted[usize::from(index)]);
+        Gaussian {
+            pools: Box::new(from_fn(pool)),
+            shuffles: Box::new(from_fn(|pool| shuffle(4 + pool))),
+            columns: Mutex::default(),
+        }
     }
 
     /// Like [`Noise::fill`], which it leaves everything but `ci8` to.
@@ -62,16 +74,16 @@ impl Gaussian {
         }
         let (runs, token_bytes) = (runs(noise, shape, region), 2 * region.elements());
         assert!(into.len().is_multiple_of(token_bytes), "not a whole number of tokens");
-        let (mut at, mut first) = (0, first);
-        // A source with a few antennas would spend most of its time setting up the general loop.
-        if let [run @ Run { len: ..=VECTOR, .. }] = &runs[..] {
-            while let Some(room) = into.get_mut(at..at + BATCH * token_bytes + VECTOR) {
-                self.sum_batch(run, first, room);
-                (at, first) = (at + BATCH * token_bytes, first + BATCH as u64);
-            }
+        match &runs[..] {
+            [run @ Run { len: ..=VECTOR, .. }] => self.fill_narrow(run, first, into),
+            runs => self.fill_wide(runs, first..first + (into.len() / token_bytes) as u64, into),
         }
-        for token in first..first + ((into.len() - at) / token_bytes) as u64 {
-            for run in &runs {
+    }
+
+    fn fill_wide(&self, runs: &[Run], tokens: Range<u64>, into: &mut [u8]) {
+        let mut at = 0;
+        for token in tokens {
+            for run in runs {
                 // The last vector may reach into the next run, which then overwrites it.
                 let padded = run.len.next_multiple_of(VECTOR);
                 match into.get_mut(at..at + padded) {
@@ -97,44 +109,69 @@ impl Gaussian {
         }
     }
 
-    /// Writes a batch of tokens that are one short run each. The last may spoil a vector's worth of what follows.
-    fn sum_batch(&self, run: &Run, first: u64, mut into: &mut [u8]) {
-        let pools: [&[i8; POOL + VECTOR]; 4] =
-            from_fn(|pool| self.pools[pool][run.offset % STRETCH..].first_chunk().expect("a pool goes on"));
-        let mut draws = [0; BATCH];
-        draw_batch(run.key, first, &mut draws);
-        for starts in &draws {
-            let term =
-                |pool: usize| *pools[pool][start(*starts, pool)..].first_chunk().expect("a pool goes on");
-            into[..VECTOR].copy_from_slice(&add([term(0), term(1), term(2), term(3)]));
-            into = &mut into[run.len.min(VECTOR)..];
+    /// For tokens that are one short run each.
+    fn fill_narrow(&self, run: &Run, mut token: u64, mut into: &mut [u8]) {
+        let columns = self.columns(run);
+        while !into.is_empty() {
+            let bytes = (BURST - token as usize % BURST) * run.len;
+            let burst = into.split_off_mut(..bytes.min(into.len())).expect("within it");
+            let places = places_in_shuffles(run, token);
+            let terms = from_fn(|pool| &columns[pool][places[pool] * run.len..][..burst.len()]);
+            add_all(terms, burst);
+            token = (token + 1).next_multiple_of(BURST as u64);
         }
+    }
+
+    fn columns(&self, &Run { offset, len, .. }: &Run) -> Arc<Columns> {
+        let column = |pool: usize| {
+            let part = |&start: &u16| &self.pools[pool][usize::from(start) + offset..][..len];
+            self.shuffles[pool].iter().flat_map(part).copied().collect()
+        };
+        let mut columns = self.columns.lock().expect("nothing panics under this lock");
+        columns.entry((offset, len)).or_insert_with(|| Arc::new(from_fn(column))).clone()
     }
 
     /// The four that make up a run of a token.
     #[inline(always)]
     fn stretches(&self, run: &Run, token: u64) -> [&[[i8; VECTOR]]; 4] {
-        let starts = draw(run.key, token);
+        let places = places_in_shuffles(run, token);
         let stretch = |pool: usize| {
-            let start = start(starts, pool) + run.offset % STRETCH;
+            let start = usize::from(self.shuffles[pool][places[pool]]) % POOL + run.offset % STRETCH;
             self.pools[pool][start..][..STRETCH].as_chunks().0
         };
         [stretch(0), stretch(1), stretch(2), stretch(3)]
     }
 }
 
-/// Drawing is most of a narrow token's cost, unless it is done in vectors.
-#[multiversion(targets("x86_64+avx512dq", "x86_64+avx2"))]
-fn draw_batch(key: u64, first: u64, draws: &mut [u64; BATCH]) {
-    for (index, starts) in draws.iter_mut().enumerate() {
-        *starts = draw(key, first + index as u64);
-    }
+/// The numbers below [`POOL`] in a random order, which begins again after the last.
+fn shuffle<const LEN: usize>(key: usize) -> [u16; LEN] {
+    let mut order = Vec::from_iter(0..POOL as u16);
+    order.sort_by_cached_key(|&index| draw(key as u64, index.into()));
+    from_fn(|index| order[index % POOL])
 }
 
-/// Where a stretch of a pool starts. One draw has 16 bits for each pool.
+/// A burst's draw has 16 bits for each pool.
 #[inline(always)]
-fn start(starts: u64, pool: usize) -> usize {
-    (starts >> (16 * pool)) as usize % POOL
+fn places_in_shuffles(run: &Run, token: u64) -> [usize; 4] {
+    let firsts = draw(run.key, token / BURST as u64);
+    from_fn(|pool| (firsts >> (16 * pool)) as usize % POOL + token as usize % BURST)
+}
+
+/// The same as [`add`] for any length. A whole burst is whole lines.
+#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
+fn add_all(terms: [&[i8]; 4], into: &mut [u8]) {
+    let sum = |[a, b, c, d]: [i8; 4]| a.wrapping_add(b).saturating_add(c.wrapping_add(d)) as u8;
+    let (lines, rest) = into.as_chunks_mut::<LINE>();
+    let [a, b, c, d] = terms.map(|term| &term.as_chunks::<LINE>().0[..lines.len()]);
+    for (line, sums) in lines.iter_mut().enumerate() {
+        let terms = [a[line], b[line], c[line], d[line]];
+        for at in 0..LINE {
+            sums[at] = sum([terms[0][at], terms[1][at], terms[2][at], terms[3][at]]);
+        }
+    }
+    for (at, byte) in (lines.len() * LINE..).zip(rest) {
+        *byte = sum(terms.map(|term| term[at]));
+    }
 }
 
 #[inline(always)]
