@@ -34,9 +34,11 @@ pub enum Event {
     Sent {
         source: usize,
         upto: u64,
-        /// The processor seconds that it took to make these samples.
-        #[serde(default)]
-        making: f64,
+    },
+    /// The processor seconds that it took to make its samples since it last said so.
+    Made {
+        source: usize,
+        seconds: f64,
     },
     Acknowledged {
         source: usize,

@@ -20,6 +20,8 @@ use crate::who::Role;
 
 const LARGE_BLOCK: usize = 1 << 20;
 const MOST_UNACKNOWLEDGED: f64 = 4e9;
+/// In seconds. A record that is thinned keeps these notes, so they are far rarer than frames.
+const MAKING_INTERVAL: f64 = 0.25;
 const FORGERS_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Sender<'a> {
@@ -75,6 +77,7 @@ impl Sender<'_> {
             start.max(first)..end
         };
         let mut next = self.digitise(tokens(frames.start));
+        let (mut seconds, mut noted_at) = (0.0, self.log.clock.now());
         for frame in frames {
             if frame >= self.trial.frames() && !Length::of(self.records).includes(frame).await? {
                 break;
@@ -83,7 +86,12 @@ impl Sender<'_> {
             self.log.clock.until(timetable.due((frame + 1) * job.graph().frame)).await;
             gate.pass(frame).await;
             handle.send(block).await?;
-            self.log.note(Event::Sent { source: self.number, upto: tokens(frame).end, making });
+            self.log.note(Event::Sent { source: self.number, upto: tokens(frame).end });
+            seconds += making;
+            if self.log.clock.now() >= noted_at + MAKING_INTERVAL {
+                noted_at = self.log.clock.now();
+                self.log.note(Event::Made { source: self.number, seconds: std::mem::take(&mut seconds) });
+            }
         }
         Ok(())
     }

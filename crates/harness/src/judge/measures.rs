@@ -182,7 +182,7 @@ impl<'a> Counters<'a> {
 /// The processor seconds that sources spent on making up samples.
 fn making(history: &History, during: &Range<f64>) -> f64 {
     let events = history.events().filter(|(at, _)| during.contains(at));
-    events.map(|(_, event)| if let Event::Sent { making, .. } = event { *making } else { 0.0 }).sum()
+    events.map(|(_, event)| if let Event::Made { seconds, .. } = event { *seconds } else { 0.0 }).sum()
 }
 
 /// Each reading of a node's memory: present and peak.

@@ -130,7 +130,7 @@ impl<'a> Clients<'a> {
                 }
                 source.push_draft(last.1.clone());
                 *next += 1;
-                note(Event::Sent { source: number, upto: tokens.end, making: 0.0 });
+                note(Event::Sent { source: number, upto: tokens.end });
             }
         }
         for (number, consumer) in self.consumers.iter_mut().enumerate() {
