@@ -82,9 +82,9 @@ impl Sender<'_> {
             if frame >= self.trial.frames() && !Length::of(self.records).includes(frame).await? {
                 break;
             }
-            let (block, making) = std::mem::replace(&mut next, self.digitise(tokens(frame + 1))).await?;
             self.log.clock.until(timetable.due((frame + 1) * job.graph().frame)).await;
             gate.pass(frame).await;
+            let (block, making) = std::mem::replace(&mut next, self.digitise(tokens(frame + 1))).await?;
             handle.send(block).await?;
             self.log.note(Event::Sent { source: self.number, upto: tokens(frame).end });
             seconds += making;
@@ -97,7 +97,7 @@ impl Sender<'_> {
     }
 
     /// A digitiser takes no time from the thread that sends, so a large block is begun at once on another.
-    /// It comes with the processor time that it took.
+    /// A small one is made as it falls due, and is still in the cache when it is packed. It comes with the processor time that it took.
     fn digitise(&self, tokens: Range<u64>) -> impl Future<Output = Result<(Bytes, f64)>> + '_ {
         let is_large = (tokens.end - tokens.start) as usize * self.tap().shape.bytes() >= LARGE_BLOCK;
         let begun = is_large.then(|| {
