@@ -67,6 +67,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Decoding and salvage](gateway-decoding.md): what a packet must say of itself, and where the gateway's lines went.
 - [Layouts and readers](layouts.md): a lane keeps its bytes as they came, so no rule of time had to change.
 - [The layout is stated](stated-layout.md): a sender is believed for its own descriptors or the operator's word, and never for a wait.
+- [Handover notes](handover-notes.md): how a gateway's refusals reach its successors with no controller, and why they are not in the blocks.
 - [Dropped packets](gateway-reading.md): a thread that only reads the socket, and why 2 GB/s is not reached yet.
 - [Released input](released-input.md): bytes that can no longer be compared are never acknowledged.
 - [Filterbanks of eight bits](filterbank-bits.md): how the levels are fixed without holding output back.

@@ -2,11 +2,11 @@
 
 ## Status
 
-Open. No fix was tried.
+It is fixed.
 
 ## Who found it
 
-An independent test of [the stated layout](../stated-layout.md) at 0532dc5c. It is still there at 9b409efb.
+An independent test of [the stated layout](../stated-layout.md) at 0532dc5c.
 
 ## How it showed, and its cause
 
@@ -16,13 +16,14 @@ That gateway was killed or stopped with SIGTERM, and another was started with an
 The gateway takes a refused socket out of the record, but only a leader can write that. Without one, the refusal is only in the gateway's folder and in its linked standbys.
 With the same folder, or with a standby, nothing was misread. Nor was it if the nodes were paused or full and the controller ran.
 
-## What might end it
+By reading, it had two more cases. With `--layout`, a successor with another folder misread the sender even if the controller ran, since the record lists only sockets that fit.
+And the record was not written while the gateway waited for room in the cluster.
 
-These were only argued.
+## Fix
 
-- Store refusals in the samples' blocks, as flags are. Those need no controller. That changes a stored form.
-- Distrust the record after a gateway that had no controller at its end. Then a sound sender that describes itself once would be salvaged after each such fault, which is far more common.
+The active gateway [leaves its refusals with the nodes](../handover-notes.md).
 
 ## Tests
 
-[test_gateway_refusal_in_an_outage.py](../../checks/finds/gateway/test_gateway_refusal_in_an_outage.py)
+[test_refusal_in_an_outage.py](../../tests/gateway/test_refusal_in_an_outage.py) on real processes, [descriptors.rs](../../crates/gateway/tests/main/descriptors.rs) in the gateway's simulation, and
+[handovers.rs](../../crates/sim/tests/main/handovers.rs) in the cluster's.

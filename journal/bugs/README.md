@@ -10,7 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [A130](A130-a-refusal-while-no-controller-runs.md) | A successor with another folder misreads a sender that was refused while no controller ran |  | [test_gateway_refusal_in_an_outage.py](../../checks/finds/gateway/test_gateway_refusal_in_an_outage.py) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -55,6 +54,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
 | [A135](A135-bursts-beside-spikes-and-new-gains.md) | `bursts` gave wrong numbers or false candidates beside spikes, new gains, uneven pulses and few powers | with its tests | [test_bursts_beside_trouble.py](../../tests/programs/test_bursts_beside_trouble.py) | One more fit of the levels for each burst |
+| [A130](A130-a-refusal-while-no-controller-runs.md) | A successor with another folder misread a sender that was refused while no controller ran | with its tests | [test_refusal_in_an_outage.py](../../tests/gateway/test_refusal_in_an_outage.py) | Protocol and format. A page of each node's disk for a slice that has refused a sender |
 | [A131](A131-ones-that-no-source-has-checked.md) | A user's 1 was taken for some samples that a feed had stored as missing | with its tests | [test_flags_taken_over.py](../../tests/ingest/test_flags_taken_over.py) | Some true ones are refused |
 | [A124](A124-replace-dropped-the-calibration.md) | `replace` dropped the tables that had been set live, in silence | with its tests | [test_carried_tables.py](../../tests/guests/test_carried_tables.py) | protocol, format. Some replacements need `--drop` or `--carry` |
 | [A117](A117-a-monitor-stays-main-after-forgetting.md) | A monitor stays the main program if the run forgets a scan between a fault and its mend | with its tests | [test_stated_main.py](../../tests/guests/test_stated_main.py) | protocol, format |

@@ -259,6 +259,12 @@ fn labels_are_written_and_read_as_they_always_were() {
         ("spill", json!({"Spill": {"number": 301}}), None, json!("Absent")),
         ("input-all-real", input.clone(), None, json!("AllReal")),
         ("input-with-flags", input, Some([201; 32]), json!({"Listed": {"len": 316}})),
+        (
+            "handover",
+            json!({"Handover": {"source": 301, "incarnation": 302, "serial": 303}}),
+            None,
+            json!("Absent"),
+        ),
     ];
     let labels = labels.map(|(name, key, digest, flags)| {
         let label = json!({

@@ -100,6 +100,8 @@ pub fn max_client_bytes(node_memory_bytes: u64) -> usize {
 pub const MAX_NAME_BYTES: usize = 255;
 /// Of a source's note, a table's origin, a path, or a sentence for people.
 pub const MAX_TEXT_BYTES: usize = 4 * KIB;
+/// Of the note that a source leaves with the nodes. It has room for all the senders that a gateway can refuse.
+pub const MAX_HANDOVER_BYTES: usize = 8 * MIB;
 /// The gateways whose last report a controller keeps, and how many others of its slice each is told of.
 pub const MAX_GATEWAYS: usize = 2048;
 pub const MAX_GATEWAY_PEERS: usize = 16;

@@ -13,6 +13,13 @@ pub(super) const SUBJECT: Subject = Subject {
 
 const BUGS: &[Bug] = &[
     Bug {
+        name: "let the slice's record outrank a predecessor's refusal",
+        breaks: "nothing misread",
+        file: "formats/src/spead/senders.rs",
+        sound: "let sender = if self.verdicts.is_empty() {",
+        broken: "let sender = if self.verdicts.is_empty() || sender.is_recorded {",
+    },
+    Bug {
         name: "leave the bytes of a missing stretch as they are",
         breaks: "exact",
         file: "gateway/src/closed.rs",

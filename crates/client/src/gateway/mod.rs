@@ -27,7 +27,7 @@ mod shared;
 mod socket;
 mod subnet;
 mod unusable;
-mod verdict_file;
+mod verdict_store;
 
 use std::net::{IpAddr, UdpSocket};
 use std::sync::Arc;
@@ -52,7 +52,7 @@ pub use self::shared::Monitor;
 use self::shared::Shared;
 pub use self::socket::bind;
 pub use self::subnet::Subnet;
-use self::verdict_file::VerdictFile;
+use self::verdict_store::VerdictStore;
 use crate::record::{Senders, check_packing};
 use crate::{Client, Error, Result};
 
@@ -73,7 +73,6 @@ pub struct Gateway {
     reporter: Reporter,
     links: Links,
     listener: Listener,
-    verdict_file: Arc<VerdictFile>,
     role: Role,
     /// The sources that it opened at its start, if it was active then.
     inlets: Option<Inlets>,
@@ -121,9 +120,7 @@ impl Gateway {
         }
         let name = format!("{input}-{}", coverage.label());
         let path = salvager::new_path(options.salvage.as_deref(), &name)?;
-        let (verdict_file, verdicts) = VerdictFile::open(&path, &name, &layout.packets);
-        // Any descriptors that are in the socket already are newer than these.
-        decoder.spead().into_iter().for_each(|it| it.handle_verdicts(Duration::ZERO, &verdicts));
+        let (verdict_store, verdicts) = VerdictStore::open(&path, &name, &layout.packets);
         let salvager = Salvager::start(SalvageOptions {
             path,
             max_file_bytes: options.max_salvage_bytes,
@@ -146,10 +143,15 @@ impl Gateway {
             settings,
             unacknowledged_bytes: options.source_bytes(),
             host: options.host.clone(),
+            verdict_store,
         };
         let reporter = Reporter::new(&post, links.contact(), address);
 
         let (role, inlets) = choose_role(&mut post, &reporter).await?;
+        let handed_over = inlets.iter().flat_map(|it| post.verdict_store.handed_over(&it.samples));
+        let verdicts = Vec::from_iter(verdicts.into_iter().chain(handed_over));
+        // Any descriptors that are in the socket already are newer than these.
+        decoder.spead().into_iter().for_each(|it| it.handle_verdicts(Duration::ZERO, &verdicts));
         let (Role::Active { first, .. } | Role::Standby { first }) = role;
         // A predecessor's gaps lie before that, and packets for them may still be on their way.
         let (gap, stretch) = (inlets.as_ref().map(|it| it.samples.position()), post.settings.stretch);
@@ -177,7 +179,7 @@ impl Gateway {
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
         };
         let listener = Listener::start(socket, queue_bytes, admits, shared.clone());
-        Ok(Gateway { post, shared, reporter, links, listener, verdict_file, role, inlets })
+        Ok(Gateway { post, shared, reporter, links, listener, role, inlets })
     }
 
     /// What it began as.
@@ -192,7 +194,7 @@ impl Gateway {
     /// Returns when the senders or the [`Monitor`] have ended it. However it ends, all that it heard is acknowledged
     /// or salvaged by then, or else the error says so. `changed` is told of each new role.
     pub async fn run(self, changed: impl FnMut(Role)) -> Result<Counts> {
-        let Gateway { post, shared, reporter, mut links, mut listener, verdict_file, inlets, .. } = self;
+        let Gateway { post, shared, reporter, mut links, mut listener, inlets, .. } = self;
         let outcome = tokio::select! {
             outcome = follow_phases(&post, &shared, &reporter, inlets, changed) => outcome,
             error = reporter.keep_reporting(&shared) => Err(error),
@@ -201,11 +203,11 @@ impl Gateway {
             error = listener.failure() => Err(error),
             () = shared.abandoned.notified() => Err(Error::Abandoned),
             never = links.run(&shared, &reporter) => match never {},
-            never = verdict_file.keep_saving(&shared) => match never {},
+            never = post.verdict_store.keep_saving(&shared) => match never {},
         };
         links.take_leave(&shared, &reporter).await;
         let outcome = outcome.and(listener.finish());
-        verdict_file.save(&shared).await.unwrap_or_else(|error| verdict_file.warn(&error));
+        post.verdict_store.save(&shared).await.unwrap_or_else(|error| post.verdict_store.warn(&error));
         outcome.map(|()| shared.counts())
     }
 }

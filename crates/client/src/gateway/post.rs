@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::Role;
 use super::coverage::Coverage;
 use super::placement::{Placement, binding};
+use super::verdict_store::VerdictStore;
 use crate::flags::{FlagPair, FlagSink, Unstated};
 use crate::record::{Record, Senders};
 use crate::{Client, Error, Failure, Result, Source, SourceOptions};
@@ -36,6 +37,7 @@ pub(super) struct Post {
     /// The memory of each source.
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,
+    pub verdict_store: Arc<VerdictStore>,
 }
 
 /// The sources of the two inputs.

@@ -47,6 +47,11 @@ impl Verdict {
     /// The most that a decoder keeps, which is more than two senders for each of 512 antennas.
     pub const MAX_COUNT: usize = 1280;
 
+    /// It rises with each change, and is about the Unix time of that in microseconds.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     /// Whether a decoder could have made it.
     pub fn is_bounded(&self) -> bool {
         self.antennas.len() <= MAX_ANTENNAS && self.fault.as_ref().is_none_or(Fault::is_bounded)

@@ -42,6 +42,7 @@ impl Adversary {
             // Crystals are off by up to 100 parts in a million.
             rate_factor: self.pick(&[1.0, 1.0, 1.0, 1.0, 1.0, 1.0001, 1.0001, 0.9999, 0.9999, false_rate]),
             close: self.dice.random_bool(0.3),
+            ..Setup::of(&[])
         }
     }
 

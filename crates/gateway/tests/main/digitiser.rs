@@ -49,6 +49,7 @@ pub struct Samples {
 pub enum Packet {
     Samples(Samples),
     Stop { antenna: usize },
+    Descriptors { antenna: usize, fit: bool },
 }
 
 #[derive(Clone, Default)]

@@ -2,6 +2,7 @@
 
 mod adversary;
 mod clocks;
+mod descriptors;
 mod digitiser;
 mod evidence;
 mod layout;

@@ -37,6 +37,10 @@ pub struct Oracle {
     pub heard_beside_peer: HashSet<Samples>,
     /// The ticks from a stretch's end to its closing, for those with zeros and for whole ones.
     pub delays: [Vec<Tick>; 2],
+    /// Each process that has heard an antenna announce another layout, with that antenna.
+    pub contradicted: HashSet<(Option<usize>, usize)>,
+    /// When such a process was first active and reached the nodes.
+    pub refused_at: HashMap<usize, Tick>,
     pub broken: BTreeMap<&'static str, String>,
     pub tally: Tally,
     /// The least by which each packet was stamped ahead of its arrival. Under an unset clock that counts as 0.
@@ -102,7 +106,9 @@ impl Oracle {
             self.demand("no early zeros", self.truth >= start + STRETCH + WAIT, place);
             let mut places = (start..start + STRETCH).map(|it| (antenna, it));
             let is_owed = places.all(|it| timely.contains(&it) && !self.overflowed.contains(&it));
-            self.demand("complete", !is_owed || self.is_misled, place);
+            // A gateway takes back what it holds of a sender that turns out to have another layout.
+            let is_refused = self.contradicted.iter().any(|it| it.1 == antenna);
+            self.demand("complete", !is_owed || self.is_misled || is_refused, place);
         }
     }
 
@@ -112,6 +118,8 @@ impl Oracle {
             (samples.antenna, samples.label) == place && self.heard.contains(&samples),
             samples,
         );
+        let is_refused = self.refused_at.get(&samples.antenna).is_some_and(|it| samples.taken > *it);
+        self.demand("nothing misread", !is_refused, samples);
         // Samples that were never heard have no lead, and have just been reported as inexact.
         if let Some(&lead) = self.leads.get(&samples) {
             let is_timely = lead <= WAIT + 2 * self.longest_round_trip;

@@ -4,10 +4,12 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 
 use rand::Rng;
+use retune_formats::spead::Verdict;
 use retune_gateway::{
     Closed, Gateway, Phase, Piece, Progress, Reply, Report, Salvaged, Summary, Supply, Timestamp,
 };
 
+use crate::descriptors::Gate;
 use crate::digitiser::*;
 use crate::oracle::Place;
 use crate::slice::Slice;
@@ -23,6 +25,7 @@ const SOURCE_REPORT: Tick = 15;
 pub enum LinkMessage {
     Summary(Summary),
     Supply(Supply),
+    Verdicts(Vec<Verdict>),
 }
 
 enum Call {
@@ -42,6 +45,7 @@ pub struct Process {
     pub slice: usize,
     first_antenna: usize,
     pub gateway: Gateway,
+    pub gate: Option<Gate>,
     pub paused_until: Tick,
     pub deaf_until: Tick,
     /// It reaches no node until then.
@@ -72,6 +76,7 @@ impl Process {
             first_antenna,
             first: ticks(gateway.floor()),
             gateway,
+            gate: None,
             paused_until: 0,
             deaf_until: 0,
             isolated_until: 0,
@@ -120,18 +125,24 @@ impl Process {
         }
         (slice.holder, slice.reported, self.source) =
             (Some(self.id), (around.now, slice.end), Some(slice.end));
+        if let Some(gate) = self.gate.as_mut().filter(|_| around.setup.has_handovers) {
+            gate.learn(around.now, &slice.handover, &mut self.gateway, slice);
+        }
         self.gateway.handle_opened(time(around.now), position(slice.reach()), position(slice.flagged));
     }
 
     pub fn step(&mut self, slice: &mut Slice, has_peers: bool, around: &mut Surroundings) {
         let is_report_due = (around.now + self.id as Tick) % REPORT == 0;
+        if let Some(gate) = &mut self.gate {
+            gate.keep(slice, [slice.holder == Some(self.id), around.now >= self.isolated_until], around);
+        }
         // A real gateway's threads wake in any order.
         let reads_first = around.dice.random_bool(0.8);
         if reads_first {
             self.read_socket(around);
         }
         self.call_controller(is_report_due, slice, around);
-        self.read_link(around);
+        self.read_link(slice, around);
         self.write_salvage(around);
         self.feed(slice, around);
         if !reads_first {
@@ -139,6 +150,7 @@ impl Process {
         }
         self.follow_phase(slice, around);
         self.gateway.handle_links_served(time(around.now), has_peers);
+        self.outbox.extend(self.gate.as_ref().map(|it| LinkMessage::Verdicts(it.verdicts())));
         if is_report_due || self.has_exited {
             self.outbox.extend(self.gateway.summary().map(LinkMessage::Summary));
         }
@@ -159,6 +171,15 @@ impl Process {
         for (arrival, packet) in self.socket.drain(..self.socket.len().min(BATCH_PACKETS)) {
             match packet {
                 Packet::Stop { antenna } => self.gateway.handle_stop_heap(time(arrival), address(antenna)),
+                Packet::Descriptors { antenna, fit } => {
+                    self.gate.iter_mut().for_each(|it| _ = it.admits(antenna, arrival, Some(fit)));
+                    around.oracle.contradicted.extend((!fit).then_some((Some(self.id), antenna)));
+                }
+                Packet::Samples(Samples { antenna, label, .. })
+                    if self.gate.as_mut().is_some_and(|it| !it.admits(antenna, arrival, None)) =>
+                {
+                    self.timely.remove(&(antenna, label));
+                }
                 Packet::Samples(samples) => {
                     around.oracle.hear(samples, around.setup.behind + arrival, self.gateway.is_clock_set());
                     let evidence = around.oracle.evidence.entry(self.id).or_default();
@@ -234,7 +255,7 @@ impl Process {
         }
     }
 
-    fn read_link(&mut self, around: &mut Surroundings) {
+    fn read_link(&mut self, slice: &Slice, around: &mut Surroundings) {
         for (_, message) in self.inbox.extract_if(.., |it| it.0 <= around.now) {
             match message {
                 LinkMessage::Summary(mut summary) => {
@@ -243,6 +264,10 @@ impl Process {
                         self.outbox.push(LinkMessage::Supply(supply));
                     }
                 }
+                LinkMessage::Verdicts(verdicts) => self
+                    .gate
+                    .iter_mut()
+                    .for_each(|it| it.learn(around.now, &verdicts, &mut self.gateway, slice)),
                 LinkMessage::Supply(supply) => self.gateway.handle_supply(&supply),
             }
         }

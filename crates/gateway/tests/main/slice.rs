@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use retune_formats::spead::{SocketCode, Verdict};
 use retune_gateway::Progress;
 
 use crate::digitiser::{Tick, position, time};
@@ -22,6 +23,9 @@ pub struct Slice {
     pub reported: (Tick, Tick),
     /// The link between its gateways loses everything until then.
     pub cut_until: Tick,
+    /// What its record at the controller has, and its handover note on the nodes.
+    pub sockets: Vec<SocketCode>,
+    pub handover: Vec<Verdict>,
 }
 
 impl Slice {

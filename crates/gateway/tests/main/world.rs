@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use retune_array_clock::ArrayClock;
 use retune_gateway::{Gateway, Settings};
 
+use crate::descriptors::Gate;
 use crate::digitiser::*;
 use crate::layout::Layout;
 use crate::oracle::Oracle;
@@ -29,6 +30,9 @@ pub struct Setup {
     /// The stated sample rate over the true one. It is infinite if none is stated.
     pub rate_factor: f64,
     pub close: bool,
+    /// If it is given, gateways read descriptors.
+    pub is_layout_stated: Option<bool>,
+    pub has_handovers: bool,
 }
 
 /// All that a gateway's process can touch, apart from its own slice.
@@ -82,6 +86,8 @@ impl Setup {
             buffer_packets: 1_000_000,
             rate_factor: 1.0,
             close: false,
+            is_layout_stated: None,
+            has_handovers: true,
         }
     }
 }
@@ -159,6 +165,7 @@ impl World {
             (index, slice.antennas.start),
             Gateway::new(settings, position(first)),
         );
+        process.gate = setup.is_layout_stated.map(Gate::new);
         if is_alone {
             process.open(slice, &mut self.around);
         }
@@ -185,6 +192,10 @@ impl World {
     pub fn send_stop_heap(&mut self, antenna: usize) {
         self.around.has_sent_stop = true;
         self.transmit(self.around.now + 1, antenna, Packet::Stop { antenna });
+    }
+
+    pub fn describe(&mut self, antenna: usize, fit: bool) {
+        self.transmit(self.around.now + 1, antenna, Packet::Descriptors { antenna, fit });
     }
 
     fn transmit(&mut self, earliest: Tick, antenna: usize, packet: Packet) {

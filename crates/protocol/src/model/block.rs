@@ -44,6 +44,12 @@ pub enum Key {
     Spill {
         number: u64,
     },
+    /// A source's note for its successors. Of one source's notes, that with the greatest key stands.
+    Handover {
+        source: SourceId,
+        incarnation: Incarnation,
+        serial: u64,
+    },
 }
 
 /// Says exactly what a block is. It is checksummed wherever it goes, which ties `crc` to the name.

@@ -85,6 +85,7 @@ impl Message {
                 check_key(label.key).and(at_most("the number of votes", votes.len(), MAX_JURORS))
             }
             Ballot { label, .. } | Voted { label, .. } | Acknowledged { label, .. } => check_key(label.key),
+            Handover { label, .. } => check_key(label.key),
             Release(release) => check_key(release.label.key),
             Fetch { key, .. } | Missing { key } | Kept { key, .. } => check_key(*key),
             RecoveryScan { .. } | Credit { .. } | Receiving | Elsewhere { .. } => Ok(()),
@@ -219,7 +220,7 @@ fn check_key(key: Key) -> Checked {
     match key {
         Key::Input { frame, .. } => check_frame(frame),
         Key::Snapshot { position, .. } => check_token(position.0),
-        Key::Table { .. } | Key::Spill { .. } => Ok(()),
+        Key::Table { .. } | Key::Spill { .. } | Key::Handover { .. } => Ok(()),
     }
 }
 

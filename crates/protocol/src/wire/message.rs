@@ -202,7 +202,9 @@ pub enum Message {
         /// The version of the source's roster. The node answers once it has one as new.
         roster: ViewVersion,
     },
+    /// The body is the source's handover note, if one is named.
     Scanned {
+        handover: Option<Label>,
         incarnation: Incarnation,
         page: Page,
         first_frame: u64,
@@ -375,6 +377,12 @@ pub enum Message {
 
     /// The controller's answer to a `Join` that it refuses. The node goes on asking.
     NotAdmitted(JoinRefusal),
+
+    /// The body is a source's note for its successors. The node answers with `Stored`.
+    Handover {
+        label: Label,
+        secret: Secret,
+    },
 }
 
 /// Why a node may not join, where the view would not show it.
@@ -410,6 +418,7 @@ impl Message {
             RecoveryScan { .. } | Relay { .. } | Ballot { .. } | Write { .. } | Acknowledged { .. } => {
                 Right::Feed
             }
+            Handover { .. } => Right::Feed,
             _ => Right::Member,
         }
     }

@@ -29,6 +29,8 @@ pub struct Fed {
     pub acknowledged: u64,
     pub has_ended: bool,
     pub was_absent: bool,
+    /// When the newest handover note was made that is known to be safe.
+    pub handover: Option<retune_protocol::Time>,
     /// The variant of each token that has been acknowledged or computed from.
     fixed: Vec<Option<u8>>,
     /// The tokens that the control store says are zeros.
@@ -61,6 +63,7 @@ impl Fed {
             acknowledged: 0,
             has_ended: false,
             was_absent: false,
+            handover: None,
             fixed: vec![None; tokens as usize],
             filled: Vec::new(),
             id: None,
@@ -479,7 +482,7 @@ impl Observer {
                 (false, false)
             }
             Key::Snapshot { position, .. } => (position >= view.marks.floor, position == view.marks.floor),
-            Key::Spill { .. } => (false, false),
+            Key::Spill { .. } | Key::Handover { .. } => (false, false),
             Key::Table { hash, .. } => (
                 true,
                 view.tables.iter().any(|entry| entry.hash == hash && entry.from.is_some() && !entry.expired),

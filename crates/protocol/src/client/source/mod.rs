@@ -9,6 +9,7 @@ mod copies;
 mod credit;
 mod draft;
 mod filling;
+mod handover;
 mod home_use;
 mod mark;
 mod opening;
@@ -27,6 +28,7 @@ use retune_graph::Rectangle;
 
 pub use self::draft::Draft;
 use self::filling::{Filling, Role};
+use self::handover::Handover;
 use self::mark::Mark;
 use self::opening::Phase;
 use self::writer::Writer;
@@ -59,6 +61,8 @@ pub struct Found {
     /// The tokens that are zeros because the source was absent. Sending any of them is refused.
     pub filled: Vec<Range<u64>>,
     pub note: String,
+    /// The last that any of them gave to [`Source::leave_handover`].
+    pub handover: Option<Bytes>,
 }
 
 pub struct Source {
@@ -79,6 +83,7 @@ pub struct Source {
     /// The version of the roster under which its jury was last found good enough.
     jury_kept_under: ViewVersion,
     mark: Mark,
+    handover: Handover,
     role: Role,
     /// A fill that it ends goes on at least to this token.
     earliest_rejoin: u64,
@@ -122,6 +127,7 @@ impl Source {
             predecessor: None,
             jury_kept_under: ViewVersion(0),
             mark: Mark::Done,
+            handover: Handover::default(),
             role: Role::Real,
             earliest_rejoin: 0,
             filling: Filling::Undecided,
@@ -202,7 +208,13 @@ impl Source {
         let writer = self.writer().filter(|_| self.filling == Filling::Done)?;
         let entry = self.agent.view().sources.get(writer.id.source)?;
         let (note, filled) = (entry.note.clone(), entry.fills.ranges().collect());
-        Some(Found { extent: writer.extent, strays: writer.strays(), filled, note })
+        Some(Found {
+            extent: writer.extent,
+            strays: writer.strays(),
+            filled,
+            note,
+            handover: self.handover.found(),
+        })
     }
 
     /// The bytes of the stray that begins at `token`, until the caller has passed it.
@@ -292,6 +304,18 @@ impl Source {
         is_free
     }
 
+    /// Leaves a note with the nodes, for all later incarnations. It replaces any earlier one, must not be empty, and
+    /// needs no controller.
+    pub fn leave_handover(&mut self, note: Bytes) {
+        self.handover.leave(note);
+        self.dirty = true;
+    }
+
+    /// Whether the last such note is synced on two nodes.
+    pub fn is_handed_over(&self) -> bool {
+        self.handover.is_safe(&self.agent)
+    }
+
     pub fn marked(&self) -> bool {
         matches!(self.mark, Mark::Done)
     }
@@ -345,6 +369,7 @@ impl Source {
             return Err(Failure::Fenced);
         }
         let (agent, Phase::Writing(writer)) = (&mut self.agent, &mut self.phase) else { return Ok(()) };
+        self.handover.send(agent, &writer.id);
         if let Some(end) = agent.view().sources[writer.id.source].end.filter(|&end| writer.cursor > end) {
             return Err(Failure::Refused(format!("the stream was closed after {end} tokens")));
         }
@@ -383,10 +408,15 @@ impl Client for Source {
 
     fn hear(&mut self, node: NodeId, message: Message, body: Bytes) {
         match (message, &mut self.phase) {
-            (Message::Scanned { incarnation, page, receipt, first_frame }, Phase::Scanning(id, scan))
-                if incarnation == id.incarnation =>
-            {
+            (
+                Message::Scanned { handover, incarnation, page, receipt, first_frame },
+                Phase::Scanning(id, scan),
+            ) if incarnation == id.incarnation => {
                 scan.answer(node, receipt, page, first_frame);
+                handover.into_iter().for_each(|label| self.handover.find(label, body.clone()));
+            }
+            (Message::Stored { label, receipt }, _) if matches!(label.key, Key::Handover { .. }) => {
+                self.handover.stored(label, receipt.receipt.holder)
             }
             (Message::Stored { label, receipt }, Phase::Writing(writer)) => {
                 match label.incarnation > writer.id.incarnation {

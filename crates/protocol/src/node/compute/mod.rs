@@ -371,7 +371,7 @@ impl Compute {
             self.serve_block(cx, storage, key, None);
             self.demand.point_elsewhere(cx, storage, key, None);
             match key {
-                Key::Input { .. } | Key::Spill { .. } => {}
+                Key::Input { .. } | Key::Spill { .. } | Key::Handover { .. } => {}
                 Key::Snapshot { .. } => has_saved = true,
                 Key::Table { .. } => {
                     self.tables.keep_warm(cx.agent.now, key);

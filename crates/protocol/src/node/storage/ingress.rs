@@ -43,6 +43,7 @@ impl Storage {
                     view.tables.iter().any(|entry| entry.hash == hash && !entry.expired)
                 }
                 Key::Spill { .. } => false,
+                Key::Handover { .. } => true,
             }
     }
 
@@ -62,7 +63,7 @@ impl Storage {
                 let has_chunk = |entry: &TableEntry| entry.hash == hash && chunk < entry.chunks();
                 label.incarnation == Incarnation(0) && view.tables.iter().any(has_chunk)
             }
-            Key::Snapshot { .. } => true,
+            Key::Snapshot { .. } | Key::Handover { .. } => true,
             Key::Spill { .. } => false,
         }
     }
@@ -272,7 +273,7 @@ impl Storage {
         }
     }
 
-    /// Tries again the scans that were ahead of our view.
+    /// Tries again the scans that were ahead of our view, or waited for the disk.
     pub(super) fn resume_scans(&mut self, cx: &mut Context) {
         for (from, scan) in std::mem::take(&mut self.early_scans) {
             self.scan(cx, from, scan);
@@ -296,6 +297,12 @@ impl Storage {
             *fence = incarnation;
             self.repair.stop_awaiting(cx.agent.now, source);
         }
+        let handover = self.handovers(source).next_back().filter(|_| from_frame == 0);
+        let Some(note) = handover.map_or(Some(Bytes::new()), |it| self.block_index.body(it.key)) else {
+            // It is being read.
+            self.early_scans.insert(from, scan);
+            return;
+        };
         if !cx.clients.may_scan(cx.agent.now, from) {
             return;
         }
@@ -312,7 +319,11 @@ impl Storage {
         let page = Page::new(from_frame, synced, others.filter(|(item, _)| is_theirs(item)));
         cx.clients.note_scanned(cx.agent.now, from, lookups);
         let first_frame = cx.agent.view().marks.first_frame;
-        cx.agent.send(from, Message::Scanned { incarnation, page, first_frame, receipt });
+        cx.agent.send_with(
+            from,
+            Message::Scanned { handover, incarnation, page, first_frame, receipt },
+            note,
+        );
     }
 
     /// Frees the blocks that are overruled by adoptions which `old`, an earlier list of the sources, lacks.

@@ -20,6 +20,7 @@ mod disk_reserve;
 mod excess_replicas;
 mod fetches;
 mod grant_queue;
+mod handovers;
 mod hedged_reads;
 mod ingress;
 mod inventory_poll;
@@ -318,6 +319,9 @@ impl Storage {
             (Message::Kept { id, key, receipt }, Link::Node(_)) => self.kept(cx, id, key, receipt),
             (Message::RecoveryScan { run, source, incarnation, from_frame, roster }, _) => {
                 self.scan(cx, link, Scan { run, source, incarnation, from_frame, roster })
+            }
+            (Message::Handover { label, secret }, _) => {
+                self.take_handover(cx, room, link, (label, secret), is_intact(label.body_crc), body)
             }
             (Message::Count(question), Link::Controller) => self.answer_inventory_poll(cx, question),
             (Message::Watch { report: ClientReport::Source(report), .. }, _) => self.hear_source(cx, &report),

@@ -1,0 +1,39 @@
+//! The sources' handover notes. A node keeps each source's newest until the run ends, and shows it to recovery scans.
+
+use bytes::Bytes;
+use retune_rights::limits::MAX_HANDOVER_BYTES;
+
+use super::Storage;
+use crate::model::block::{Item, Key, Label, SourceId};
+use crate::node::Context;
+use crate::{Incarnation, Link, Secret};
+
+impl Storage {
+    /// Only the client that has the slice may leave a note. It sends the note again until it has a receipt.
+    pub(super) fn take_handover(
+        &mut self,
+        cx: &mut Context,
+        room: usize,
+        from: Link,
+        (label, secret): (Label, Secret),
+        is_intact: bool,
+        body: Bytes,
+    ) {
+        let Key::Handover { source, incarnation, .. } = label.key else { return };
+        let is_opener =
+            cx.agent.view().sources.get(source).is_some_and(|it| it.is_opened_by(incarnation, secret));
+        if is_opener && body.len() <= MAX_HANDOVER_BYTES {
+            // The newest stays until a newer one is synced.
+            for old in Vec::from_iter(self.handovers(source).rev().skip(1)) {
+                self.block_index.free(old);
+            }
+            self.put(cx, room, Some(from), Item { label, replicated: label.len }, is_intact, body);
+        }
+    }
+
+    /// The notes of a source that are synced and readable, oldest first.
+    pub(super) fn handovers(&self, source: SourceId) -> impl DoubleEndedIterator<Item = Label> {
+        let first = |source| Key::Handover { source, incarnation: Incarnation(0), serial: 0 };
+        self.block_index.held.range(first(source)..first(source + 1)).map(|(_, held)| held.item.label)
+    }
+}

@@ -1,0 +1,35 @@
+//! A source's successors find its handover note, although no controller was there when it was left.
+
+use std::time::Duration;
+
+use retune_sim::scenario::When;
+use retune_sim::{Fault, Scenario};
+
+use crate::holds;
+use crate::replacements::night;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+#[test]
+fn a_handover_note_outlives_its_source_the_controllers_and_a_power_cut() {
+    let tally = holds(0..16, |seed| {
+        let restart = Fault::RestartSource { feed: 0, contradicts: false, zombie: None };
+        let cut = ms(3500 + 20 * seed);
+        let faults =
+            [(ms(2000), Fault::ControllersDown(ms(3000))), (cut, Fault::PowerCut(ms(800))), (cut, restart)];
+        let faults = faults.map(|(at, fault)| (When::After(at), fault)).into();
+        Scenario { has_handovers: true, faults, ..night(seed, 0) }
+    });
+    assert!(tally.handovers_found >= 16, "{tally:?}");
+}
+
+#[test]
+fn handover_notes_are_found_under_drawn_faults() {
+    // The least disks have room for nothing but input.
+    let drawn = (0..).map(|seed| Scenario::draw(seed, None)).filter(|it| !it.has_least_disks);
+    let scenarios = Vec::from_iter(drawn.take(24));
+    let tally = holds(0..24, |index| Scenario { has_handovers: true, ..scenarios[index as usize].clone() });
+    assert!(tally.handovers_found > 0, "{tally:?}");
+}
