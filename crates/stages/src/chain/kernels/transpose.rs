@@ -1,6 +1,6 @@
 //! Turns tokens, in which feeds lie side by side, into a series for each feed.
 
-use bytemuck::{Zeroable, bytes_of};
+use bytemuck::{Zeroable, bytes_of, pod_read_unaligned};
 
 use super::prefetch::{draw_in, draw_in_later};
 use super::scratch::CACHE_LINE;
@@ -31,6 +31,8 @@ pub fn transpose<S: Simd>(
             transpose(Portable, [tokens, feeds, bytes], from, to)
         }
         (1, _) => in_squares::<S, 16, 16>(simd, tokens, feeds, from, to),
+        (2, 2) if from.1 == 4 => narrow::<S, 2>(simd, tokens, from.0, to),
+        (2, 3) if from.1 == 6 => narrow::<S, 3>(simd, tokens, from.0, to),
         (2, ..=4) => in_squares::<S, 8, 4>(simd, tokens, feeds, from, to),
         (2, _) => in_squares::<S, 8, 8>(simd, tokens, feeds, from, to),
         _ => in_squares::<S, 4, 4>(simd, tokens, feeds, from, to),
@@ -62,6 +64,69 @@ fn one_by_one<const N: usize>(
         for token in loose..tokens {
             to[token * bytes..][..bytes].copy_from_slice(&from[token * stride..][..bytes]);
         }
+    }
+}
+
+/// For tokens of `N` feeds of two bytes and nothing else, so that `N` segments hold eight. Squares would load each
+/// token by itself.
+#[allow(unsafe_code)] // A bounds check for each load would take longer than the load.
+fn narrow<S: Simd, const N: usize>(simd: S, tokens: usize, from: &[u8], (to, pitch): (&mut [u8], usize)) {
+    let (step, steps) = (size_of::<S::Words>(), 2 * tokens / size_of::<S::Words>());
+    let (whole, rest) = from.split_at(steps * step * N);
+    let mut series = to.chunks_mut(pitch).map(|series| &mut series[..steps * step]);
+    let mut series: [_; N] = std::array::from_fn(|_| series.next().expect("a series for each feed"));
+    simd.enter(
+        #[inline(always)]
+        || {
+            let Picks { places, masks } = &const { Picks::<N>::new() };
+            let vector = |bytes: &[u8; CACHE_LINE]| pod_read_unaligned::<S::Words>(&bytes[..step]);
+            for (at, tokens) in whole.chunks_exact(step * N).enumerate() {
+                let mut x = [S::Words::zeroed(); N];
+                for (index, x) in x.iter_mut().enumerate() {
+                    // SAFETY: the last segment of the last vector is the last of `tokens`.
+                    *x = unsafe { simd.load_segments(tokens.as_ptr().add(index * SEGMENT), N * SEGMENT) };
+                }
+                for feed in 0..N {
+                    let mut words = S::Words::zeroed();
+                    for (&x, mask) in x.iter().zip(&masks[feed]) {
+                        words = simd
+                            .xor(words, simd.and(simd.shuffle_bytes(x, vector(&places[feed])), vector(mask)));
+                    }
+                    series[feed][at * step..][..step].copy_from_slice(bytes_of(&words));
+                }
+            }
+        },
+    );
+    if 2 * tokens > steps * step {
+        in_squares::<S, 8, 4>(
+            simd,
+            tokens - steps * step / 2,
+            N,
+            (rest, 2 * N),
+            (&mut to[steps * step..], pitch),
+        );
+    }
+}
+
+/// For each feed of [`narrow`] tokens, and each byte of the widest vector.
+struct Picks<const N: usize> {
+    /// Where the byte lies within its segment.
+    places: [[u8; CACHE_LINE]; N],
+    /// For each segment, whether that is the one.
+    masks: [[[u8; CACHE_LINE]; N]; N],
+}
+
+impl<const N: usize> Picks<N> {
+    const fn new() -> Self {
+        let (mut picks, mut at) = (Picks { places: [[0; _]; N], masks: [[[0; _]; N]; N] }, 0);
+        while at < N * CACHE_LINE {
+            let (feed, byte) = (at / CACHE_LINE, at % CACHE_LINE);
+            let place = 2 * (byte % SEGMENT / 2 * N + feed) + byte % 2;
+            picks.places[feed][byte] = (place % SEGMENT) as u8;
+            picks.masks[feed][place / SEGMENT][byte] = u8::MAX;
+            at += 1;
+        }
+        picks
     }
 }
 
