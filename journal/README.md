@@ -22,6 +22,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Real hardware's inputs](hardware-inputs.md): declared bands, sources of rectangles, packed samples, and spectra in any order.
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.
+- [Beams by residues](beams-by-residues.md): with AVX2, let sums of 16 bits wrap, and find the lost bits in the third product.
 - [A filter bank along time](lanes-along-time.md): one feed at a time, three products for any weights, and why packing keeps its code.
 - [Few channels, many channels and wide input](few-and-many-channels.md): a spectrum in each lane, and eight changes to the filter bank's fetching.
 - [A cheaper byte on nodes](cheaper-bytes.md): blocks in strips that the filter bank unpacks, and huge pages for a store in memory.

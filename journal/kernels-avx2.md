@@ -1,5 +1,7 @@
 # Multiplying bytes with AVX2
 
+[Residues](beams-by-residues.md) have since replaced the chunks and the trimming. Their code is in c374c22e.
+
 ## The problem
 
 Many of the machines that we were given are AMD Zen 3, which has no VNNI. A frame took 460 ms there, and 517 ms on our

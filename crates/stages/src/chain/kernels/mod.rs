@@ -15,7 +15,7 @@ mod burst;
 mod by_bytes;
 mod by_halves;
 #[cfg(target_arch = "x86_64")]
-mod by_pairs;
+mod by_residues;
 #[cfg(target_arch = "x86_64")]
 mod by_tables;
 mod correlator;

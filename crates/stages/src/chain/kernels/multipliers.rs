@@ -18,7 +18,7 @@ impl Multiplies for Portable {
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use super::super::by_bytes::ByBytes;
-    use super::super::by_pairs::{self, ByPairs};
+    use super::super::by_residues::{ByResidues, Limits};
     use super::super::by_tables::ByTables;
     use super::super::simd::{Avx2, Avx512, AvxVnni};
     use super::super::weights::SumsFit;
@@ -35,7 +35,7 @@ mod x86 {
     }
 
     impl Multiplies for Avx2 {
-        type Appraisal = by_pairs::Appraisal;
-        type Multiplier<'a> = ByPairs<'a>;
+        type Appraisal = Limits;
+        type Multiplier<'a> = ByResidues<'a>;
     }
 }

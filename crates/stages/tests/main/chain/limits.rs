@@ -74,6 +74,33 @@ fn chunks_that_nearly_or_just_overflow() {
     }
 }
 
+/// Voltages in proportion to the weights reach the Cauchy-Schwarz bound, on which the length of a chunk depends.
+#[test]
+fn beams_that_nearly_or_just_outgrow_the_digits_of_their_residues() {
+    let (rng, sizes) = (&mut ChaCha8Rng::seed_from_u64(0), Sizes { antennas: 512, beams: 17, ..SIZES });
+    // Each real product alone has 14 multiples of 2¹⁶, and the imaginary part has 23.
+    for (parts, multiples) in [([1, 0], 14), ([0, 1], 14), ([1, 1], 23), ([1, -1], 23)] {
+        for (len, beyond) in
+            [512, 256, 128, 64].into_iter().flat_map(|len| [-8, -1, 0, 1, 8].map(|it| (len, it)))
+        {
+            let terms = i32::from(parts[0] != 0) + i32::from(parts[1] != 0);
+            let total = ((multiples << 16) + 32_767) / (127 * terms) + beyond;
+            let (first, sign) = (len * rng.random_range(0..512 / len), *[1, -1].choose(rng).unwrap());
+            let along = |size: i32, antenna: usize| {
+                parts
+                    .map(|part| if (first..first + len).contains(&antenna) { (part * size) as i8 } else { 0 })
+            };
+            let share = |antenna: usize| (total + (antenna % len) as i32) / len as i32;
+            let weight = |beam, antenna| along(if beam == 16 { 127 } else { 0 }, antenna);
+            let voltage = |spectrum, antenna| {
+                along(if spectrum == 37 { sign * share(antenna).min(127) } else { 0 }, antenna)
+            };
+            let what = format!("{parts:?} in {len} antennas, {beyond} beyond the limit");
+            check(&Case::beamform(sizes, SPECTRA, weight, voltage, rng), rng, &what);
+        }
+    }
+}
+
 #[test]
 fn sums_of_parts_that_nearly_or_just_fit_a_byte() {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
