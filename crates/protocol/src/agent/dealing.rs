@@ -26,8 +26,9 @@ const GOSSIP_INTERVAL: Duration = ms(50);
 #[derive(Default)]
 pub(super) struct DealerContact {
     heartbeat_interval: Duration,
-    /// When we asked the last question that a working dealer answered: itself, and itself or through a node.
+    /// When we asked the last question that a working dealer answered.
     direct: Time,
+    /// That, or when a node last said that it hears the dealer.
     any: Time,
     next_gossip: Time,
 }
@@ -37,8 +38,10 @@ impl DealerContact {
         now < self.direct + self.heartbeat_interval + ANSWER_TIMEOUT
     }
 
-    fn is_silent(&self, now: Time) -> bool {
-        now >= self.any + self.heartbeat_interval + DEALER_TIMEOUT
+    /// `patience` is how long a node's answer may take. If our own link has a queue, the dealer's waits there too, and
+    /// blocks that we then sent by the ring would each have to cross the network again.
+    fn is_silent(&self, now: Time, patience: Duration) -> bool {
+        now >= self.any + self.heartbeat_interval + DEALER_TIMEOUT.max(patience)
     }
 }
 
@@ -78,11 +81,13 @@ impl Agent {
         let is_ours = self.view().run_id() == Some(batch.run);
         let Some(contact) = self.dealer.as_mut().filter(|_| is_believed && is_ours) else { return };
         if let Some(asked) = echo.filter(|&asked| asked <= self.now) {
-            contact.any = contact.any.max(asked);
-            if link == Link::Controller {
-                contact.direct = contact.direct.max(asked);
+            match link {
+                Link::Controller => contact.direct = contact.direct.max(asked),
+                // The node has found the dealer prompt, so any delay was on our own link.
+                _ => contact.any = self.now,
             }
-            self.resolved.is_dealer_silent &= contact.is_silent(self.now);
+            contact.any = contact.any.max(contact.direct);
+            self.resolved.is_dealer_silent &= contact.is_silent(self.now, self.peers.patience());
         }
         self.news.extend(self.resolved.deals.apply(batch).map(News::Dealt));
     }
@@ -92,7 +97,7 @@ impl Agent {
         let now = self.now;
         let Some(contact) = self.dealer.as_mut().filter(|_| self.resolved.run.is_some()) else { return };
         (contact.direct, contact.any) = (now.min(contact.direct + lull), now.min(contact.any + lull));
-        let is_silent = contact.is_silent(now);
+        let is_silent = contact.is_silent(now, self.peers.patience());
         if is_silent && !self.resolved.is_dealer_silent {
             self.news.push_back(News::Dealt(self.resolved.deals.cursor().end..u64::MAX));
         }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use retune_compiler::NodeId;
+use retune_graph::Position;
 
 use super::block_index::{BlockIndex, Held, keys};
 use super::copying::CopySender;
@@ -18,12 +19,13 @@ use crate::machine::ms;
 use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
 use crate::model::view::State;
 use crate::node::send_budget::SendBudget;
-use crate::settings::{MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
+use crate::settings::{IDLE_TIMEOUT, MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
 use crate::{Link, Message, Nodes, Time, ViewVersion};
 
 /// How long a new block's source has to say that it is replicated.
 const SETTLE_TIMEOUT: Duration = ms(1500);
-/// And how long while its frame is not yet acknowledged. The second copy is then probably in a queue already.
+/// While its frame is not yet acknowledged, the second copy is probably in a queue, which another would only lengthen.
+/// The block is then left to its source until that has sent nothing for this long.
 const BUSY_SETTLE_TIMEOUT: Duration = ms(8000);
 /// Most blocks that lose a partner are consumed within this time, and copying them would only add load.
 const REPAIR_DELAY: Duration = ms(700);
@@ -41,12 +43,17 @@ pub(super) struct Repair {
     /// When each node last refused a copy.
     last_refusals: BTreeMap<NodeId, Time>,
     repaired: ViewVersion,
+    /// When each source's latest block was synced here.
+    last_blocks: BTreeMap<SourceId, Time>,
+    /// How far the foremost reader has got, and since when.
+    delivered: (Position, Time),
 }
 
+#[derive(Default)]
 struct RepairTask {
     due: Time,
-    /// Until then it is left to its source, unless its frame has been acknowledged.
-    awaited_until: Time,
+    /// Since when it has been left to its source, if it is.
+    awaited_since: Option<Time>,
     /// The candidates that said they lack it, since it was last compared.
     lacking: Nodes,
 }
@@ -131,14 +138,15 @@ impl Repair {
         if frame(key).is_some() {
             self.forget(key);
             self.due.insert((due, key));
-            self.repair_tasks
-                .insert(key, RepairTask { due, awaited_until: Time::ZERO, lacking: Nodes::new() });
+            self.repair_tasks.insert(key, RepairTask { due, ..RepairTask::default() });
         }
     }
 
     /// A new block is its source's to settle, for a while.
     pub fn expect(&mut self, now: Time, key: Key) {
-        self.await_source(key, now + SETTLE_TIMEOUT, now + BUSY_SETTLE_TIMEOUT);
+        let Key::Input { source, .. } = key else { return };
+        self.last_blocks.insert(source, now);
+        self.await_source(key, now + SETTLE_TIMEOUT, Some(now));
     }
 
     /// The source has been replaced, so it will never say which of its blocks are replicated. Its successor may need to
@@ -148,15 +156,30 @@ impl Repair {
         let awaited = self
             .repair_tasks
             .iter()
-            .filter(|(key, repair_task)| is_theirs(key) && repair_task.awaited_until > now);
+            .filter(|(key, repair_task)| is_theirs(key) && repair_task.awaited_since.is_some());
         for key in awaited.map(|(&key, _)| key).collect::<Vec<_>>() {
             self.schedule(key, now);
         }
     }
 
-    fn await_source(&mut self, key: Key, due: Time, until: Time) {
+    fn await_source(&mut self, key: Key, due: Time, since: Option<Time>) {
         self.schedule(key, due);
-        self.repair_tasks.entry(key).and_modify(|repair_task| repair_task.awaited_until = until);
+        self.repair_tasks.entry(key).and_modify(|repair_task| repair_task.awaited_since = since);
+    }
+
+    /// Whether a block is still its source's to settle. After a loss, only its own age counts, since it may have been
+    /// acknowledged with a copy on the lost node.
+    fn is_awaited(&self, agent: &Agent, held: &Held) -> bool {
+        let key @ Key::Input { frame, source } = held.item.label.key else { return false };
+        let active = self.last_blocks.get(&source).filter(|_| held.arrived == agent.view().roster.changed);
+        let since = self.repair_tasks[&key].awaited_since.map(|own| *active.unwrap_or(&own));
+        agent.is_arriving(frame) && since.is_some_and(|since| agent.now < since + BUSY_SETTLE_TIMEOUT)
+    }
+
+    /// Whether tasks are about to use a frame up. They fetch what they lack, so to move a block would send it twice.
+    fn is_being_consumed(&self, agent: &Agent, frame: u64) -> bool {
+        let (Some(run), (delivered, since)) = (&agent.resolved.run, self.delivered) else { return false };
+        agent.now < since + IDLE_TIMEOUT && frame * run.graph.frame < delivered.0 + agent.view().marks.window
     }
 
     pub fn forget(&mut self, key: Key) {
@@ -299,6 +322,9 @@ impl Repair {
         receipt: Receipt,
     ) {
         self.backoff.expire(agent.now);
+        if self.delivered.0 != agent.view().marks.delivered {
+            self.delivered = (agent.view().marks.delivered, agent.now);
+        }
         let mut compare: BTreeMap<NodeId, Vec<Item>> = BTreeMap::new();
         let due: Vec<Key> = self
             .due
@@ -309,11 +335,10 @@ impl Repair {
             .collect();
         for key in due {
             let frame = frame(key).expect("only input is repaired");
-            let until = self.repair_tasks[&key].awaited_until;
             // Without the deal log, as after a restart, every block would seem to be in the wrong place.
             let is_unplaced = !agent.resolved.is_routable(frame) || agent.resolved.deals.cursor().term == 0;
-            if is_unplaced || (agent.now < until && agent.is_arriving(frame)) {
-                self.await_source(key, agent.now + RETRY_INTERVAL, until);
+            if is_unplaced || block_index.held.get(&key).is_some_and(|held| self.is_awaited(agent, held)) {
+                self.await_source(key, agent.now + RETRY_INTERVAL, self.repair_tasks[&key].awaited_since);
                 continue;
             }
             let (candidates, runners) = (agent.resolved.holders_of(key), agent.resolved.runners(frame));
@@ -327,8 +352,12 @@ impl Repair {
             match block_index.held.get(&key) {
                 Some(held) if is_safe(agent, held, &candidates) => self.forget(key),
                 Some(held) if !lacking.is_empty() => {
-                    if let Some(to) = self.destination(agent, held, frame, &lacking) {
-                        self.sender.queue(key, to, !is_urgent(agent, held, &candidates));
+                    let is_calm = !is_urgent(agent, held, &candidates);
+                    let can_wait = is_calm
+                        && worth(agent, held.partner, &candidates) == Worth::Misplaced
+                        && self.is_being_consumed(agent, frame);
+                    if !can_wait && let Some(to) = self.destination(agent, held, frame, &lacking) {
+                        self.sender.queue(key, to, is_calm);
                     }
                     self.schedule(key, agent.now + RETRY_INTERVAL);
                 }
@@ -391,193 +420,4 @@ impl Repair {
 }
 
 #[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-
-    use super::*;
-    use crate::Incarnation;
-    use crate::model::view::{Member, Profile, RunId};
-
-    const KEY: Key = Key::Input { frame: 0, source: 0 };
-
-    /// Node 0 of a cluster with a node on each of `hosts`, in which the first three are every frame's candidates.
-    struct Holder0 {
-        agent: Agent,
-        block_index: BlockIndex,
-        repair: Repair,
-    }
-
-    impl Holder0 {
-        fn new(hosts: &[&str]) -> Holder0 {
-            let mut agent = Agent::new(|_| Err(String::new()), 0);
-            let member = |host: &&str| {
-                Member::new(Profile { host: host.to_string(), ..Profile::default() }, 0, ViewVersion(1))
-            };
-            agent.resolved.view.roster.edit(ViewVersion(1)).0 = hosts.iter().map(member).collect();
-            agent.me = Some(NodeId(0));
-            Holder0 { agent, block_index: BlockIndex::default(), repair: Repair::default() }
-        }
-
-        fn store(&mut self, bytes: &'static [u8]) -> Label {
-            let label = Label::new(RunId(1), KEY, Incarnation(1), bytes);
-            self.block_index.put(Item { label, replicated: 0 }, Bytes::from_static(bytes), None).unwrap();
-            self.block_index.written(label, true, self.agent.view().roster.changed);
-            self.repair.expect(Time::ZERO, KEY);
-            label
-        }
-
-        /// Returns whether this replicated the block.
-        fn hear_of_copy(&mut self, node: u32, label: Label) -> bool {
-            self.repair.learn(
-                &self.agent,
-                &mut self.block_index,
-                label,
-                Holder { node: NodeId(node), since: ViewVersion(1) },
-            )
-        }
-
-        fn set_state(&mut self, node: u32, state: State) {
-            let version = self.agent.view().roster.changed.next();
-            let member = &mut self.agent.resolved.view.roster.edit(version)[NodeId(node)];
-            (member.state, member.changed) = (state, version);
-            self.repair.review(&self.agent, &self.block_index, 0..1);
-        }
-
-        fn report(&mut self) -> (ViewVersion, u64) {
-            self.repair.report(&self.agent, &self.block_index, 0)
-        }
-    }
-
-    #[test]
-    fn a_single_block_is_not_repaired_by_being_written_again_after_a_failed_read() {
-        let mut node = Holder0::new(&["a", "b", "c"]);
-        let label = node.store(b"samples");
-        assert!(node.hear_of_copy(1, label));
-        node.set_state(1, State::Down);
-        assert!(node.block_index.read_failed(label, crate::node::ReadError::Io, true));
-        node.block_index.written(label, true, ViewVersion(2));
-        assert_eq!(node.report(), (ViewVersion(0), 1));
-    }
-
-    #[test]
-    fn a_copy_in_doubt_is_not_safe_unless_its_node_is_leaving() {
-        let mut node = Holder0::new(&["a", "b", "c"]);
-        let label = node.store(b"samples");
-        node.hear_of_copy(1, label);
-        assert_eq!(node.report(), (ViewVersion(1), 0));
-        assert_eq!(node.repair.report(&node.agent, &node.block_index, 1), (ViewVersion(0), 1));
-        node.set_state(0, State::Draining);
-        assert_eq!(node.repair.report(&node.agent, &node.block_index, 1), (ViewVersion(2), 1));
-    }
-
-    #[test]
-    fn flushed_tokens_are_not_repaired_by_a_longer_block_that_only_this_node_has() {
-        for state in [State::Down, State::Draining] {
-            let mut node = Holder0::new(&["a", "b", "c"]);
-            let flushed = node.store(b"sam");
-            assert!(node.hear_of_copy(1, flushed));
-            node.set_state(1, state);
-            let longer = node.store(b"samples");
-            assert_eq!(node.report().0, ViewVersion(0), "{state:?}");
-            node.hear_of_copy(2, longer);
-            assert_eq!(node.report(), (ViewVersion(2), 0));
-        }
-    }
-
-    #[test]
-    fn a_block_on_one_host_is_single_and_is_copied_to_another_if_there_is_one() {
-        let mut node = Holder0::new(&["a", "a", "a", "b"]);
-        let label = node.store(b"samples");
-        node.hear_of_copy(1, label);
-        assert_eq!(node.report(), (ViewVersion(1), 1));
-        let (held, lacking) = (&node.block_index.held[&KEY], [2, 3].map(NodeId));
-        assert_eq!(node.repair.destination(&node.agent, held, 0, &lacking), Some(NodeId(3)));
-
-        node.set_state(3, State::Down);
-        assert_eq!(node.report(), (ViewVersion(2), 0));
-    }
-
-    #[test]
-    fn a_block_on_one_host_is_single_although_neither_holder_is_a_candidate() {
-        let mut node = Holder0::new(&["b", "c", "d", "a", "a"]);
-        node.agent.me = Some(NodeId(4));
-        let label = node.store(b"samples");
-        node.hear_of_copy(3, label);
-        assert_eq!(node.report(), (ViewVersion(1), 1));
-    }
-
-    #[test]
-    fn a_copy_on_a_drained_node_is_no_second_one() {
-        for (state, singles) in [(State::Draining, 0), (State::Drained, 1)] {
-            let mut node = Holder0::new(&["a", "b", "c", "d"]);
-            let label = node.store(b"samples");
-            node.hear_of_copy(1, label);
-            node.set_state(2, state);
-            node.set_state(1, State::Down);
-            node.hear_of_copy(2, label);
-            assert_eq!(node.report().1, singles, "{state:?}");
-        }
-    }
-
-    #[test]
-    fn a_draining_node_settles_only_the_blocks_that_its_drain_waits_for() {
-        let mut node = Holder0::new(&["a", "b", "c"]);
-        let label = node.store(b"samples");
-        node.set_state(1, State::Draining);
-        assert!(node.hear_of_copy(1, label));
-
-        let mut node = Holder0::new(&["a", "b", "c"]);
-        node.set_state(1, State::Draining);
-        let label = node.store(b"samples");
-        assert!(!node.hear_of_copy(1, label));
-    }
-
-    #[test]
-    fn a_node_that_refuses_later_frames_is_still_offered_older_ones() {
-        let mut node = Holder0::new(&["a", "b"]);
-        node.store(b"samples");
-        for frame in [5, 9] {
-            node.repair.refused(Time::ZERO, NodeId(1), Key::Input { frame, source: 0 });
-        }
-        let held = &node.block_index.held[&KEY];
-        let destination = |frame| node.repair.destination(&node.agent, held, frame, &[NodeId(1)]);
-        assert_eq!([4, 5, 7].map(destination), [Some(NodeId(1)), None, None]);
-    }
-
-    #[test]
-    fn a_draining_partner_is_replaced_from_beyond_the_candidates_if_they_are_full() {
-        let mut node = Holder0::new(&["a", "b", "c", "d", "e"]);
-        let (label, full) = (node.store(b"samples"), [2, 3].map(NodeId));
-        node.hear_of_copy(1, label);
-        node.set_state(1, State::Draining);
-        full.iter().for_each(|&it| node.repair.refused(Time::ZERO, it, KEY));
-        assert_eq!(
-            node.repair.destination(&node.agent, &node.block_index.held[&KEY], 0, &full),
-            Some(NodeId(4))
-        );
-    }
-
-    #[test]
-    fn a_node_that_is_marked_down_settles_nothing() {
-        let mut node = Holder0::new(&["a", "b", "c"]);
-        let label = node.store(b"samples");
-        node.set_state(0, State::Down);
-        assert!(!node.hear_of_copy(1, label));
-    }
-
-    #[test]
-    fn a_block_on_one_host_goes_beyond_its_candidates_and_past_full_nodes_to_an_empty_one() {
-        let mut node = Holder0::new(&["a", "a", "b", "c", "c", "d"]);
-        let (label, full) = (node.store(b"samples"), [2, 3].map(NodeId));
-        node.hear_of_copy(1, label);
-        node.repair.refused(Time::ZERO, NodeId(4), KEY);
-        node.repair.backoff.expire(Time::ZERO + 2 * REFUSAL_TIMEOUT);
-        full.iter().for_each(|&it| node.repair.refused(Time::ZERO + 2 * REFUSAL_TIMEOUT, it, KEY));
-        let destination = node.repair.destination(&node.agent, &node.block_index.held[&KEY], 0, &full);
-        assert_eq!(destination, Some(NodeId(5)));
-
-        // The neighbour's word does not displace that copy.
-        [5, 1].into_iter().for_each(|holder| _ = node.hear_of_copy(holder, label));
-        assert_eq!(node.report().1, 0);
-    }
-}
+mod tests;

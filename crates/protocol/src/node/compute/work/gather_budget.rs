@@ -1,38 +1,39 @@
 //! Limits the frames that a node gathers from others in order to take their tasks over.
 //!
 //! Each such frame crosses the network once more. Where links are the limit, that makes other frames late, which would
-//! be gathered in turn. So a node gathers one frame at a time, for a tenth of its time. In the whole cluster that is
-//! about one frame for every ten nodes at once, and nobody has to count them.
+//! be gathered in turn. So a node gathers for 3% of its time, by the clock. That is many frames on idle links,
+//! and few on full ones, where each takes long. Nobody has to count them, or to know how quick a link is.
 
 use std::time::Duration;
 
 use crate::Time;
 use crate::token_bucket::TokenBucket;
 
-/// The milliseconds of gathering that each second earns, and for how long they can be saved up.
-const MILLISECONDS_A_SECOND: f64 = 100.0;
-const BURST: Duration = Duration::from_secs(10);
+/// The part of its time for which a node may gather.
+const SHARE: f64 = 1.0 / 32.0;
+/// For how long that can be saved up. A gathering that hangs puts off the next for as long.
+const BURST: Duration = Duration::from_secs(32);
 
 pub(super) struct GatherBudget {
-    milliseconds: TokenBucket,
-    busy_until: Time,
+    microseconds: TokenBucket,
+    charged: Time,
 }
 
 impl GatherBudget {
     pub fn new() -> GatherBudget {
-        GatherBudget { milliseconds: TokenBucket::new(MILLISECONDS_A_SECOND, BURST), busy_until: Time::ZERO }
+        GatherBudget { microseconds: TokenBucket::new(SHARE * 1e6, BURST), charged: Time::ZERO }
     }
 
     pub fn has_room(&self, now: Time) -> bool {
-        now >= self.busy_until && self.milliseconds.has_credit(now)
+        self.microseconds.has_credit(now)
     }
 
-    /// `time` is how long the frame is expected to take to come.
-    pub fn spend(&mut self, now: Time, time: Duration) {
-        // One wild estimate must not stop takeovers for long.
-        let time = time.min(BURST / 10);
-        self.busy_until = self.busy_until.max(now + time);
-        self.milliseconds.spend(now, time.as_millis() as usize);
+    /// So many frames have been coming since the last call. Call with every tick.
+    pub fn charge(&mut self, now: Time, frames: usize) {
+        let elapsed = now - std::mem::replace(&mut self.charged, now);
+        if self.has_room(now + BURST) {
+            self.microseconds.spend(now, frames * elapsed.min(BURST.mul_f64(SHARE)).as_micros() as usize);
+        }
     }
 }
 
@@ -41,16 +42,27 @@ mod tests {
     use super::*;
     use crate::machine::ms;
 
-    #[test]
-    fn a_node_that_finds_every_frame_late_gathers_one_at_a_time_for_a_tenth_of_its_time() {
-        let (mut budget, mut starts) = (GatherBudget::new(), Vec::new());
-        for now in (0..100_000).step_by(20).map(ms) {
-            if budget.has_room(now) {
-                budget.spend(now, ms(200));
-                starts.push(now);
-            }
+    /// When a node that finds every frame late begins to gather one, if each takes so many milliseconds.
+    fn starts(millis: u64) -> Vec<Time> {
+        let (mut budget, mut starts) = (GatherBudget::new(), Vec::<Time>::new());
+        for now in (0..320_000).step_by(20).map(ms) {
+            let end = starts.last().map(|&start| start + ms(millis));
+            budget.charge(now, usize::from(Some(now) <= end));
+            starts.extend((Some(now) >= end && budget.has_room(now)).then_some(now));
         }
-        assert_eq!(starts[..3], [0, 200, 400].map(ms));
-        assert!((50..=56).contains(&starts.len()), "{} frames", starts.len());
+        starts
+    }
+
+    #[test]
+    fn a_node_that_finds_every_frame_late_gathers_for_a_small_part_of_its_time() {
+        let (quick, slow) = (starts(200), starts(1000));
+        assert_eq!(quick[..3], [0, 200, 400].map(ms));
+        assert!((50..=56).contains(&quick.len()), "{} frames", quick.len());
+        assert!(slow.len() < quick.len() / 4, "{} frames", slow.len());
+    }
+
+    #[test]
+    fn a_gathering_that_hangs_puts_off_the_next_by_one_burst_at_most() {
+        assert!(starts(100_000)[1] < ms(133_000));
     }
 }
