@@ -315,11 +315,11 @@ impl BlockIndex {
     }
 
     /// The body of a held block if it is in memory. If not it is read, and the caller tries again then.
-    pub fn body(&mut self, key: Key) -> Option<Bytes> {
+    pub(super) fn body(&mut self, key: Key, purpose: Purpose) -> Option<Bytes> {
         let label = self.held.get(&key)?.item.label;
         let bytes = self.cache.get(&key).cloned();
         if bytes.is_none() {
-            self.read_for(label, Purpose::Body);
+            self.read_for(label, purpose);
         }
         bytes
     }
@@ -335,8 +335,10 @@ impl BlockIndex {
 
     fn read_for(&mut self, label: Label, purpose: Purpose) {
         let purpose = self.purpose_of_read(label).map_or(purpose, |old| old.max(purpose));
-        if self.reading.insert(label, purpose).is_none() {
-            self.reading_bytes += self.footprint.in_memory(label.plain_body_len());
+        let old = self.reading.insert(label, purpose);
+        self.reading_bytes +=
+            if old.is_none() { self.footprint.in_memory(label.plain_body_len()) } else { 0 };
+        if old.is_none_or(|old| old == Purpose::Request && purpose > old) {
             self.out.push_back(Effect::Read(label));
         }
     }

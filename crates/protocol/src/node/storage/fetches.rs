@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::Storage;
 use super::block_index::BlockIndex;
+use super::hedged_reads::Purpose;
 use crate::limits::{MAX_FETCHES, MAX_MEMBER_FETCHES};
 use crate::model::block::{Key, Label};
 use crate::model::view::RunId;
@@ -108,7 +109,7 @@ impl Storage {
             }
             *read = Some(item.label);
         }
-        let Some(body) = self.block_index.body(key) else { return false };
+        let Some(body) = self.block_index.body(key, Purpose::Body) else { return false };
         self.send_block(cx, right, link, Message::Fetched(item), body);
         true
     }

@@ -27,7 +27,9 @@ const HOLDER_REST: Duration = ms(2000);
 pub(super) enum Purpose {
     /// Only to see that our copy is sound.
     Check,
-    /// For its bytes, which any holder can supply.
+    /// For a request for its tokens, which any holder can supply. It waits its turn in the queue.
+    Request,
+    /// The same for a copy or a fetch. Those are few, and must not wait for a whole backlog of older frames.
     Body,
     /// For the bytes of our own copy.
     OwnCopy,
@@ -54,6 +56,10 @@ impl HedgedReads {
 
     pub fn is_disk_busy(&self) -> bool {
         !self.on_disk.is_empty()
+    }
+
+    pub fn on_disk(&self) -> usize {
+        self.on_disk.len()
     }
 
     /// Returns whether the disk is to be told, which it is not if it is reading that block already.

@@ -27,6 +27,7 @@ mod inventory_poll;
 mod juror;
 mod partners;
 mod quarantine;
+mod read_queue;
 mod reads;
 mod relays;
 mod repair;
@@ -51,10 +52,11 @@ pub use self::excess_replicas::RELEASE_TIMEOUT;
 use self::excess_replicas::{ExcessReplicas, Keeper};
 use self::fetches::Fetches;
 use self::grant_queue::GrantQueue;
-use self::hedged_reads::HedgedReads;
+use self::hedged_reads::{HedgedReads, Purpose};
 use self::ingress::Scan;
 use self::inventory_poll::Respondent;
 use self::juror::Juror;
+use self::read_queue::ReadQueue;
 use self::relays::Relays;
 use self::repair::Repair;
 use self::scrub::Scrub;
@@ -108,6 +110,7 @@ pub(super) struct Storage {
     sightings: Sightings,
 
     disk: DiskHealth,
+    read_queue: ReadQueue,
     reads: HedgedReads,
     scrub: Scrub,
 }
@@ -140,6 +143,7 @@ impl Storage {
             fetches: Fetches::default(),
             sightings: Sightings::default(),
             disk: DiskHealth::default(),
+            read_queue: ReadQueue::default(),
             reads: HedgedReads::default(),
             scrub: Scrub::default(),
         }
@@ -214,7 +218,7 @@ impl Storage {
 
     /// A block's body, if it is in memory. If not, it is read, and the block turns dirty when it has come.
     pub fn body(&mut self, key: Key) -> Option<Bytes> {
-        self.block_index.body(key)
+        self.block_index.body(key, Purpose::Request)
     }
 
     /// Reads a block from the disk. If that fails, the block goes into quarantine.
@@ -453,12 +457,12 @@ impl Storage {
 
     /// The next thing for the disk to do. It may leave `agent` something to send.
     pub fn poll(&mut self, agent: &mut Agent) -> Option<Effect> {
-        loop {
-            match self.block_index.out.pop_front()? {
-                Effect::Read(label) if !self.place_read(agent, label) => {}
-                effect => return Some(effect),
+        while let Some(effect) = self.block_index.out.pop_front() {
+            if !matches!(effect, Effect::Read(label) if !self.place_read(agent, label)) {
+                return Some(effect);
             }
         }
+        self.next_queued_read(agent.now).map(Effect::Read)
     }
 }
 
