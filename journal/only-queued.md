@@ -1,0 +1,28 @@
+# Nothing acts on what is only queued
+
+**Full links collapsed because three mechanisms took a queue for a failure, and each sent blocks again.** The largest was not the one that we had blamed.
+
+## The problem
+
+In [the lab](../bench/lab), twelve machines have links of 18 MB/s. Offered 280 MB/s, they delivered about half of what a plain ring does. With three slow links, any added traffic tipped them over.
+We took bids and comparisons to be the cause, since those messages multiplied.
+
+## What moved between nodes
+
+We logged every block that a node took in, with its reason. This is one run at 280 MB/s, in which sources sent 4,400 MB across the network.
+
+| MB | before | after |
+|---|--:|--:|
+| look-ahead, which is needed | 434 | 429 |
+| blocks that a source sent to a node which is none of the frame's runners | 520 | 14 |
+| blocks that a worker then had to fetch | 432 | 15 |
+| copies that repair made to move those same blocks | 477 | 0 |
+| copies that repair made of blocks that still waited at their sources | 239 | 0 |
+| frames that other runners gathered | 100 | 31 |
+
+1. **A source with a queue on its own link took the dealer for silent,** and sent by the ring. Each such block crossed the network three times. Now a node's word that it hears the dealer counts from when it arrives, and the timeout is no less than that for a node's answer.
+2. **Repair moved blocks that tasks were fetching.** A block that has two sound copies now stays where it is while readers are advancing within a window of it.
+3. **Repair gave a source 8 s for a block's second copy,** although an overloaded source is further behind than that. The time now counts from that source's latest block on the node. After a change of the roster it counts from the block itself, as before.
+4. **A runner stopped bidding while it waited for its disk or for look-ahead,** and so seemed to have died. It now goes on. Unless it is the worker and has the frame, its bid grows with the time by which its input is overdue.
+5. **A runner that a reader turned to gathered with no limit.** It now needs budget, or must find the worker silent itself, or waits 0.8 s after the frame is stored.
+   The budget is 3% of the node's time, charged by the clock while a frame comes. It was a tenth, charged by a forecast.
