@@ -315,7 +315,11 @@ impl BlockIndex {
     }
 
     /// The body of a held block if it is in memory. If not it is read, and the caller tries again then.
-    pub(super) fn body(&mut self, key: Key, purpose: Purpose) -> Option<Bytes> {
+    pub fn body(&mut self, key: Key) -> Option<Bytes> {
+        self.body_for(key, Purpose::Body)
+    }
+
+    pub(super) fn body_for(&mut self, key: Key, purpose: Purpose) -> Option<Bytes> {
         let label = self.held.get(&key)?.item.label;
         let bytes = self.cache.get(&key).cloned();
         if bytes.is_none() {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use super::block_index::BlockIndex;
-use super::hedged_reads::Purpose;
 use crate::agent::Agent;
 use crate::machine::ms;
 use crate::model::block::{Holder, Key, Label};
@@ -157,7 +156,7 @@ impl CopySender {
             if !unsent.has_room(link) {
                 continue;
             }
-            let Some(body) = block_index.body(key, Purpose::Body) else { return };
+            let Some(body) = block_index.body(key) else { return };
             transfer.step = Step::Sent;
             agent.send_with(link, Message::Put(item), unsent.charge(link, body));
             // The receiver would otherwise count its copy as the only one, until it hears from us again.

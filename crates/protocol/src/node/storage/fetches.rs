@@ -9,7 +9,6 @@ use bytes::Bytes;
 
 use super::Storage;
 use super::block_index::BlockIndex;
-use super::hedged_reads::Purpose;
 use crate::limits::{MAX_FETCHES, MAX_MEMBER_FETCHES};
 use crate::model::block::{Key, Label};
 use crate::model::view::RunId;
@@ -109,7 +108,7 @@ impl Storage {
             }
             *read = Some(item.label);
         }
-        let Some(body) = self.block_index.body(key, Purpose::Body) else { return false };
+        let Some(body) = self.block_index.body(key) else { return false };
         self.send_block(cx, right, link, Message::Fetched(item), body);
         true
     }

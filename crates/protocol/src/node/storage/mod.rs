@@ -218,7 +218,7 @@ impl Storage {
 
     /// A block's body, if it is in memory. If not, it is read, and the block turns dirty when it has come.
     pub fn body(&mut self, key: Key) -> Option<Bytes> {
-        self.block_index.body(key, Purpose::Request)
+        self.block_index.body_for(key, Purpose::Request)
     }
 
     /// Reads a block from the disk. If that fails, the block goes into quarantine.

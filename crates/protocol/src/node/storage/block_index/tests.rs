@@ -46,10 +46,10 @@ fn a_tiny_block_is_counted_in_pages() {
 #[test]
 fn an_unreadable_block_stays_on_disk_and_returns_once_it_reads_well() {
     let mut block_index = with_unreadable(LONG);
-    assert_eq!(block_index.body(KEY, Purpose::Body), None);
+    assert_eq!(block_index.body(KEY), None);
     assert_eq!(block_index.retry_reads(Time::ZERO), [label(&LONG)]);
     assert!(block_index.read_succeeded(label(&LONG), LONG));
-    assert_eq!((block_index.body(KEY, Purpose::Body), freed(&mut block_index)), (Some(LONG), vec![]));
+    assert_eq!((block_index.body(KEY), freed(&mut block_index)), (Some(LONG), vec![]));
 }
 
 #[test]
@@ -59,7 +59,7 @@ fn a_rotten_block_that_is_still_in_memory_is_written_again() {
     block_index.check(label(&LONG));
     assert!(block_index.read_failed(label(&LONG), ReadError::Checksum, false));
     block_index.written(label(&LONG), true, ViewVersion(0));
-    assert_eq!((block_index.body(KEY, Purpose::Body), block_index.quarantine.is_empty()), (Some(LONG), true));
+    assert_eq!((block_index.body(KEY), block_index.quarantine.is_empty()), (Some(LONG), true));
 }
 
 #[test]
