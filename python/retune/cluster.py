@@ -12,7 +12,7 @@ import weakref
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import timedelta
-from numbers import Integral
+from numbers import Integral, Number
 from pathlib import Path
 from typing import Any, Self
 
@@ -95,7 +95,7 @@ class Cluster:
         name: str,
         *,
         inputs: Mapping[str, str] | None = None,
-        at: int | None = None,
+        at: object = None,
         subscriptions: str | Sequence[str] = "default",
         best_effort: bool = False,
         force: bool = False,
@@ -110,7 +110,7 @@ class Cluster:
         Args:
             name: Its outputs and tables are then called "NAME.theirs". A run has each name once.
             inputs: The output, stage or input that each input reads; by default the one of the same name.
-            at: By default as soon as possible.
+            at: A position, or a time as for `labels`. By default as soon as possible.
             subscriptions: As for `submit`.
             best_effort: The host never waits for it. If it has state and falls behind, readers get `Evicted`.
             force: Adds it even if the nodes are not expected to carry the load then.
@@ -120,7 +120,7 @@ class Cluster:
             drop: The running tables that it is not to carry over, although they were set live.
         """
         names = _listed(subscriptions)
-        options = at, names, best_effort, force, mends, _paired(carry), _listed(drop)
+        options = self._position(at), names, best_effort, force, mends, _paired(carry), _listed(drop)
         return Guest(*self._client.add(program._check(), name, dict(inputs or {}), *options))
 
     # When to use `force`: see crates/cli/src/commands/add.rs.
@@ -130,7 +130,7 @@ class Cluster:
         name: str,
         *,
         inputs: Mapping[str, str] | None = None,
-        at: int | None = None,
+        at: object = None,
         subscriptions: str | Sequence[str] = "default",
         force: bool = False,
         carry: str | Sequence[str] | Mapping[str, str] = (),
@@ -142,7 +142,7 @@ class Cluster:
         Tables that were set live carry over to those of the same name, unless `program` was given new contents.
         """
         names = _listed(subscriptions)
-        options = at, names, force, _paired(carry), _listed(drop)
+        options = self._position(at), names, force, _paired(carry), _listed(drop)
         return Guest(*self._client.replace(program._check(), name, dict(inputs or {}), *options))
 
     # When to use `discard_unread`: see crates/cli/src/commands/remove.rs.
@@ -150,12 +150,12 @@ class Cluster:
         self,
         name: str,
         *,
-        at: int | None = None,
+        at: object = None,
         discard_unread: bool = False,
         next: str | Sequence[str] = (),
         drop: str | Sequence[str] = (),
     ) -> int:
-        """Ends an output or a guest at position `at`, or as soon as possible, and returns that position.
+        """Ends an output or a guest at the position or time `at`, or as soon as possible, and returns that position.
 
         What lies before it can still be read. Stages that no other output needs go too.
 
@@ -165,7 +165,7 @@ class Cluster:
                 ordinary guest that starts there, or else the only one.
             drop: The tables that were set live, and that the guest which takes over is to do without.
         """
-        return self._client.remove(name, at, discard_unread, _listed(next), _listed(drop))
+        return self._client.remove(name, self._position(at), discard_unread, _listed(next), _listed(drop))
 
     def source(self, input: str, part: range | None = None, *, host: str | None = None, **axes: range) -> Source:
         """Opens an input, or a `part` of its token's first axis. That ends any earlier source of it.
@@ -251,11 +251,11 @@ class Cluster:
         """
         return from_native(*self._client.labels(output, None if start is None else time_text(start)))
 
-    def set_table(self, name: str, values: ArrayLike, *, at: int | None = None) -> int:
-        """Replaces a table from position `at`, or as soon as possible, and returns that position."""
+    def set_table(self, name: str, values: ArrayLike, *, at: object = None) -> int:
+        """Replaces a table from the position or time `at`, or as soon as possible, and returns that position."""
         client, tables = self._client.tables()
         token = find(tokens_by_name(tables), name, "table")
-        return client.set_table(name, as_bytes(conform(values, token, name, stream=False)), at)
+        return client.set_table(name, as_bytes(conform(values, token, name, stream=False)), self._position(at), "Python")
 
     # When to use `force`: see crates/cli/src/commands/switch.rs.
     def switch(
@@ -307,6 +307,11 @@ class Cluster:
             run: Stops only the run with this id, which `status` gives, and raises if another is running.
         """
         self._client.stop(discard_unread, run)
+
+    def _position(self, at: Any) -> int | None:
+        """Numbers are left for the caller to check, so that a float is not taken for a time."""
+        is_time = at is not None and not isinstance(at, Number)
+        return self._client.position_at(time_text(at)) if is_time else at
 
 
 class LocalCluster(Cluster):

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import math
 import re
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from astropy import units
@@ -27,6 +27,17 @@ MAX_PHASE_ERROR = 0.005
 """In turns. A polynomial that is this far off costs a thousandth of a beam's power."""
 MODULUS = 88.0
 """The two parts of such a weight always have a sum that fits a byte, which the fastest kernels need."""
+
+
+class View(NamedTuple):
+    """The first axis of each is that of the positions. Angles are in radians, and as seen from the array."""
+
+    uvw: NDArray[np.float64]
+    """Each antenna's metres from the middle: to the east and north of ICRS, and towards the phase centre."""
+    hour_angle: NDArray[np.float64]
+    declination: NDArray[np.float64]
+    north: NDArray[np.float64]
+    """The position angle of the north of ICRS."""
 
 
 class Tracker:
@@ -135,15 +146,43 @@ class Tracker:
         turns = np.outer(lags, self._sign * self._band.frequencies(channels))
         return np.asarray(np.exp(2j * np.pi * turns), np.complex64)
 
+    def elevations(self, ra: ArrayLike, dec: ArrayLike, positions: ArrayLike) -> NDArray[np.float64]:
+        """The degrees above the horizon of each RA and Dec at each position, [directions, positions]."""
+        ras, decs = (np.atleast_1d(it)[:, None] for it in _in_degrees(ra, dec))
+        up = self._directions(ras, decs, np.asarray(positions) * self._samples_per_token)[2]
+        return np.asarray(np.degrees(np.arcsin(up)))
+
+    def view(self, positions: ArrayLike) -> View:
+        """How the array lies against the phase centre at each position."""
+        samples, centre = np.asarray(positions) * self._samples_per_token, SkyCoord(*self._centre, unit="deg")
+        beside = [centre.directional_offset_by(angle * units.deg, 0.1 * units.deg) for angle in (0, 180)]
+        w, above, below = (self._directions(it.ra.deg, it.dec.deg, samples).T for it in (centre, *beside))
+        # North, east and up are left-handed.
+        u = np.cross(w, above - below)
+        u /= np.linalg.norm(u, axis=1, keepdims=True)
+        v, latitude = np.cross(u, w), self._site.lat.rad
+        pole = np.array([np.cos(latitude), 0, np.sin(latitude)])
+        meridian = np.array([-np.sin(latitude), 0, np.cos(latitude)])
+        return View(
+            uvw=self._baselines @ np.stack([u, v, w], axis=-1),
+            hour_angle=np.arctan2(-w[:, 1], w @ meridian),
+            declination=np.arcsin(w @ pole),
+            north=np.arctan2(-u @ pole, v @ pole),
+        )
+
     def _sample(self, position: int) -> float:
         return float(_in_unit(position, units.one)) * self._samples_per_token
 
     def _lags(self, ra: ArrayLike, dec: ArrayLike, positions: NDArray[np.float64]) -> NDArray[np.float64]:
         """The seconds by which a wave reaches each antenna after the middle, [directions or positions, antennas]."""
+        return np.asarray(-(self._baselines @ self._directions(ra, dec, positions)).T / SPEED_OF_LIGHT)
+
+    def _directions(self, ra: ArrayLike, dec: ArrayLike, positions: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Unit vectors to where the sky is seen, with north, east and up along the first axis."""
         with iers.conf.set_temp("auto_download", False), iers.conf.set_temp("auto_max_age", None):
             times = Time(self._start, scale="utc") + positions / self._sample_rate * units.s
             seen = SkyCoord(ra, dec, unit="deg").transform_to(AltAz(obstime=times, location=self._site))
-        return np.asarray(-(self._baselines @ seen.cartesian.xyz.value).T / SPEED_OF_LIGHT)
+        return np.asarray(seen.cartesian.xyz.value)
 
 
 def _in_unit(values: Any, unit: Any) -> NDArray[np.float64]:

@@ -12,6 +12,7 @@ use retune_client::{
     AddOptions, Added, ConsumerOptions, NodeSelection, RemoveOptions, SourceOptions, SubmitOptions, Switch,
     Target,
 };
+use retune_formats::parse_time;
 use retune_graph::{Position, Slice};
 use retune_stages::chain::{NoCommonDelays, tracking_before};
 
@@ -19,6 +20,7 @@ use crate::arrays::{Lent, Owned, Token};
 use crate::consumer::Consumer;
 use crate::labels::{Labels, labels};
 use crate::program::{Loaded, table_tokens};
+use crate::recording::{Observed, Recording};
 use crate::source::Source;
 use crate::waiting::wait;
 
@@ -156,6 +158,41 @@ impl Client {
         wait(py, self.0.consumer(output, options)).map(Consumer::new)
     }
 
+    /// `part` is the first token of files that have yet to be begun, and the slice.
+    fn record(
+        &self,
+        py: Python<'_>,
+        output: &str,
+        subscription: String,
+        part: (u64, Ranges),
+        path: PathBuf,
+        observed: Observed,
+    ) -> PyResult<Recording> {
+        let (from, ranges) = part;
+        let options = ConsumerOptions {
+            subscription,
+            from: Some(from),
+            slice: slice_of(ranges),
+            ..ConsumerOptions::default()
+        };
+        Recording::open(py, &self.0, output, &path, options, observed)
+    }
+
+    fn skip(&self, py: Python<'_>, output: &str, subscription: &str, end: u64) -> PyResult<()> {
+        wait(py, self.0.skip(output, subscription, end))
+    }
+
+    /// The text of the program that was submitted, and its settings.
+    fn program(&self, py: Python<'_>) -> PyResult<(String, BTreeMap<String, String>)> {
+        let program = wait(py, async { Ok(self.0.for_this_run().await?.statements()?.program().clone()) })?;
+        Ok((program.text, program.defines))
+    }
+
+    fn position_at(&self, py: Python<'_>, time: &str) -> PyResult<u64> {
+        let time = parse_time(time).map_err(|error| PyValueError::new_err(error.to_string()))?;
+        wait(py, async { Ok(self.0.for_this_run().await?.statements()?.position_at(time)?.0) })
+    }
+
     /// With a client for the run that they belong to.
     fn tables(&self, py: Python<'_>) -> PyResult<(Client, Vec<(String, Token)>)> {
         wait(py, self.0.run()).map(|(run, graph)| (Client(self.0.for_run(run)), table_tokens(&graph)))
@@ -175,9 +212,15 @@ impl Client {
 
     /// The horizon, and the position and hash of each version of a table, in order.
     fn versions(&self, py: Python<'_>, table: &str) -> PyResult<(u64, Vec<(u64, String)>)> {
+        let (horizon, versions) = self.history(py)?;
+        Ok((horizon, versions.into_iter().filter(|it| it.0 == table).map(|it| (it.1, it.2)).collect()))
+    }
+
+    /// The horizon, and the versions of all tables in the order of their positions.
+    fn history(&self, py: Python<'_>) -> PyResult<(u64, Vec<Version>)> {
         let history = wait(py, self.0.history())?;
-        let versions = history.versions.into_iter().filter(|it| it.table == table);
-        Ok((history.horizon.map_or(u64::MAX, |it| it.0), versions.map(|it| (it.from.0, it.blake3)).collect()))
+        let versions = history.versions.into_iter().map(|it| (it.table, it.from.0, it.blake3, it.origin));
+        Ok((history.horizon.map_or(u64::MAX, |it| it.0), versions.collect()))
     }
 
     /// The contents of the version with this hash, unless the nodes have let them go.
@@ -195,8 +238,15 @@ impl Client {
         labels(&graph, stated, output, start)
     }
 
-    fn set_table(&self, py: Python<'_>, name: &str, contents: Lent, at: Option<u64>) -> PyResult<u64> {
-        let set = async { self.0.set_table(name, contents.copied(), "Python", at.map(Position)).await };
+    fn set_table(
+        &self,
+        py: Python<'_>,
+        name: &str,
+        contents: Lent,
+        at: Option<u64>,
+        origin: &str,
+    ) -> PyResult<u64> {
+        let set = async { self.0.set_table(name, contents.copied(), origin, at.map(Position)).await };
         wait(py, set).map(|from| from.0)
     }
 
@@ -280,6 +330,9 @@ fn part_options(first: Option<(usize, usize)>, ranges: Ranges) -> SourceOptions 
         ..SourceOptions::default()
     }
 }
+
+/// A version of a table: the table's name, the position, the hash and the origin.
+type Version = (String, u64, String, String);
 
 /// The fields of `retune.Guest`.
 type Guest = (u64, BTreeMap<String, u64>, Vec<String>, BTreeMap<String, String>);

@@ -7,6 +7,7 @@ mod errors;
 mod labels;
 mod offline;
 mod program;
+mod recording;
 mod source;
 mod waiting;
 
@@ -19,7 +20,7 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::{client::Client, consumer::Consumer, program::Loaded, source::Source};
+    use crate::{client::Client, consumer::Consumer, program::Loaded, recording::Recording, source::Source};
 
     /// The `retune` command. `launcher` is how it starts more of itself.
     #[pyfunction]
@@ -37,7 +38,7 @@ mod _native {
     }
 
     #[pymodule_export]
-    use crate::{arrays::Owned, arrays::in_c_order, labels::frequencies};
+    use crate::{arrays::Owned, arrays::in_c_order, labels::frequencies, recording::pointing};
 
     /// The samples, and the direction of the pulse. `band` is the sample rate and the middle frequency.
     #[pyfunction]

@@ -39,6 +39,16 @@ impl Loaded {
         py.detach(|| retune_stages::load_program(program)).map(Loaded).map_err(errors::program)
     }
 
+    /// The program's text, and its settings.
+    fn source(&self) -> (String, BTreeMap<String, String>) {
+        (self.0.program.text.clone(), self.0.program.defines.clone())
+    }
+
+    /// Refuses an output that files of this name could not hold.
+    fn check_recording(&self, output: &str, path: PathBuf) -> PyResult<()> {
+        crate::recording::check(&self.0, output, &path)
+    }
+
     fn inputs(&self) -> Vec<(String, Token)> {
         self.tokens(&self.0.graph.inputs)
     }

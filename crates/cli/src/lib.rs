@@ -11,6 +11,7 @@ mod files;
 mod filterbank;
 mod layout;
 mod log;
+mod moment;
 mod observation;
 mod overwrite;
 mod program;

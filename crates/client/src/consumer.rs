@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use retune_graph::{Shape, Slice};
+use retune_protocol::request::Request;
 use retune_protocol::status::Filled;
 use retune_protocol::view::RunId;
 use retune_protocol::{Consumer as StateMachine, Delivery, Failure};
@@ -65,6 +66,13 @@ impl Client {
         let position =
             position.map_err(|error| error.giving_up(driver.act(StateMachine::withdraw_requests)))?;
         Ok(Consumer { driver, run, shape, position, confirmed: 0, missed: None })
+    }
+
+    /// Confirms the tokens before `end` without reading them, so that they are no longer held for a subscription.
+    pub async fn skip(&self, output: &str, subscription: &str, end: u64) -> Result<()> {
+        let (run, graph) = self.run().await?;
+        let (name, output) = (subscription.into(), find_output(&graph, output)?.0);
+        self.order(Request::Confirm { run, name, output, confirmed: end }).await
     }
 }
 

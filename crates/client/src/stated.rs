@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use retune_formats::{Expected, Source, Stated};
+use retune_formats::{Expected, Observation, Source, Stated, Timestamp};
 use retune_graph::{DeclaredBand, Graph, Position, Program, StreamId, Writer};
 use retune_protocol::Failure;
 use retune_stages::expected_of;
 
 use crate::endpoint::find_output;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// What is stated of each stream of a run.
 pub struct Statements {
@@ -37,6 +37,22 @@ impl Statements {
     /// How far the input had got a moment ago.
     pub fn present(&self) -> Position {
         self.present
+    }
+
+    /// The position of the sample that was taken nearest to a time.
+    pub fn position_at(&self, time: Timestamp) -> Result<Position> {
+        let Stated { sample_rate: Some(sample_rate), start: Some(start), .. } = self.of_present(0) else {
+            let problem = "the program does not state its `start` and `sample_rate`, so give a sample in place of a time";
+            return Err(Error::Invalid(problem.into()));
+        };
+        let position = Observation { sample_rate, frequency: 0.0, start }.position(time);
+        let outside = || Error::Invalid(format!("{time} is not in this run, which began at {start}"));
+        position.filter(|&position| position < 1 << 56).map(Position).ok_or_else(outside)
+    }
+
+    /// The program that was submitted.
+    pub fn program(&self) -> &Program {
+        &self.program
     }
 
     /// What the [main program](Graph::main_at) at a position states of an input.

@@ -13,7 +13,7 @@ use crate::labels::CHANNEL;
 pub use crate::levels::Measured;
 use crate::levels::{self, Levels};
 use crate::overwrite::Lock;
-use crate::{Error, Labels, Problem, Source, dada, filterbank};
+use crate::{Error, Labels, Problem, Source, dada, filterbank, has_extension};
 
 /// In a path, this stands for the number of the beam.
 pub const BEAM: &str = "{beam}";
@@ -24,6 +24,14 @@ pub enum Kind {
     Filterbank,
     /// `[time][channel][product]`, from the lowest frequency up, unless they are voltages of a lower sideband.
     Dada,
+}
+
+impl Kind {
+    /// By the extension of a file's name.
+    pub fn of(path: &Path) -> Option<Kind> {
+        let kinds = [("fil", Kind::Filterbank), ("dada", Kind::Dada)];
+        kinds.into_iter().find_map(|(extension, kind)| has_extension(path, extension).then_some(kind))
+    }
 }
 
 /// What the header of each file says about its spectra.
@@ -145,7 +153,7 @@ impl FileSet {
         })
     }
 
-    /// The same filterbanks, with the source in their headers.
+    /// The same files, with the source in their headers.
     pub fn of_source(mut self, source: Source) -> Result<FileSet, Error> {
         let (pointings, beams) = (source.pointings.len(), self.spectra.beams);
         if pointings > 1 && pointings != beams {

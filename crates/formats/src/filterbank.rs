@@ -3,18 +3,14 @@
 use crate::beam_files::Spectra;
 use crate::time::{Mjd, SECONDS_A_DAY};
 
-/// As a source's name, this asks for the names that files have when no source is given.
-const DEFAULT_NAME: &str = "beam{beam}";
-
 /// For a file that begins with token number `first`.
 pub(crate) fn header(spectra: &Spectra, beam: usize, first: u64) -> Vec<u8> {
     let text = |text: &str| [&(text.len() as u32).to_le_bytes(), text.as_bytes()].concat();
     let (whole, real) = (|n: usize| (n as i32).to_le_bytes().into(), |x: f64| x.to_le_bytes().into());
     let Mjd { day, seconds } = Mjd::of(spectra.labels.time(first));
     let [right_ascension, declination] = spectra.source.pointing(beam).packed();
-    let name = spectra.source.name.as_ref().filter(|&name| name != DEFAULT_NAME);
     let fields: [(_, Vec<u8>); _] = [
-        ("source_name", text(name.unwrap_or(&format!("beam{beam}")))),
+        ("source_name", text(&spectra.source.name_of(beam))),
         ("telescope_id", whole(0)),
         ("machine_id", whole(0)),
         ("data_type", whole(1)),

@@ -1,9 +1,11 @@
-//! What was observed, and where each beam pointed. It goes into the headers of filterbanks.
+//! What was observed, and where each beam pointed. It goes into the headers of filterbanks and of DADA beams.
 
 use retune_graph::{Diagnostic, Program};
 
 /// The value of a parameter that is not known.
 const UNKNOWN: &str = "unknown";
+/// As a source's name, this asks for the names that files have when no source is given.
+const DEFAULT_NAME: &str = "beam{beam}";
 /// SIGPROC's readers take no longer string.
 const MAX_NAME_BYTES: usize = 79;
 
@@ -71,6 +73,10 @@ impl Source {
         fits.then(|| name.into()).ok_or(SourceError::Name)
     }
 
+    pub(crate) fn name_of(&self, beam: usize) -> String {
+        self.name.clone().filter(|name| name != DEFAULT_NAME).unwrap_or_else(|| format!("beam{beam}"))
+    }
+
     pub(crate) fn pointing(&self, beam: usize) -> Pointing {
         self.pointings.get(beam).or(self.pointings.first()).copied().unwrap_or_default()
     }
@@ -101,6 +107,15 @@ impl Pointing {
             }
         });
         pointings.collect()
+    }
+
+    /// As DADA has them: hh:mm:ss.ssssss and ±dd:mm:ss.ssssss.
+    pub(crate) fn spelled(self) -> [String; 2] {
+        let [right_ascension, declination] = self.packed().map(|packed| {
+            let digits = format!("{packed:+014.6}");
+            format!("{}:{}:{}", &digits[..3], &digits[3..5], &digits[5..])
+        });
+        [right_ascension[1..].into(), declination]
     }
 
     /// As SIGPROC has them: the numbers hhmmss.s and ddmmss.s.
@@ -147,6 +162,10 @@ mod tests {
             "\u{feff}# beams\r\n03:33:00 -00:30:36\r\n\r\n03h33m00s\t-00d30m36s\n5.325e1, -0.51  # degrees";
         let packed = Vec::from_iter(Pointing::parse_lines(text).unwrap().into_iter().map(Pointing::packed));
         assert_eq!(packed, [[33300.0, -3036.0]; 3]);
+        assert_eq!(
+            Pointing::parse_lines(text).unwrap()[0].spelled(),
+            ["03:33:00.000000", "-00:30:36.000000"]
+        );
     }
 
     #[test]

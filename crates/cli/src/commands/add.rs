@@ -2,10 +2,10 @@
 
 use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{AddOptions, DEFAULT_SUBSCRIPTION};
-use retune_graph::Position;
 
 use crate::cluster::ClusterArgs;
 use crate::log::{note, say};
+use crate::moment::{Moment, resolve};
 use crate::program::{ProgramArgs, assignment};
 use crate::progress::waiting;
 
@@ -43,9 +43,9 @@ struct GuestArgs {
     /// Its outputs and tables are then called NAME.theirs [default: the name of its file]
     #[arg(long)]
     name: Option<String>,
-    /// The position from which it reads [default: the earliest possible]
-    #[arg(long, value_name = "SAMPLE")]
-    at: Option<u64>,
+    /// The sample, or the time in UTC, from which it reads [default: the earliest possible]
+    #[arg(long, value_name = "WHEN")]
+    at: Option<Moment>,
     /// Hold its outputs for this subscription, or with NAME=OUTPUT only that one; may be repeated
     #[arg(long = "subscription", value_name = "NAME", default_value = DEFAULT_SUBSCRIPTION)]
     subscriptions: Vec<String>,
@@ -94,10 +94,10 @@ impl GuestArgs {
         let stem = self.program.program.file_stem().unwrap_or_default().to_string_lossy();
         let name = self.name.unwrap_or(stem.into());
         let carry = self.carry.iter().map(|it| it.split_once('=').unwrap_or((it, it)));
-        let options = AddOptions {
+        let options = |at| AddOptions {
             name: name.clone(),
             inputs: inputs.into_iter().collect(),
-            at: self.at.map(Position),
+            at,
             subscriptions: self.subscriptions,
             best_effort: role == Role::BestEffortGuest,
             force: self.force,
@@ -106,6 +106,8 @@ impl GuestArgs {
             mends: if let Role::Guest { mends } = &role { mends.clone() } else { None },
         };
         let added = cluster.with_client(async |client| {
+            let (client, at) = resolve(client, self.at).await?;
+            let options = options(at);
             let result = match role {
                 Role::Replacement => waiting(&client, client.replace(&loaded, options)).await,
                 Role::Guest { .. } | Role::BestEffortGuest => {

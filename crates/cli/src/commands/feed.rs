@@ -13,6 +13,7 @@ use retune_graph::{Graph, Position, Slice};
 use crate::cluster::ClusterArgs;
 use crate::files::{FLAGS, flag_grid, refuse_damage, refuse_other_band};
 use crate::log::note;
+use crate::moment::Moment;
 use crate::progress::{byte_counter, explaining_stalls, waiting};
 use crate::slice::SliceArgs;
 use crate::units::rate;
@@ -108,9 +109,9 @@ pub struct Feed {
     // covers it: see docs/clients.md.
     #[arg(long)]
     close: bool,
-    /// Begin at this sample of the stream. Whatever is there already must be the same
-    #[arg(long, value_name = "SAMPLE", requires = "samples")]
-    at: Option<u64>,
+    /// Begin at this sample of the stream, or at this time in UTC. Whatever is there already must be the same
+    #[arg(long, value_name = "WHEN", requires = "samples")]
+    at: Option<Moment>,
     /// Leave out the samples that the cluster has released, and so cannot compare
     // Lets a feed overlap input that is gone; there is nothing to measure. Off because a wrong file or a wrong --at
     // would then go unnoticed. Turn it on if you know that the overlap is the same. See journal/released-input.md.
@@ -137,9 +138,15 @@ pub struct Feed {
 
 impl Feed {
     /// Where the new samples will begin, as nearly as it takes to tell which program they are for.
-    async fn first_position(&self, client: &Client, graph: &Graph, input: usize) -> Result<Position> {
+    async fn first_position(
+        &self,
+        client: &Client,
+        graph: &Graph,
+        input: usize,
+        at: Option<u64>,
+    ) -> Result<Position> {
         let (stream, ingested) = (graph.inputs[input].stream, client.view().marks.ingested);
-        let token = match self.at {
+        let token = match at {
             Some(at) => at,
             None if self.from.is_empty() || graph.mains_from(input, ingested).len() == 1 => {
                 return Ok(ingested);
@@ -183,7 +190,12 @@ impl Feed {
                 return waiting(&client, retune_client::close_input(&client, &self.input, options)).await.into_diagnostic();
             }
             let statements = client.statements().into_diagnostic()?;
-            let first = self.first_position(&client, &graph, input).await?;
+            let at = match self.at {
+                Some(Moment::Time(time)) => Some(graph.input_before(input, statements.position_at(time).into_diagnostic()?)),
+                Some(Moment::Sample(token)) => Some(token),
+                None => None,
+            };
+            let first = self.first_position(&client, &graph, input, at).await?;
             let mut stated = statements.of_input(input, first);
             // A file that will not do must not cost a running source its place.
             let samples = match (self.sky, self.count.map(|count| Samples::count(count, shape))) {
@@ -219,7 +231,7 @@ impl Feed {
             if has_labels && !self.relabel {
                 refuse_other_labels(&samples, stated, &graph, input)?;
             }
-            let position = match self.at {
+            let position = match at {
                 Some(at) if self.skip_released => FeedPosition::AtSkippingReleased(at),
                 Some(at) => FeedPosition::At(at),
                 // A count that is run again goes on with its own numbers.

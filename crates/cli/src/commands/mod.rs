@@ -15,6 +15,7 @@ mod forget;
 mod gateway;
 mod init;
 mod node;
+mod observe;
 mod plan;
 mod read;
 mod reference;
@@ -93,6 +94,8 @@ enum Command {
     Fill(fill::Fill),
     /// Write an output to a file, until the stream ends
     Read(read::Read),
+    /// Run a schedule of scans: point the beams, calibrate, and write each scan's files
+    Observe(observe::Observe),
     /// Save a recent stretch of an input
     Dump(dump::Dump),
     /// Print the candidates of a burst search, and dump their voltages
@@ -156,6 +159,7 @@ impl Cli {
             Command::Gateway(command) => command.run(&self.cluster),
             Command::Fill(command) => command.run(&self.cluster),
             Command::Read(command) => command.run(&self.cluster),
+            Command::Observe(command) => command.run(&self.cluster),
             Command::Dump(command) => command.run(&self.cluster),
             Command::Trigger(command) => command.run(&self.cluster),
             Command::Status(command) => command.run(&self.cluster),

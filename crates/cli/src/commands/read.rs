@@ -9,7 +9,6 @@ use retune_client::{
     ConsumerOptions, DEFAULT_SUBSCRIPTION, Error, Format, Recording, RecordingEvent, SpeadOptions, Transport,
 };
 use retune_formats::beam_files::Kind;
-use retune_formats::has_extension;
 use retune_formats::spead::{DEFAULT_PACKET_BYTES, MIN_PACKET_BYTES};
 
 use crate::cluster::ClusterArgs;
@@ -89,16 +88,11 @@ impl Read {
         if self.to.as_os_str() != "-" && spead.is_none() {
             expect_extension(&self.to, &["npy", "fil", "dada"])?;
         }
-        let kinds = [("fil", Kind::Filterbank), ("dada", Kind::Dada)];
-        let kind = kinds
-            .into_iter()
-            .find_map(|(extension, kind)| has_extension(&self.to, extension).then_some(kind));
+        let kind = Kind::of(&self.to);
         if kind.is_none() && spead.is_none() {
             self.observation.expect_none("only .fil and .dada files and SPEAD have times in them")?;
         }
-        if kind != Some(Kind::Filterbank) {
-            self.filterbank.expect_none()?;
-        }
+        self.filterbank.check(kind)?;
         let options = ConsumerOptions {
             subscription: self.subscription,
             slice: self.slice.slice()?,
@@ -115,14 +109,8 @@ impl Read {
                 }
                 (None, Some(kind)) => {
                     let observation = self.observation.observation(stated()?)?;
-                    let format = match kind {
-                        Kind::Dada => Format::Dada(observation),
-                        Kind::Filterbank => {
-                            let source =
-                                client.statements().and_then(|it| it.source_of(output)).into_diagnostic()?;
-                            self.filterbank.format(observation, source)?
-                        }
-                    };
+                    let source = client.statements().and_then(|it| it.source_of(output)).into_diagnostic()?;
+                    let format = self.filterbank.format(kind, observation, source)?;
                     Recording::to_file(&client, output, options, &self.to, format, force).await
                 }
                 _ if self.to.as_os_str() == "-" => {

@@ -2,18 +2,18 @@
 
 use miette::{IntoDiagnostic, Result};
 use retune_client::RemoveOptions;
-use retune_graph::Position;
 
 use crate::cluster::ClusterArgs;
 use crate::log::say;
+use crate::moment::{Moment, resolve};
 
 #[derive(clap::Args)]
 pub struct Remove {
     /// An output, or a guest for all its outputs
     name: String,
-    /// The position at which it ends [default: the earliest possible]
-    #[arg(long, value_name = "SAMPLE")]
-    at: Option<u64>,
+    /// The sample, or the time in UTC, at which it ends [default: the earliest possible]
+    #[arg(long, value_name = "WHEN")]
+    at: Option<Moment>,
     /// Let it end in the past, so that output which has not been read is lost, and a stage that hangs is given up
     // Gives up a guest that hangs, which would hold up the whole run in the end. That gain was not measured.
     // Off because its unread output is lost for good. Turn it on for such a guest, or for output that is not
@@ -30,14 +30,12 @@ pub struct Remove {
 
 impl Remove {
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        let options = RemoveOptions {
-            at: self.at.map(Position),
-            discard_unread: self.discard_unread,
-            next: self.next,
-            drop: self.drop,
-        };
-        let at =
-            cluster.with_client(async |client| client.remove(&self.name, options).await.into_diagnostic())?;
+        let at = cluster.with_client(async |client| {
+            let (client, at) = resolve(client, self.at).await?;
+            let options =
+                RemoveOptions { at, discard_unread: self.discard_unread, next: self.next, drop: self.drop };
+            client.remove(&self.name, options).await.into_diagnostic()
+        })?;
         say!("{} ends at position {}", self.name, at.0);
         Ok(())
     }

@@ -6,7 +6,7 @@ mod sink;
 mod spead;
 
 use std::io::Write;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use retune_formats::beam_files::{FileSet, Kind};
 use retune_formats::overwrite::Lock;
 use retune_formats::spead::Packetizer;
 use retune_formats::{Labels, Observation, Source, has_extension};
+use retune_protocol::Delivery;
 use retune_protocol::status::Filled;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
@@ -31,7 +32,10 @@ const SYNC_EVERY: Duration = Duration::from_millis(200);
 pub enum Format {
     Npy,
     /// A file for each beam.
-    Dada(Observation),
+    Dada {
+        observation: Observation,
+        source: Source,
+    },
     /// Likewise.
     Filterbank {
         observation: Observation,
@@ -59,6 +63,8 @@ pub struct Recording {
     /// A pipe has none.
     provenance: Option<(PathBuf, Provenance)>,
     locks: Vec<Lock>,
+    /// Tokens that have been delivered, but lie beyond the end that [`Recording::run_until`] was given.
+    ahead: Option<Delivery>,
 }
 
 impl Recording {
@@ -68,7 +74,7 @@ impl Recording {
         client: &Client,
         output: &str,
         options: ConsumerOptions,
-        pipe: impl Write + Send + 'static,
+        pipe: impl Write + Send + Sync + 'static,
         force: bool,
     ) -> Result<Recording> {
         let consumer = open_afresh(client, output, options, force).await?;
@@ -78,6 +84,7 @@ impl Recording {
             sink: Sink::Pipe(Box::new(pipe)),
             provenance: None,
             locks: Vec::new(),
+            ahead: None,
         })
     }
 
@@ -100,7 +107,14 @@ impl Recording {
             spawn_blocking(move || Sender::connect(packetizer, spead)).await.expect("connecting panicked");
         let sink = Sink::Spead(sender.map_err(failed(spead.address.to_string().as_ref()))?);
         let consumer = open_afresh(client, output, options, force).await?;
-        Ok(Recording { first: consumer.position(), consumer, sink, provenance: None, locks: Vec::new() })
+        Ok(Recording {
+            first: consumer.position(),
+            consumer,
+            sink,
+            provenance: None,
+            locks: Vec::new(),
+            ahead: None,
+        })
     }
 
     /// Goes on with the file if it is of this run, output and slice. Otherwise starts it afresh, but
@@ -136,7 +150,9 @@ impl Recording {
         };
         let target = match format {
             Format::Npy => Target::Npy(path.into(), whole.sliced(&slice)),
-            Format::Dada(observation) => Target::Beams(beams(Kind::Dada, observation)?),
+            Format::Dada { observation, source } => {
+                Target::Beams(beams(Kind::Dada, observation)?.of_source(source)?)
+            }
             Format::Filterbank { observation, source, has_eight_bits } => {
                 let files = beams(Kind::Filterbank, observation)?.of_source(source)?;
                 Target::Beams(if has_eight_bits { files.with_eight_bits() } else { files })
@@ -186,7 +202,14 @@ impl Recording {
         provenance.write(path)?;
         let first = provenance.first;
         provenance.fingerprint.take_if(|_| consumer.position() == first);
-        Ok(Recording { consumer, sink, first, provenance: Some((path.into(), provenance)), locks })
+        Ok(Recording {
+            consumer,
+            sink,
+            first,
+            provenance: Some((path.into(), provenance)),
+            locks,
+            ahead: None,
+        })
     }
 
     /// The number of the first token in the file or pipe.
@@ -195,9 +218,22 @@ impl Recording {
     }
 
     /// Returns at the end of the stream, or as soon as `report` fails.
-    pub async fn run(self, mut report: impl FnMut(RecordingEvent) -> Result<()>) -> Result<()> {
-        let Recording { mut consumer, mut sink, first, mut provenance, locks } = self;
-        consumer.confirm(consumer.position());
+    pub async fn run(self, report: impl FnMut(RecordingEvent) -> Result<()>) -> Result<()> {
+        self.run_until(u64::MAX, report).await.map(drop)
+    }
+
+    /// The same, but it gives itself back once the tokens before `end` are safe. It writes and confirms no later one.
+    /// If the stream ends first, it gives the number of its tokens.
+    pub async fn run_until(
+        self,
+        end: u64,
+        mut report: impl FnMut(RecordingEvent) -> Result<()>,
+    ) -> Result<ControlFlow<u64, Recording>> {
+        let Recording { mut consumer, mut sink, first, mut provenance, locks, mut ahead } = self;
+        let written = |consumer: &Consumer, ahead: &Option<Delivery>| {
+            ahead.as_ref().map_or(consumer.position(), |it| it.first)
+        };
+        consumer.confirm(written(&consumer, &ahead));
         // None at first, since the provenance may have an open fill of an earlier life that turned out to be empty.
         let mut known: Option<Vec<Filled>> = None;
         let mut note_fills = async |consumer: &Consumer, provenance: &mut Option<(PathBuf, Provenance)>| {
@@ -219,6 +255,8 @@ impl Recording {
         let mut sync_at = None;
         let outcome = loop {
             let next = match sync_at {
+                _ if written(&consumer, &ahead) >= end => None,
+                _ if ahead.is_some() => Some(Ok(ahead.take())),
                 Some(deadline) if Instant::now() >= deadline => None,
                 Some(deadline) => timeout_at(deadline, consumer.next()).await.ok(),
                 None => Some(consumer.next().await),
@@ -227,7 +265,8 @@ impl Recording {
                 report(RecordingEvent::Missed(missed))?;
             }
             match next {
-                Some(Ok(Some(delivery))) => {
+                Some(Ok(Some(mut delivery))) => {
+                    ahead = split_off(&mut delivery, end);
                     report(RecordingEvent::Written { bytes: delivery.bytes.len() as u64 })?;
                     let (mut next, mut taken) = (delivery.first, 0);
                     if let Some((path, provenance)) = provenance.as_mut().filter(|_| delivery.first == first)
@@ -256,7 +295,17 @@ impl Recording {
                     note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
                     sink = make_safe(sink, &mut provenance).await?;
                     check_not_deleted(&locks)?;
-                    consumer.confirm(consumer.position());
+                    consumer.confirm(written(&consumer, &ahead));
+                    if written(&consumer, &ahead) >= end {
+                        return Ok(ControlFlow::Continue(Recording {
+                            consumer,
+                            sink,
+                            first,
+                            provenance,
+                            locks,
+                            ahead,
+                        }));
+                    }
                     sync_at = None;
                 }
             }
@@ -265,15 +314,23 @@ impl Recording {
         let sink = make_safe(sink, &mut provenance).await?;
         // A guest's fault or eviction ends its output like any other end, so nothing is left to hold input back.
         if !matches!(outcome, Ok(()) | Err(Error::Failed(Failure::GuestEnded(_)))) {
-            return outcome;
+            return outcome.map(|()| ControlFlow::Break(consumer.position()));
         }
         sink.apart(Sink::end).await?;
         check_not_deleted(&locks)?;
         consumer.confirm(consumer.position());
         consumer.commit().await?;
         note_fills(&consumer, &mut provenance).await?.into_iter().try_for_each(&mut report)?;
-        outcome
+        outcome.map(|()| ControlFlow::Break(consumer.position()))
     }
+}
+
+/// Takes away the tokens from number `end` on, if there are any.
+fn split_off(delivery: &mut Delivery, end: u64) -> Option<Delivery> {
+    let kept = end.checked_sub(delivery.first).filter(|&kept| kept < delivery.count)?;
+    let bytes = delivery.bytes.split_off(delivery.bytes.len() / delivery.count as usize * kept as usize);
+    let count = std::mem::replace(&mut delivery.count, kept) - kept;
+    Some(Delivery { first: end, count, bytes, ..*delivery })
 }
 
 /// Returns once a later recording is sure to go on after all that `sink` has taken, which may then be confirmed.

@@ -22,7 +22,7 @@ pub(super) enum Target {
 pub(super) enum Sink {
     Npy(npy::Writer),
     Beams(beam_files::Writer),
-    Pipe(Box<dyn Write + Send>),
+    Pipe(Box<dyn Write + Send + Sync>),
     Spead(Sender),
 }
 

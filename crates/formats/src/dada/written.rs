@@ -65,9 +65,11 @@ pub(crate) fn beam_header(spectra: &Spectra, beam: usize, first: u64, count: u64
         // With no STATE at all, dspsr would take these powers for voltages.
         _ => "Other",
     };
-    let lines = [
+    let mut lines = vec![
         ("INSTRUMENT", instrument(nbit == 32)),
-        ("SOURCE", format!("beam{beam}")),
+        // Readers take a value's first word, and `#` begins a comment.
+        ("SOURCE", spectra.source.name_of(beam).replace([' ', '#'], "_")),
+        ("BEAM", beam.to_string()),
         ("FREQ", ((spectra.frequency + (channels - 1.0) / 2.0 * step) / 1e6).to_string()),
         ("BW", (channels * step / 1e6).to_string()),
         ("TSAMP", (1e6 * spectra.labels.interval()).to_string()),
@@ -78,6 +80,9 @@ pub(crate) fn beam_header(spectra: &Spectra, beam: usize, first: u64, count: u64
         ("ORDER", "TFP".into()),
         ("STATE", state.into()),
     ];
+    if !spectra.source.pointings.is_empty() {
+        lines.extend(["RA", "DEC"].into_iter().zip(spectra.source.pointing(beam).spelled()));
+    }
     text(spectra.labels.time(0), first..first + count, spectra.bytes() as u64, &lines)
 }
 
@@ -112,14 +117,20 @@ fn text(start: Timestamp, tokens: Range<u64>, token_bytes: u64, lines: &[(&str, 
     bytes
 }
 
-/// Whether two of our headers give the same beam, sizes and times, however their releases spelled them.
+/// Whether two of our headers give the same beam, source, sizes and times, however their releases spelled them.
 pub(crate) fn is_same_recording(found: &[u8], wanted: &[u8]) -> bool {
     let meaning = |bytes| {
         let header = Header::parse(bytes);
-        let keys = ["HDR_SIZE", "SOURCE", "BW", "TSAMP", "NDIM", "NPOL", "NCHAN", "RESOLUTION", "OBS_OFFSET"];
+        let keys = ["HDR_SIZE", "BW", "TSAMP", "NDIM", "NPOL", "NCHAN", "RESOLUTION", "OBS_OFFSET"];
         Some((Observed::of(&header).ok()?.stated.start, keys.map(|key| header.text(key).map(String::from))))
     };
-    meaning(found).is_some_and(|found| Some(found) == meaning(wanted))
+    let (old, new) = (Header::parse(found), Header::parse(wanted));
+    let is_same_beam = match old.text("BEAM") {
+        Some(_) => ["BEAM", "SOURCE", "RA", "DEC"].iter().all(|key| old.text(key) == new.text(key)),
+        // Release c374c22e gave the beam's number in place of a source.
+        None => old.text("SOURCE").and_then(|it| it.strip_prefix("beam")) == new.text("BEAM"),
+    };
+    is_same_beam && meaning(found).is_some_and(|found| Some(found) == meaning(wanted))
 }
 
 /// One of our headers with another `FILE_SIZE`, and nothing else changed.

@@ -1,0 +1,97 @@
+"""A calibration scan sets only gains that improve the beam."""
+
+import json
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from night_kit import RATE, Observatory, scan, sky, write_scans
+
+from retune.observing.solving import solve
+
+ANTENNAS, CHANNELS, SPECTRA = 6, 8, 1024
+ARRAY = SimpleNamespace(antennas=[f"k{it}" for it in range(ANTENNAS)], polarisations="xy")
+ONES = np.ones((ANTENNAS, 2, CHANNELS), np.complex64)
+RECEIVERS = np.exp(2j * np.pi * np.random.default_rng(0).random(ONES.shape))
+
+
+def calibrated(receivers, old=ONES, present=1, without=()):
+    """`present` is 0 for feeds whose samples were lost. `receivers` may have a first axis of four integrations."""
+    noise = np.random.default_rng(1).normal(0, 10, (4, SPECTRA, ANTENNAS + 1, 2, CHANNELS, 2)) @ [1, 1j]
+    receivers = np.broadcast_to(receivers, (4, *ONES.shape))[:, None]
+    voltages = ((noise[:, :, :1] * receivers + noise[:, :, 1:]) * present).reshape(4, SPECTRA, -1, CHANNELS)
+    rows, columns = np.tril_indices(2 * ANTENNAS)
+    sums = np.einsum("tsac,tsbc->tcab", voltages, voltages.conj())[..., rows, columns]
+    is_there = (voltages != 0).all(axis=(0, 1, 3))
+    counts = np.broadcast_to((SPECTRA * (is_there[rows] & is_there[columns]))[:, None], (4, 1, len(rows), 2))
+    return solve(np.stack([sums.real, sums.imag], axis=-1).astype(np.int32), counts, old, ARRAY, without)
+
+
+def coherence(gains, receivers=RECEIVERS):
+    return np.abs((gains * receivers).sum(axis=0)) / np.abs(gains * receivers).sum(axis=0)
+
+
+def test_each_polarisation_is_solved_and_a_blind_feed_is_named():
+    receivers = RECEIVERS.copy()
+    receivers[0, 1] = 0
+    gains, report = calibrated(receivers, old=ONES / 4)
+    assert coherence(gains).min() > 0.99 and not gains[0, 1].any() and gains[0, 0].all()
+    assert "these get 0: k0" in report["polarisations"]["y"]["summary"]
+    feeds = report["antennas"]["k0"]
+    assert (
+        feeds["y"]["usable_channels"] == 0
+        and feeds["y"]["significance"] < 3 < 20 < feeds["x"]["significance"]
+    )
+    # The level stays, and so does the phase between the polarisations of an antenna that has both.
+    assert report["reference"] == "k1" and np.allclose(np.angle(gains[1]), 0, atol=1e-6)
+    assert np.allclose(np.median(np.abs(gains[:, 0]), axis=0), 1 / 4)
+
+
+def test_a_feed_that_has_been_repaired_gets_its_gain_back():
+    old = RECEIVERS.conj().astype(np.complex64)
+    old[2, 0] = 0
+    gains, report = calibrated(RECEIVERS, old)
+    assert gains[2, 0].all() and coherence(gains).min() > 0.99 and report["polarisations"]["x"]["applied"]
+
+
+def test_feeds_whose_samples_were_lost_or_left_out_keep_their_gains():
+    present = np.ones((ANTENNAS, 2, 1))
+    present[4] = 0
+    gains, report = calibrated(RECEIVERS, present=present, without=[5])
+    assert (gains[4:] == 1).all() and coherence(gains[:4], RECEIVERS[:4]).min() > 0.99
+    assert [report["antennas"][it]["x"]["measured"] for it in ("k3", "k4", "k5")] == [True, False, False]
+
+
+@pytest.mark.parametrize("case", ["no source", "a passing transmitter", "nothing arrived"])
+def test_gains_that_would_not_improve_the_beam_are_not_set(case):
+    good = RECEIVERS.conj().astype(np.complex64)
+    # The transmitter outshines the source in just those integrations from which the gains are made.
+    receivers = {"no source": 0, "a passing transmitter": np.stack([3 * ONES, RECEIVERS] * 2)}.get(
+        case, RECEIVERS
+    )
+    gains, report = calibrated(receivers, good, present=case != "nothing arrived")
+    assert gains is None
+    assert all("stay as they are" in it["summary"] for it in report["polarisations"].values())
+
+
+def test_a_calibration_that_the_scheduler_missed_is_made_when_it_returns_and_a_failed_one_changes_nothing(
+    bed,
+):
+    night, receivers = Observatory(bed), RECEIVERS[..., 0]
+    calibrations = scan("seen", 0, 2, calibrate=True, record=[]), scan("unseen", 2, 2, "B", calibrate=True)
+    write_scans(night.folder, *calibrations, scan("target", 10, 1, "C"))
+    night.start()
+    night.await_tables("target", 11)
+    night.kill()
+    night.feed(np.concatenate([sky("A", 0, 2, receivers), sky("B", 2, 5, strength=0)]))
+    assert night.rest() < 10
+    night.start()
+    night.await_log("unseen: y:")
+    night.feed(sky("C", 5, 12, receivers))
+    night.finish(3)
+
+    assert [origin.split(" (")[0] for _, origin in night.versions("gains")[1:]] == ["calibration seen"]
+    assert 5 * RATE <= json.loads((night.archive / "seen/calibration.json").read_text())["position"] + 128
+    assert night.log().count("not calibrated") == 1
+    assert sorted(it.name for it in (night.archive / "seen").iterdir()) == ["calibration.json", "gains.npy"]
+    assert night.filterbank("target/beams-0.fil")[3].mean() > 6.7
