@@ -13,6 +13,7 @@ use bytes::Bytes;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -20,7 +21,7 @@ use crate::connection::{Connection, Exchange, Report};
 use crate::frame::Kind;
 use crate::pools::Pools;
 use crate::reader::Received;
-use crate::{Limits, LinkError, Listener, Right, Security, Traffic, arena};
+use crate::{Limits, LinkError, Listener, Right, Security, Traffic, arena, link_threads};
 
 /// TLS keeps all of a message of up to 64 KiB until it is complete.
 const HANDSHAKE_BYTES: usize = 72 << 10;
@@ -59,6 +60,8 @@ pub struct Switchboard<L, M> {
     listeners: JoinSet<()>,
     failed: VecDeque<(Arc<Connection<L>>, LinkError)>,
     frame: Vec<u8>,
+    /// Where new connections run, if not on the runtime of whoever uses the switchboard.
+    link_threads: Option<&'static Handle>,
 }
 
 struct Route {
@@ -107,7 +110,14 @@ where
             listeners: JoinSet::new(),
             failed: VecDeque::new(),
             frame: Vec::new(),
+            link_threads: None,
         }
+    }
+
+    /// Says that the process has so many cores. If they are more than one thread can feed, connections run on threads of
+    /// their own, and side by side. Call it before [`Switchboard::listen`] and the first send.
+    pub fn use_cores(&mut self, cores: usize) {
+        self.link_threads = link_threads::for_cores(cores);
     }
 
     /// Takes calls, whose links `caller` names. A caller that sends a message for which it lacks the right
@@ -115,6 +125,7 @@ where
     pub fn listen(&mut self, listener: Listener, caller: fn(u64) -> L, needs: fn(&M) -> Right) {
         assert!(self.listeners.is_empty(), "a second listener would reuse the names of links");
         self.needs = needs;
+        let _entered = self.link_threads.map(Handle::enter);
         self.listeners.spawn(listener.run(self.exchange.clone(), caller));
     }
 
@@ -221,7 +232,7 @@ where
     /// About how much memory arenas and the links of clients and strangers take, without the large bodies that are being sent.
     ///
     /// Call it regularly or never: a client's message that is larger than the intake waits until a call has counted it.
-    /// The caller can then make room before it next lets the runtime run.
+    /// The caller should then make room at once, since the message takes its memory as fast as it arrives.
     pub fn client_bytes(&self) -> usize {
         let clients = Right::ALL.into_iter().filter(|&right| right != Right::Member);
         let handshake_bytes = if self.exchange.security.has_credentials() { HANDSHAKE_BYTES } else { 0 };
@@ -246,6 +257,7 @@ where
 
     fn connect(&mut self, link: L, address: String, server: Right, is_local: bool) {
         let connection = self.exchange.connection(link, server);
+        let _entered = self.link_threads.map(Handle::enter);
         tokio::spawn(self.exchange.clone().dial(connection.clone(), address, is_local));
         self.open.insert(link, Open { connection, failed: false });
     }

@@ -8,6 +8,7 @@
 //!                 └── events ──┘
 //! ```
 //!
+//! On more than four cores the sockets have threads of their own, which also decrypt and sum what arrives.
 //! The shell's thread never waits for anything but its next event. The queues between threads have no bound
 //! of their own, because all that is in them is charged to the state machine's memory budget.
 //!

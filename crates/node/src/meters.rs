@@ -1,5 +1,8 @@
 //! What the system says of this process.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -25,7 +28,11 @@ pub struct Resident {
 }
 
 pub fn resident() -> Resident {
-    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    // It is read at every tick, and opening it costs several times as much.
+    static SIZES: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut text = [0; 128];
+    let len = SIZES.as_ref().and_then(|file| file.read_at(&mut text, 0).ok()).unwrap_or(0);
+    let sizes = str::from_utf8(&text[..len]).unwrap_or_default();
     let [bytes, file_bytes] = [1, 2].map(|field| {
         let pages = sizes.split(' ').nth(field).and_then(|pages| pages.parse().ok()).unwrap_or(0);
         pages * rustix::param::page_size() as u64

@@ -49,6 +49,7 @@ pub async fn serve(settings: Settings) -> Result<Infallible, Error> {
     tracing::info!(name = profile.name, address = profile.address, blocks = labels.len(), "started");
 
     let mut links = Links::new(security, &settings.cluster.controllers, settings.limits());
+    links.use_cores(settings.cores);
     links.listen(listener);
     let (answers, events) = unbounded_channel();
     let (outcomes, disk_events) = unbounded_channel();
@@ -279,6 +280,7 @@ impl Shell {
             graph.map_or((0, 0), |it| self.settings.working_set(it, self.node.shard_bytes()));
         self.workers.reserve(memory);
         if std::mem::replace(&mut self.run, run) != run {
+            self.keep_headroom();
             self.writer.send(Change::Reserve(disk));
         }
     }

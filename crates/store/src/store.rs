@@ -242,10 +242,11 @@ impl Store {
         }
     }
 
-    /// Keeps `bytes` of the file for good. In memory they are written now, as a first touch costs several times a
-    /// later one. A disk gains nothing by that, and may stall for seconds after such a burst.
+    /// Keeps `bytes` of the file for good, above the headroom. In memory they are written now, as a first touch costs
+    /// several times a later one. A disk gains nothing by that, and may stall for seconds after such a burst.
     pub fn reserve(&mut self, bytes: u64) -> Result<()> {
-        self.reserved = bytes / PAGE as u64;
+        self.reserved =
+            (bytes / PAGE as u64).saturating_add(self.headroom.unused_pages()).min(self.allowed_pages);
         if !self.reader.disk.is_in_memory() {
             return Ok(());
         }

@@ -21,6 +21,33 @@ async fn messages_of_every_size_arrive_in_order_with_aligned_bodies() {
 }
 
 #[tokio::test]
+async fn link_threads_carry_many_links_in_order_while_their_owner_is_busy() {
+    let listener = Listener::bind("127.0.0.1:0", &Security::default()).await.unwrap();
+    let address = listener.address().to_string();
+    let mut server = Board::new(Security::default(), VERSIONS, Limits::default());
+    server.use_cores(8);
+    server.listen(listener, Link::Caller, |_| Right::Watch);
+    let mut clients = [(); 4].map(|()| client(Security::default(), &address));
+    for client in &mut clients {
+        client.use_cores(8);
+        SIZES.iter().zip(10..).for_each(|(&bytes, message)| client.send(Link::Server, &message, body(bytes)));
+    }
+    let mut next_of = std::collections::HashMap::new();
+    for count in 0..clients.len() * SIZES.len() {
+        // Once a call has been taken, its bytes must pass although this thread is blocked.
+        let began = std::time::Instant::now();
+        while count == 1 && clients.iter().all(|client| client.queued_bytes() > 0) {
+            assert!(began.elapsed() < Duration::from_secs(60), "the links need this thread");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let (link, message, got) = next(&mut server).await.unwrap();
+        let index = next_of.entry(link).or_insert(0);
+        assert!(message == 10 + *index as u64 && got == body(SIZES[*index]));
+        *index += 1;
+    }
+}
+
+#[tokio::test]
 async fn each_dial_tries_the_next_address() {
     let mut board = client(Security::default(), "");
     board.route(Link::Server, ["127.0.0.1:1".into(), echo(Security::default(), Limits::default()).await]);

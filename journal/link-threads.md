@@ -1,0 +1,30 @@
+# Link threads, and the cipher for AVX2
+
+**The problem.** One thread did all of a node's sockets, TLS and checksums, and ran its state machine. With one beam, two nodes of eight cores delivered
+1.6 GB/s. That thread was 93% busy, and each node used 2.6 cores.
+
+## The choice
+
+Connections and the state machine already met only through channels. So a node with more than four cores runs its connections on a pool of half as many
+threads, up to eight. The state machine keeps its own thread and its own timers. A smaller node is unchanged, since a pool adds a wake-up to every message:
+in a probe it cost a node of one core 8%.
+
+| option | verdict |
+|---|---|
+| Run the whole node on a runtime with several threads, as the probe did. | The state machine's timers would then wait for a busy link thread. Not kept. |
+| Move each connection to the pool once its measured load is high. | Not built. Spreading a table would move the links of a small node for good, so it would need the rule by cores as well. |
+| Give each thread fixed connections. | Not built. Sources differ in width by a factor of 32, and work stealing evens that out. |
+
+aws-lc has vector AES code only for AVX-512, and `ring` only for AVX2. A processor with VAES and without AVX-512, such as Zen 3, now takes `ring`'s cipher.
+Handshakes stay with aws-lc. In a probe with AVX-512 off, a GB took 0.22 to 0.31 core-seconds with aws-lc and 0.13 with `ring`.
+
+## Measured
+
+Two nodes of eight cores, `main-sky.toml` with one beam, encrypted and flat out for 7 s, on 32 quiet cores of an AMD EPYC without AVX-512. Runs alternated, and every output matched.
+
+| MB/s | c374c22e | both changes |
+|---|---|---|
+| folders in memory | 1,601, 1,687, 1,707 | 3,384, 3,413, 3,413 |
+| both folders on one virtual disk | 1,649, 1,572, 1,630 | 2,349, 2,426, 2,243 |
+
+In memory a node then used 6.6 of its 8 cores: 2.0 for links, 0.7 for the writer, 0.24 for the state machine, and the rest for kernels.
