@@ -53,6 +53,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The limit of ingress counts pages](small-blocks.md): a small block costs many times its length.
 - [Narrow blocks](narrow-blocks.md): idle grants, standing credit, and votes in rounds.
 - [What a byte costs on the wire](network.md): no copies, few wake-ups, and the price of encryption.
+- [The event loop](event-loop.md): naps in place of wake-ups, fewer acknowledgements, and what a narrow block still costs a node.
 - [Link threads](link-threads.md): sockets, the cipher and checksums leave the thread of a large node's state machine, and the cipher for AVX2.
 - [What a narrow block costs outside the state machines](block-path-io.md): shared memory to the home, group commit, and a change to TLS that gained little.
 - [A narrow source's packing](narrow-source-passes.md): sources across the edge of a strip, and cheaper Gaussian samples.

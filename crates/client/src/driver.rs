@@ -7,7 +7,7 @@ use std::time::Duration;
 use retune_net::{Limits, LinkError, Security};
 use retune_protocol::{Link, Message, Net, StateMachine, Time};
 use retune_shell::{Clock, Event, Links};
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
 
@@ -183,7 +183,7 @@ impl<M: StateMachine<Effect = Net> + Send + 'static> Driver<M> {
 fn spawn_runtime() -> Option<(Handle, oneshot::Sender<()>)> {
     let ((announce, handle), (alive, dropped)) = (std::sync::mpsc::channel(), oneshot::channel());
     let life = move || {
-        let Ok(runtime) = Builder::new_current_thread().enable_all().build() else { return };
+        let Ok(runtime) = retune_net::paced_runtime() else { return };
         let _ = announce.send(runtime.handle().clone());
         runtime.block_on(async {
             let _ = dropped.await;

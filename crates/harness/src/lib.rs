@@ -29,5 +29,5 @@ pub mod who;
 pub use rig::Machine;
 
 fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()
+    retune_net::paced_runtime()
 }

@@ -21,7 +21,7 @@ use crate::connection::{Connection, Exchange, Report};
 use crate::frame::Kind;
 use crate::pools::Pools;
 use crate::reader::Received;
-use crate::{Limits, LinkError, Listener, Right, Security, Traffic, arena, link_threads};
+use crate::{Limits, LinkError, Listener, Right, Security, Traffic, arena, link_threads, pace};
 
 /// TLS keeps all of a message of up to 64 KiB until it is complete.
 const HANDSHAKE_BYTES: usize = 72 << 10;
@@ -76,6 +76,14 @@ struct Open<L> {
     connection: Arc<Connection<L>>,
     /// A send has failed, so nothing may follow it.
     failed: bool,
+    /// See [`pace::note_message`].
+    counted_in: u64,
+}
+
+impl<L> Open<L> {
+    fn new(connection: Arc<Connection<L>>) -> Self {
+        Open { connection, failed: false, counted_in: 0 }
+    }
 }
 
 impl<L> Drop for Open<L> {
@@ -259,7 +267,7 @@ where
         let connection = self.exchange.connection(link, server);
         let _entered = self.link_threads.map(Handle::enter);
         tokio::spawn(self.exchange.clone().dial(connection.clone(), address, is_local));
-        self.open.insert(link, Open { connection, failed: false });
+        self.open.insert(link, Open::new(connection));
     }
 
     fn enqueue(&mut self, link: L, kind: Kind, message: &impl Serialize, body: Bytes) {
@@ -273,10 +281,11 @@ where
 
     fn interpret(&mut self, connection: Arc<Connection<L>>, report: Report<M>) -> Option<Event<L, M>> {
         let (link, right) = (connection.link, connection.right);
-        let current = self.open.get(&link).is_some_and(|open| Arc::ptr_eq(&open.connection, &connection));
+        let current = self.open.get_mut(&link).filter(|open| Arc::ptr_eq(&open.connection, &connection));
+        let current = current.map(|open| pace::note_message(&mut open.counted_in)).is_some();
         let why = match report {
             Report::Answered => {
-                self.open.insert(link, Open { connection, failed: false });
+                self.open.insert(link, Open::new(connection));
                 return Some(Event::Accepted { link, right });
             }
             _ if !current => return None,

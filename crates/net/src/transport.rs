@@ -23,10 +23,13 @@ const BATCH_BYTES: usize = 4 << 20;
 const FIRST_WINDOW_BYTES: usize = 2 << 20;
 /// TCP's least retransmission timeout. Linux's own is 200 ms. This one is still longer than a delayed acknowledgement.
 const MIN_RTO_MICROSECONDS: usize = 50_000;
+/// So many bytes between two of our own writes are a burst.
+const BURST_BYTES: usize = 64 << 10;
 /// Since Linux 6.15. The crate `libc` lacks it.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 
 sockopt_impl!(LowWater, Both, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
+sockopt_impl!(QuickAck, Both, libc::IPPROTO_TCP, libc::TCP_QUICKACK, bool);
 sockopt_impl!(MinRto, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 
 /// Prepares a connection to another machine for short bursts. See journal/tail-delay.md.
@@ -61,6 +64,19 @@ impl<C: Session> Stream for TlsStream<C, TcpStream> {
 struct Inner {
     stream: Box<dyn Stream>,
     low_water: usize,
+    is_remote: bool,
+    /// Since the last write.
+    read_bytes: usize,
+}
+
+impl Inner {
+    /// After a pause Linux acknowledges every packet of a burst. Told that we answer, it acknowledges every second, and
+    /// leaves the last to our answer. It forgets that whenever an answer takes 40 ms, so each answer tells it again.
+    fn answer_burst(&mut self) {
+        if std::mem::take(&mut self.read_bytes) >= BURST_BYTES && self.is_remote {
+            let _ = setsockopt(self.stream.socket().0, QuickAck, &false);
+        }
+    }
 }
 
 pub struct Transport {
@@ -72,10 +88,11 @@ pub struct Transport {
 impl Transport {
     pub fn new(stream: impl Stream + 'static, arena: Option<Arena>) -> Transport {
         let (socket, _) = stream.socket();
-        if cfg!(target_os = "linux") && socket.peer_addr().is_ok_and(|peer| !is_loopback(peer)) {
+        let is_remote = cfg!(target_os = "linux") && socket.peer_addr().is_ok_and(|peer| !is_loopback(peer));
+        if is_remote {
             tune_for_bursts(socket);
         }
-        let inner = Mutex::new(Inner { stream: Box::new(stream), low_water: 1 });
+        let inner = Mutex::new(Inner { stream: Box::new(stream), low_water: 1, is_remote, read_bytes: 0 });
         Transport { inner, arena: arena.map(Arc::new) }
     }
 
@@ -92,6 +109,7 @@ impl Transport {
         let mut into = ReadBuf::new(into);
         self.poll(|inner, context| {
             let poll = Pin::new(&mut inner.stream).poll_read(context, &mut into);
+            inner.read_bytes = inner.read_bytes.saturating_add(into.filled().len());
             let (socket, held) = inner.stream.socket();
             let low_water = promised.saturating_sub(held).clamp(1, BATCH_BYTES);
             // Linux looks at the socket again when the mark changes; elsewhere a wake-up could be lost.
@@ -106,7 +124,11 @@ impl Transport {
     }
 
     pub async fn write(&self, slices: &[IoSlice<'_>]) -> Result<usize, LinkError> {
-        self.poll(|inner, context| Pin::new(&mut inner.stream).poll_write_vectored(context, slices)).await
+        self.poll(|inner, context| {
+            inner.answer_burst();
+            Pin::new(&mut inner.stream).poll_write_vectored(context, slices)
+        })
+        .await
     }
 
     pub async fn flush(&self) -> Result<(), LinkError> {
