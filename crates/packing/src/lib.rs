@@ -27,7 +27,7 @@ use bytes::Bytes;
 use groups::GROUP;
 use page::{PAGE, Page};
 use retune_buffer::Buffer;
-use strips::{Cell, Layout, copy_rows};
+use strips::{BAND, BAND_PITCH, Cell, Layout, copy_band, copy_rows};
 pub use strips::{Strip, Strips};
 
 /// Unpacking takes time, which a smaller part saved than one in this many would not repay.
@@ -170,7 +170,8 @@ pub fn unpack(body: &Bytes, len: usize, wanted: Range<usize>) -> Bytes {
     // So many rows are whole groups in a strip of any width.
     let (row_bytes, step) = (layout.row_bytes(), GROUP * layout.row_bytes());
     let rows = wanted.start / step * GROUP..wanted.end.div_ceil(step) * GROUP;
-    let (mut plain, mut room) = (Buffer::new(rows.len() * row_bytes), Buffer::new(PAGE));
+    let mut plain = Buffer::new(rows.len() * row_bytes);
+    let mut room = Buffer::new(if layout.banded().is_empty() { PAGE } else { BAND * BAND_PITCH });
     for cell in layout.pages(len).take_while(|cell| cell.rows.start < rows.end) {
         let page = Page::take(&mut rest, cell.len()).expect("a sound body");
         let shared = rows.start.max(cell.rows.start)..rows.end.min(cell.rows.end.next_multiple_of(GROUP));
@@ -181,6 +182,12 @@ pub fn unpack(body: &Bytes, len: usize, wanted: Range<usize>) -> Bytes {
         let (first, count) = ((shared.start - cell.rows.start) * width, shared.len() * width);
         if width == row_bytes {
             page.read(first, &mut to[..count]);
+        } else if layout.banded().contains(&cell.columns.start) {
+            let place = (cell.columns.start - layout.banded().start) / width % BAND;
+            page.read(first, &mut room[place * BAND_PITCH..][..count]);
+            if place + 1 == BAND {
+                copy_band(shared.len(), &room, (&mut to[cell.columns.end - BAND * width..], row_bytes));
+            }
         } else {
             page.read(first, &mut room[..count]);
             copy_rows(shared.len(), width, (&room, width), (&mut to[cell.columns.start..], row_bytes));

@@ -9,12 +9,19 @@ use std::ops::Range;
 use multiversion::multiversion;
 
 use crate::groups::{GROUP, with_constant};
+use crate::hint::CACHE_LINE;
 use crate::page::{PAGE, Page, most_bytes};
 
 /// The most bytes of a row in one strip: 16 antennas, which fill the widest vectors.
 const STRIP_BYTES: usize = 32;
 const PAGE_ROWS: usize = PAGE / STRIP_BYTES;
 const MARK: u8 = 0;
+
+/// So many whole strips are put back into their rows together. One alone writes half a cache line of each, and the lines
+/// of wide rows evict each other before the next strip comes.
+pub(crate) const BAND: usize = 8;
+/// How far apart a band's unpacked pages lie, which spreads them over cache sets.
+pub(crate) const BAND_PITCH: usize = PAGE + 3 * CACHE_LINE;
 
 /// Where the rows of some plain bytes are cut. A row is one token of a source's slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,6 +129,12 @@ impl Layout {
         })
     }
 
+    /// The columns that lie in whole [`BAND`]s.
+    pub fn banded(self) -> Range<usize> {
+        let first = (STRIP_BYTES - usize::from(self.strips.phase)) % STRIP_BYTES;
+        first..first + self.row_bytes().saturating_sub(first) / (BAND * STRIP_BYTES) * BAND * STRIP_BYTES
+    }
+
     fn columns(self) -> impl Iterator<Item = Range<usize>> {
         let (phase, end) = (usize::from(self.strips.phase), self.row_bytes());
         let edges = (0..phase + end).step_by(STRIP_BYTES);
@@ -194,6 +207,17 @@ pub(crate) fn copy_rows(rows: usize, width: usize, from: (&[u8], usize), to: (&m
     }
     // A copy whose length the compiler knows is a move or two, not a call.
     with_constant!(WIDTH = width, [2 4 6 8 10 12 14 16 18 20 22 24 26 28 30 32], copy(rows, WIDTH, from, to))
+}
+
+/// The same from the pages of a band.
+pub(crate) fn copy_band(rows: usize, pages: &[u8], (to, stride): (&mut [u8], usize)) {
+    let pages: [&[[u8; STRIP_BYTES]]; BAND] =
+        std::array::from_fn(|strip| &pages[strip * BAND_PITCH..].as_chunks().0[..rows]);
+    for (row, to) in (0..rows).zip(to.chunks_mut(stride)) {
+        for (to, page) in to.as_chunks_mut().0[..BAND].iter_mut().zip(pages) {
+            *to = page[row];
+        }
+    }
 }
 
 /// One strip of a body.

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
-use retune_packing::{Packing, Strip, Strips, cut, is_sound, is_whole, unpack};
+use retune_packing::{Packing, Strip, Strips, cut, is_sound, is_whole, strip_rows, unpack};
 
 /// Stretches of any length, each with a size of its own and some rate of wild bytes.
 fn stretches() -> impl Strategy<Value = Bytes> {
@@ -125,6 +125,18 @@ fn a_narrow_source_may_lie_across_the_edge_of_a_strip() {
         let body = Packing::InStrips(Strips::of(start..start + row)).pack(&plain);
         assert_eq!(Strip::all(&body, plain.len(), 1, 0..row).map(|strips| strips.len()), Some(2));
         assert!(unpack(&body, plain.len(), 0..plain.len()) == plain, "{before} of {row} bytes");
+    }
+}
+
+#[test]
+fn any_part_of_wide_rows_comes_back_whichever_strips_make_bands() {
+    for (start, row) in [(0, 254), (0, 256), (6, 280), (6, 282), (30, 600), (32, 1024)] {
+        let plain = quiet(row * 3300, row as u64);
+        let body = Packing::InStrips(Strips::of(start..start + row)).pack(&plain);
+        assert_eq!(strip_rows(&body, plain.len()), Some(row));
+        for wanted in [0..plain.len(), 1030 * row + 5..3100 * row] {
+            assert!(unpack(&body, plain.len(), wanted.clone()) == plain[wanted], "{row} bytes from {start}");
+        }
     }
 }
 
