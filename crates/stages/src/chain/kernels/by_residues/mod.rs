@@ -38,7 +38,9 @@ type S = Avx2;
 type Octet<T> = [[T; 2]; 2];
 
 /// Adding one word of voltages in this many afterwards costs what the bytes save.
-const WORDS_PER_OUTLIER: usize = 5;
+const WORDS_PER_OUTLIER: usize = 8;
+/// A channel is given up once it has so many more than that, so that a hopeless attempt ends early.
+const SPARE_OUTLIERS: usize = 128;
 
 /// The voltages that were taken out of one word of pairs.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -120,7 +122,7 @@ impl<'a> Residues<'a> {
             bias: 0,
             voltages: [(); 2].map(|()| scratch.take(tiles * octets)),
             starts: scratch.take(tiles * octets.div_ceil(SHORTEST_CHUNK)),
-            outliers: scratch.take(tiles * TILE * octets * 4 / WORDS_PER_OUTLIER),
+            outliers: scratch.take(most_outliers(tiles * octets)),
             count: 0,
             weights: scratch.take(octets.min(LONGEST_CHUNK)),
             products: [(); 2].map(|()| scratch.take(tiles)),
@@ -144,7 +146,7 @@ impl<'a> Residues<'a> {
                     own_terms = _mm256_sub_epi32(own_terms, _mm256_madd_epi16(mixed[0], mixed[1]));
                     let loud = totals.map(|total| _mm256_cmpgt_epi16(_mm256_abs_epi16(total), pair_limit));
                     if _mm256_movemask_epi8(_mm256_or_si256(loud[0], loud[1])) != 0
-                        && !self.take_out(&mut pairs, loud, tile, octet)
+                        && !self.take_out(&mut pairs, loud, [tile, octet], most_outliers(done + 1))
                     {
                         return false;
                     }
@@ -162,17 +164,24 @@ impl<'a> Residues<'a> {
         true
     }
 
-    /// Lists the first voltage of each `loud` pair, unless there is no room. Either of a pair is safe alone.
+    /// Lists the first voltage of each `loud` pair, unless that makes more than `most`. Either of a pair is safe alone.
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn take_out(&mut self, pairs: &mut [__m256i; 2], loud: [__m256i; 2], tile: usize, octet: usize) -> bool {
+    fn take_out(
+        &mut self,
+        pairs: &mut [__m256i; 2],
+        loud: [__m256i; 2],
+        [tile, octet]: [usize; 2],
+        most: usize,
+    ) -> bool {
         let taken = [0, 1].map(|at| _mm256_and_si256(pairs[at], _mm256_srli_epi16::<8>(loud[at])));
         *pairs = [0, 1].map(|at| _mm256_xor_si256(pairs[at], taken[at]));
         let [low, high] = taken
             .map(|taken| _mm256_movemask_ps(cast(_mm256_cmpeq_epi32(taken, _mm256_setzero_si256()))) as u16);
         let (mut left, words): (_, [i32; 16]) = (!(low | high << 8), cast(taken));
         while left != 0 {
-            let (at, Some(outlier)) = (left.trailing_zeros() as usize, self.outliers.get_mut(self.count))
+            let (at, Some(outlier)) =
+                (left.trailing_zeros() as usize, self.outliers[..most].get_mut(self.count))
             else {
                 return false;
             };
@@ -231,6 +240,11 @@ impl<'a> Residues<'a> {
             }
         }
     }
+}
+
+/// Among so many octets of tiles.
+fn most_outliers(octets: usize) -> usize {
+    octets * size_of::<Octet<Column>>() / size_of::<i32>() / WORDS_PER_OUTLIER + SPARE_OUTLIERS
 }
 
 /// Fills `unsigned` with the weights as [`pairs`], plus `bias`.
