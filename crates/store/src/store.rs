@@ -242,16 +242,17 @@ impl Store {
         }
     }
 
-    /// Keeps `bytes` of the file for good, above the headroom. In memory they are written now, as a first touch costs
-    /// several times a later one. A disk gains nothing by that, and may stall for seconds after such a burst.
+    /// Keeps `bytes` of the file for good. In memory they are written now, as a first touch costs several times a
+    /// later one. A disk gains nothing by that, and may stall for seconds after such a burst.
     pub fn reserve(&mut self, bytes: u64) -> Result<()> {
-        self.reserved =
-            (bytes / PAGE as u64).saturating_add(self.headroom.unused_pages()).min(self.allowed_pages);
+        self.reserved = bytes / PAGE as u64;
         if !self.reader.disk.is_in_memory() {
             return Ok(());
         }
         self.write(&[])?;
         let end = self.reader.disk.pages()?;
+        // Records lie above the headroom. The file includes that only if the file system had plenty of room.
+        self.reserved = (self.reserved + self.headroom.unused_pages().min(end)).min(self.allowed_pages);
         for gap in self.space.gaps_within(end..self.reserved) {
             self.reader.disk.warm(gap)?;
         }
