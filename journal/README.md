@@ -21,6 +21,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Calibration that knows when it does not know](knowing-the-gains.md): one test for each antenna, two skies that look alike, and the delays.
 - [Real hardware's inputs](hardware-inputs.md): declared bands, sources of rectangles, packed samples, and spectra in any order.
 - [The schedule](the-schedule.md): scans as labelled versions of tables, so that a dead scheduler mislabels nothing; calibration scans, and UVH5.
+- [The signal's health](signal-levels.md): each feed's power and clipping, from a fixed amount of samples a second.
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.
 - [Multiplying bytes with AVX2](kernels-avx2.md): prove that the quick instructions cannot saturate, and take out the voltages that spoil the proof.
 - [Beams by residues](beams-by-residues.md): with AVX2, let sums of 16 bits wrap, and find the lost bits in the third product.

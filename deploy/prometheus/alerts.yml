@@ -38,6 +38,26 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of the samples of antenna {{ $labels.antenna }} arrive"}
 
+      - alert: RetuneFeedClipping
+        expr: max without (instance, gateway, range) (avg_over_time(retune_feed_clipping[1m])) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Polarisation {{ $labels.pol }} of antenna {{ $labels.antenna }} clips"}
+
+      - alert: RetuneFeedWeak
+        expr: max without (instance, gateway, range) (avg_over_time(retune_feed_weak[1m])) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Polarisation {{ $labels.pol }} of antenna {{ $labels.antenna }} has at most a tenth of the usual power"}
+
+      - alert: RetuneStandbyLost
+        expr: >
+          count without (gateway) (min without (instance) (retune_gateway_report_age_seconds) < 5) < 2
+          and max_over_time(count without (gateway) (min without (instance) (retune_gateway_report_age_seconds) < 5)[12h:1m]) >= 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The slice {{ $labels.range }} of {{ $labels.input }} has lost its standby gateway"}
+
       - alert: RetuneSamplesUnsaved
         expr: max without (instance, count) (retune_gateway_counts_total{count="unsaved"}) > 0
         labels: {severity: critical}

@@ -16,6 +16,13 @@ tests:
       - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="late"}', values: 0+9x20}
       - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="unsaved"}', values: 0x20}
       - {series: 'retune_antenna_arrived_ratio{job="retune", instance="a", gateway="g", antenna="3"}', values: 1x9 0 1x9}
+      - {series: 'retune_feed_clipping{job="retune", instance="a", gateway="g", antenna="3", pol="0"}', values: 0x9 1 0x9}
+      - {series: 'retune_feed_weak{job="retune", instance="a", gateway="g", antenna="3", pol="0"}', values: 0x9 1 0x9}
+      # One slice has never had a standby, and the other's is silent for a moment.
+      - {series: 'retune_gateway_report_age_seconds{job="retune", instance="a", range="0..8", gateway="g"}', values: 0x20}
+      - {series: 'retune_gateway_report_age_seconds{job="retune", instance="b", range="0..8", gateway="g"}', values: 0x20}
+      - {series: 'retune_gateway_report_age_seconds{job="retune", instance="a", range="8..16", gateway="h"}', values: 0x20}
+      - {series: 'retune_gateway_report_age_seconds{job="retune", instance="a", range="8..16", gateway="i"}', values: 0x9 9 0x9}
     promql_expr_test:
       - {expr: 'max_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
 
@@ -41,6 +48,14 @@ tests:
       - {series: 'retune_gateway_counts_total{job="retune", instance="a", gateway="g", count="unsaved"}', values: 5x120}
       - {series: 'retune_antenna_arrived_ratio{job="retune", instance="a", gateway="g", antenna="3"}', values: 0.9x120}
       - {series: 'retune_antenna_arrived_ratio{job="retune", instance="b", gateway="g", antenna="3"}', values: 0.9x120}
+      - {series: 'retune_feed_clipping{job="retune", instance="a", gateway="g", antenna="3", pol="0"}', values: 1x120}
+      - {series: 'retune_feed_weak{job="retune", instance="a", gateway="g", antenna="4", pol="1"}', values: 1x120}
+      - {series: 'retune_feed_weak{job="retune", instance="b", gateway="g", antenna="4", pol="1"}', values: 1x120}
+      # One standby has gone, and one is paused.
+      - {series: 'retune_gateway_report_age_seconds{job="retune", instance="a", range="0..8", gateway="g"}', values: 0x120}
+      - {series: 'retune_gateway_report_age_seconds{job="retune", instance="a", range="0..8", gateway="h"}', values: 0x20 stale}
+      - {series: 'retune_gateway_report_age_seconds{job="retune", instance="a", range="8..16", gateway="i"}', values: 0x120}
+      - {series: 'retune_gateway_report_age_seconds{job="retune", instance="a", range="8..16", gateway="j"}', values: 0x20 10+10x99}
       - {series: 'retune_guest_output_ended{job="retune", instance="a", output="g.out", cause="evicted"}', values: 1x120}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -52,6 +67,9 @@ tests:
           - {labels: '{alertname="RetuneInputStopped"}', value: 1}
           - {labels: '{alertname="RetuneUnusableSender"}', value: 1}
           - {labels: '{alertname="RetuneSamplesMissing"}', value: 1}
+          - {labels: '{alertname="RetuneFeedClipping"}', value: 1}
+          - {labels: '{alertname="RetuneFeedWeak"}', value: 1}
+          - {labels: '{alertname="RetuneStandbyLost"}', value: 2}
           - {labels: '{alertname="RetuneSamplesUnsaved"}', value: 1}
           - {labels: '{alertname="RetuneOutputLate"}', value: 1}
           - {labels: '{alertname="RetuneGuestEnded"}', value: 1}

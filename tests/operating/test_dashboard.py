@@ -11,6 +11,7 @@ import pytest
 from cleaned_search import write_cleaned_search
 from deployment import DEFINES, PATIENCE, ROOT, wait_for
 from edge_tools import heap
+from level_kit import four_antennas
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=PATIENCE * 1000)
@@ -171,6 +172,16 @@ def test_privileged_an_antenna_whose_samples_do_not_arrive_is_named(site, visit)
         while_sending("the warning", lambda: "antenna 2: 0%" in page.locator("#waiting").inner_text())
         while_sending("the squares", lambda: page.locator("#gateways i.good").count() == 3)
         page.screenshot(path=site.folder / "gateways.png", full_page=True)
+
+
+def test_privileged_a_feed_that_clips_or_is_weak_is_named(site, visit):
+    site.up("--nodes", 2)
+    page = visit(None)
+    with four_antennas(site) as while_sending:
+        while_sending("the rims", lambda: page.locator("#gateways i.faulty").count() == 2)
+        while_sending("a warning", lambda: "Clipping: antenna 1 pol 1" in page.locator("#waiting").inner_text())
+        while_sending("a warning", lambda: "Weak: antenna 3 pol 0 at -36.1 dBFS" in page.locator("#waiting").inner_text())
+        page.screenshot(path=site.folder / "levels.png", full_page=True)
 
 
 def test_privileged_input_below_its_declared_rate_is_not_on_time_and_captions_are_whole(site, visit):

@@ -1,4 +1,4 @@
-// Each gateway's counts, and how much of each antenna arrives.
+// Each gateway's counts, how much of each antenna arrives, and how strong it is.
 
 import { $, counted, html, pill, sourceName } from "./common.js";
 
@@ -7,8 +7,20 @@ const MAX_NAMED = 8;
 // The other counts are of things that went wrong.
 const USUAL_COUNTS = ["real_samples", "held_samples", "packets", "heaps", "other_slices"];
 
-const antennas = ({ arrived, range }) =>
-  arrived.map((share, index) => ({ share, words: `antenna ${range[0] + index}: ${Math.floor(100 * share)}%` }));
+const level = ({ pol, power, clipped }) =>
+  `pol ${pol} ${power ? `at ${(10 * Math.log10(power)).toFixed(1)} dBFS` : "all zeros"}, ${(100 * clipped).toFixed(1)}% clipped`;
+
+function antennas({ arrived, range, levels }) {
+  const feeds = arrived.map(() => []);
+  levels.forEach(it => feeds[it.antenna - range[0]]?.push(it));
+  return arrived.map((share, index) => ({ share, feeds: feeds[index], words: `antenna ${range[0] + index}: ${Math.floor(100 * share)}%` }));
+}
+
+function faulty(gateways, fault, heading) {
+  const feeds = gateways.flatMap(it => it.levels).filter(it => it.fault === fault);
+  const named = feeds.slice(0, MAX_NAMED).map(it => `antenna ${it.antenna} ${level(it)}`);
+  return feeds.length ? [`${heading}: ${named.join("; ")}${feeds.length > MAX_NAMED ? "; …" : ""}`] : [];
+}
 
 export function gatewayTroubles(run) {
   const gateways = run?.gateways ?? [];
@@ -18,13 +30,18 @@ export function gatewayTroubles(run) {
   const unsaved = gateways.reduce((sum, it) => sum + (it.counts.unsaved ?? 0), 0);
   return [
     ...(named.length ? [`Not all samples arrive. ${named.slice(0, MAX_NAMED).join(", ")}${named.length > MAX_NAMED ? ", …" : ""}`] : []),
+    ...faulty(gateways, "clipping", "Clipping"),
+    ...faulty(gateways, "weak", "Weak"),
     ...[...new Set(senders)].slice(0, MAX_NAMED),
     ...(unsaved ? [`${counted(unsaved, "packet")} could not be salvaged`] : []),
   ];
 }
 
 export function showGateways(run) {
-  const square = ({ share, words }) => html("i", { class: share >= POOR_SHARE ? "good" : share > 0 ? "warn" : "bad", title: words });
+  const square = ({ share, feeds, words }) => html("i", {
+    class: (share >= POOR_SHARE ? "good" : share > 0 ? "warn" : "bad") + (feeds.some(it => it.fault) ? " faulty" : ""),
+    title: [words, ...feeds.map(level)].join("\n"),
+  });
   const row = gateway => {
     const counts = Object.entries(gateway.counts).filter(([name, count]) => count && !USUAL_COUNTS.includes(name));
     const words = counts.map(([name, count]) => `${count.toLocaleString("en")} ${name.replaceAll("_", " ")}`);

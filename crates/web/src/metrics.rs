@@ -3,7 +3,7 @@
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
-use retune_client::status::{GatewayStatus, NodeStatus, RunStatus, Status};
+use retune_client::status::{GatewayStatus, Level, LevelFault, NodeStatus, RunStatus, Status};
 
 use crate::routes::Site;
 
@@ -47,6 +47,19 @@ const OF_GATEWAY: &[Figure<GatewayStatus>] = &[
     ("gateway_report_age_seconds", "How long ago it last reported.", |it| it.report_age_seconds),
     ("gateway_held_samples", "Samples in its memory.", |it| {
         it.counts.get(HELD_SAMPLES).map_or(0.0, |&count| count as f64)
+    }),
+];
+
+const OF_FEED: &[Figure<Level>] = &[
+    (
+        "feed_power_ratio",
+        "The mean square of its real numbers in the last five seconds, where full scale is 1.",
+        |it| it.power.into(),
+    ),
+    ("feed_clipped_ratio", "The fraction of those that were at full scale.", |it| it.clipped.into()),
+    ("feed_clipping", "1 if that is over 3%.", |it| (it.fault == Some(LevelFault::Clipping)).into()),
+    ("feed_weak", "1 if it has at most a tenth of the median feed's power.", |it| {
+        (it.fault == Some(LevelFault::Weak)).into()
     }),
 ];
 
@@ -143,6 +156,18 @@ impl Page {
         });
         let help = "The fraction of an antenna's samples of the last five seconds that arrived.";
         self.add("antenna_arrived_ratio", help, ["input", "range", "gateway", "antenna"], shares);
+        let feeds = || {
+            gateways.iter().flat_map(|it| {
+                it.levels.iter().map(move |level| {
+                    let [input, range, gateway] = names(it);
+                    ([input, range, gateway, level.antenna.to_string(), level.pol.to_string()], level)
+                })
+            })
+        };
+        for (name, help, read) in OF_FEED {
+            let labels = ["input", "range", "gateway", "antenna", "pol"];
+            self.add(name, help, labels, feeds().map(|(names, level)| (names, read(level))));
+        }
         let senders = gateways.iter().flat_map(|it| {
             it.unusable_senders.iter().cloned().map(move |sender| {
                 let [input, range, gateway] = names(it);

@@ -2,13 +2,14 @@
 
 use miette::{IntoDiagnostic, Result};
 use retune_client::status::{
-    self, GatewayStatus, NodeStatus, RunStatus, StoreMember, StoreMemberState, UnusableSender,
+    self, GatewayStatus, LevelFault, NodeStatus, RunStatus, StoreMember, StoreMemberState, UnusableSender,
 };
 
 use crate::cluster::ClusterArgs;
 use crate::text::{bytes, columns, print, printable};
 
 const MAX_LISTED_FILLS: usize = 8;
+const MAX_LISTED_FEEDS: usize = 4;
 /// A gateway whose last report is older than this is shown as silent.
 const SILENT_GATEWAY_SECONDS: f64 = 1.0;
 
@@ -131,7 +132,20 @@ fn gateway_trouble(gateway: &GatewayStatus) -> impl Iterator<Item = String> {
             slice_name(gateway)
         )
     });
-    senders.chain(unsaved).chain(lacking)
+    let faults = [(LevelFault::Clipping, "clip"), (LevelFault::Weak, "are weak")].map(|(fault, words)| {
+        let feeds = Vec::from_iter(gateway.levels.iter().filter(|it| it.fault == Some(fault)));
+        let named = feeds.iter().take(MAX_LISTED_FEEDS).map(|it| {
+            let (power, percent) = (decibels(it.power), 100.0 * it.clipped);
+            format!("antenna {} pol {} at {power} dBFS, {percent:.1}% clipped", it.antenna, it.pol)
+        });
+        let (count, all, named) = (feeds.len(), gateway.levels.len(), Vec::from_iter(named).join("; "));
+        (count > 0).then(|| format!("{count} of the {all} feeds of {} {words}: {named}", slice_name(gateway)))
+    });
+    senders.chain(unsaved).chain(lacking).chain(faults.into_iter().flatten())
+}
+
+fn decibels(power: f32) -> String {
+    format!("{:.1}", 10.0 * power.log10())
 }
 
 fn slice_name(gateway: &GatewayStatus) -> String {
@@ -144,9 +158,12 @@ fn gateways(gateways: &[GatewayStatus]) -> String {
             + if it.report_age_seconds > SILENT_GATEWAY_SECONDS { ", silent" } else { "" };
         let [real, missing, salvaged] = ["real_samples", "missing_samples", "salvaged_samples"]
             .map(|name| it.counts.get(name).map_or("?".into(), u64::to_string));
-        [slice_name(it), role, real, missing, salvaged, it.listening.clone(), it.link.clone()]
+        let powers = || it.levels.iter().map(|level| level.power);
+        let range = powers().reduce(f32::min).zip(powers().reduce(f32::max));
+        let power = range.map_or("-".into(), |(low, high)| format!("{}..{}", decibels(low), decibels(high)));
+        [slice_name(it), role, real, missing, salvaged, it.listening.clone(), it.link.clone(), power]
     });
-    columns(["GATEWAY", "ROLE", "REAL", "MISSING", "SALVAGED", "LISTENING", "LINK"], rows)
+    columns(["GATEWAY", "ROLE", "REAL", "MISSING", "SALVAGED", "LISTENING", "LINK", "DBFS"], rows)
 }
 
 fn clients(run: &RunStatus) -> Vec<String> {

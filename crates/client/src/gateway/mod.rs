@@ -17,6 +17,7 @@ mod fitting;
 pub(crate) mod link;
 mod listener;
 mod merge;
+mod meter;
 mod options;
 mod placement;
 mod post;
@@ -42,6 +43,7 @@ use self::coverage::Coverage;
 use self::link::Links;
 use self::listener::Listener;
 pub use self::merge::SalvageMerge;
+use self::meter::Meter;
 pub use self::options::GatewayOptions;
 use self::options::settings;
 use self::placement::Placement;
@@ -139,6 +141,7 @@ impl Gateway {
             packing,
             present,
             is_alone: false,
+            meter: Arc::new(Meter::new(&coverage.grid, &coverage.slice, expected.unpackings.first())),
             coverage,
             settings,
             unacknowledged_bytes: options.source_bytes(),

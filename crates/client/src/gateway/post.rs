@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use super::Role;
 use super::coverage::Coverage;
+use super::meter::Meter;
 use super::placement::{Placement, binding};
 use super::verdict_store::VerdictStore;
 use crate::flags::{FlagPair, FlagSink, Unstated};
@@ -38,6 +39,7 @@ pub(super) struct Post {
     pub unacknowledged_bytes: usize,
     pub host: Option<String>,
     pub verdict_store: Arc<VerdictStore>,
+    pub meter: Arc<Meter>,
 }
 
 /// The sources of the two inputs.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use retune_gateway::{Arrivals, Phase, Progress, REPORT_INTERVAL, SILENCE_TIMEOUT};
@@ -11,6 +11,7 @@ use retune_protocol::request::{Reply, Request};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::meter::Meter;
 use super::placement::Placement;
 use super::post::{Post, is_unanswered};
 use super::shared::Shared;
@@ -35,6 +36,7 @@ pub(super) struct Reporter {
     peers: watch::Sender<(Vec<Peer>, Instant)>,
     /// Those of the last reports of health, oldest first.
     arrivals: Mutex<VecDeque<Arrivals>>,
+    meter: Arc<Meter>,
 }
 
 impl Reporter {
@@ -57,6 +59,7 @@ impl Reporter {
             stretch: post.settings.stretch,
             peers,
             arrivals: Mutex::default(),
+            meter: post.meter.clone(),
         }
     }
 
@@ -81,6 +84,7 @@ impl Reporter {
             listening: self.listening.to_string(),
             counts: counts.by_name(),
             arrived: self.recent_shares(shared),
+            levels: self.meter.levels(Instant::now().into_std()),
             unusable: counts.unusable_senders,
         });
         let (asked_at, report) = shared.change(|machine, now| {

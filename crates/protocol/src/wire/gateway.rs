@@ -50,7 +50,28 @@ pub struct Health {
     /// For each of its antennas, the fraction of the samples of the last seconds that it had. It is empty if the stream
     /// has not gone on.
     pub arrived: Vec<f32>,
+    pub levels: Vec<Level>,
     pub unusable: Vec<UnusableSender>,
+}
+
+/// How strong the real samples of one feed have been in the last seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Level {
+    pub antenna: u32,
+    pub pol: u32,
+    /// The mean square of its real numbers, where the largest that they can be is 1.
+    pub power: f32,
+    /// The fraction of those that are at either end of their range.
+    pub clipped: f32,
+    /// The controller fills this in.
+    pub fault: Option<LevelFault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LevelFault {
+    Clipping,
+    Weak,
 }
 
 impl Health {
@@ -116,8 +137,11 @@ impl GatewayReport {
             self.votes().iter().map(|vote| vote.antennas.len().max(1)).fold(0, usize::saturating_add);
         at_most("the number of antennas that vote", voters, self.parts[0].first().len())?;
         check_text(&self.contact.address)?;
-        let Some(Health { listening, counts, arrived, unusable }) = &self.health else { return Ok(()) };
+        let Some(Health { listening, counts, arrived, levels, unusable }) = &self.health else {
+            return Ok(());
+        };
         at_most("the number of a gateway's antennas", arrived.len(), Health::MAX_ANTENNAS)?;
+        at_most("the number of a gateway's feeds", levels.len(), Health::MAX_ANTENNAS)?;
         at_most("the number of a gateway's counts", counts.len(), MAX_GATEWAY_COUNTS)?;
         at_most("the number of unusable senders", unusable.len(), MAX_UNUSABLE_SENDERS)?;
         for name in counts.keys() {

@@ -6,7 +6,7 @@ use retune_graph::{Graph, Rectangle};
 use serde::{Deserialize, Serialize};
 
 use crate::model::view::{ClusterVersion, Versions};
-pub use crate::wire::gateway::UnusableSender;
+pub use crate::wire::gateway::{Level, LevelFault, UnusableSender};
 use crate::wire::report::Usage;
 use crate::{Epoch, Incarnation};
 
@@ -151,6 +151,8 @@ pub struct GatewayStatus {
     pub counts: BTreeMap<String, u64>,
     /// As in [`Health::arrived`](super::gateway::Health::arrived).
     pub arrived: Vec<f32>,
+    /// A standby has none.
+    pub levels: Vec<Level>,
     pub unusable_senders: Vec<UnusableSender>,
 }
 

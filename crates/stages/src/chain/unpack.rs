@@ -130,7 +130,11 @@ impl Code {
         }
     }
 
-    fn number(self, row: &[u8], index: usize) -> i16 {
+    pub fn largest(self) -> i16 {
+        self.value(((1 << self.bits) - 1) >> usize::from(self.coding == Coding::Signed))
+    }
+
+    pub fn number(self, row: &[u8], index: usize) -> i16 {
         let (byte, bit) = (index * self.bits / 8, index * self.bits % 8);
         let pair = [row[byte], row.get(byte + 1).copied().unwrap_or(0)];
         let code = match self.is_little_endian {

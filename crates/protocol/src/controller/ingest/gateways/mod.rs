@@ -1,5 +1,6 @@
 //! Answers the reports of SPEAD gateways with the array's clock, their sources' progress and each other's addresses.
 
+mod levels;
 mod registry;
 
 pub(super) use self::registry::Gateways;

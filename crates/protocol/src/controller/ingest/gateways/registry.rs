@@ -16,6 +16,8 @@ const LIFETIME: Duration = Duration::from_secs(60);
 
 /// The shares of so many antennas take no more room in a status than one unusable sender may.
 const ANTENNAS_PER_SENDER: usize = 256;
+/// The levels of so many feeds take about a quarter of that.
+const FEEDS_PER_SENDER: usize = 16;
 
 /// It lasts for one run and one term of leadership. A new leader learns all of it again from the next reports.
 #[derive(Default)]
@@ -106,6 +108,7 @@ impl Gateways {
     /// Describes the gateways that are connected. They share one allowance of senders, so that a status stays small.
     pub fn status(&self, now: Time, graph: &Graph) -> Vec<GatewayStatus> {
         let senders_each = MAX_GATEWAYS / self.entries.len().max(1);
+        let feeds_each = FEEDS_PER_SENDER * senders_each;
         let connected = self.entries.iter().filter(|(_, entry)| entry.link.is_some());
         let described = connected.filter_map(|((slice, _), entry)| {
             let health = entry.health.as_ref()?;
@@ -114,6 +117,12 @@ impl Gateways {
                 range: slice.ranges[0],
                 other_axes: OtherAxes::of(graph, slice.inputs[0], &entry.part),
                 arrived: health.arrived.iter().take(ANTENNAS_PER_SENDER * senders_each).copied().collect(),
+                levels: health
+                    .levels
+                    .iter()
+                    .take(feeds_each * usize::from(entry.is_active))
+                    .copied()
+                    .collect(),
                 active: entry.is_active,
                 listening: health.listening.clone(),
                 link: entry.contact.address.clone(),
@@ -122,7 +131,9 @@ impl Gateways {
                 unusable_senders: health.unusable.iter().take(senders_each).cloned().collect(),
             })
         });
-        described.collect()
+        let mut described = Vec::from_iter(described);
+        super::levels::judge(&mut described);
+        described
     }
 
     pub fn lost(&mut self, link: Link) {
