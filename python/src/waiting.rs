@@ -13,7 +13,7 @@ const SIGNAL_POLL: Duration = Duration::from_millis(50);
 
 /// Sources and consumers go on working here while Python does other things.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     Builder::new_multi_thread().worker_threads(threads).enable_all().build().expect("threads for the client")
 });
 

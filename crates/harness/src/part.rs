@@ -27,7 +27,7 @@ use crate::who::{Role, Who};
 
 /// The bytes a second that one thread can encrypt and send with half of its time to spare.
 const RATE_A_THREAD: f64 = 500e6;
-const MAX_THREADS: usize = 4;
+const MAX_THREADS: usize = 8;
 
 pub struct Part<'a> {
     pub trial: &'a Trial,
