@@ -24,7 +24,7 @@ const STRETCH: usize = 1024;
 const VECTOR: usize = 16;
 const LINE: usize = 64;
 /// The tokens that share one draw.
-const BURST: usize = 32;
+const BURST: usize = 64;
 
 #[derive(Debug)]
 pub struct Gaussian {
@@ -75,22 +75,26 @@ impl Gaussian {
         let (runs, token_bytes) = (runs(noise, shape, region), 2 * region.elements());
         assert!(into.len().is_multiple_of(token_bytes), "not a whole number of tokens");
         match &runs[..] {
-            [run @ Run { len: ..=VECTOR, .. }] => self.fill_narrow(run, first, into),
+            [run @ Run { len: ..=VECTOR, .. }] => fill_narrow(&self.columns(run), run, first, into),
             runs => self.fill_wide(runs, first..first + (into.len() / token_bytes) as u64, into),
         }
     }
 
     fn fill_wide(&self, runs: &[Run], tokens: Range<u64>, into: &mut [u8]) {
-        let mut at = 0;
-        for token in tokens {
-            for run in runs {
+        let (mut at, mut all_places) = (0, vec![[0; 4]; runs.len()]);
+        for token in tokens.clone() {
+            for (run, places) in runs.iter().zip(&mut all_places) {
+                *places = match token == tokens.start || token.is_multiple_of(BURST as u64) {
+                    true => places_in_shuffles(run, token),
+                    false => [places[0] + 1, places[1] + 1, places[2] + 1, places[3] + 1],
+                };
                 // The last vector may reach into the next run, which then overwrites it.
                 let padded = run.len.next_multiple_of(VECTOR);
                 match into.get_mut(at..at + padded) {
-                    Some(room) => self.sum(run, token, room),
+                    Some(room) => self.sum(run, places, room),
                     None => {
                         let mut room = [0; STRETCH];
-                        self.sum(run, token, &mut room[..padded]);
+                        self.sum(run, places, &mut room[..padded]);
                         into[at..][..run.len].copy_from_slice(&room[..run.len]);
                     }
                 }
@@ -101,24 +105,11 @@ impl Gaussian {
 
     /// Fills `into`, which is whole vectors.
     #[inline(always)]
-    fn sum(&self, run: &Run, token: u64, into: &mut [u8]) {
-        let [a, b, c, d] = self.stretches(run, token);
+    fn sum(&self, run: &Run, places: &[usize; 4], into: &mut [u8]) {
+        let [a, b, c, d] = self.stretches(run, places);
         let terms = a.iter().zip(b).zip(c.iter().zip(d));
         for (sum, ((&a, &b), (&c, &d))) in into.as_chunks_mut::<VECTOR>().0.iter_mut().zip(terms) {
             *sum = add([a, b, c, d]);
-        }
-    }
-
-    /// For tokens that are one short run each.
-    fn fill_narrow(&self, run: &Run, mut token: u64, mut into: &mut [u8]) {
-        let columns = self.columns(run);
-        while !into.is_empty() {
-            let bytes = (BURST - token as usize % BURST) * run.len;
-            let burst = into.split_off_mut(..bytes.min(into.len())).expect("within it");
-            let places = places_in_shuffles(run, token);
-            let terms = from_fn(|pool| &columns[pool][places[pool] * run.len..][..burst.len()]);
-            add_all(terms, burst);
-            token = (token + 1).next_multiple_of(BURST as u64);
         }
     }
 
@@ -133,8 +124,7 @@ impl Gaussian {
 
     /// The four that make up a run of a token.
     #[inline(always)]
-    fn stretches(&self, run: &Run, token: u64) -> [&[[i8; VECTOR]]; 4] {
-        let places = places_in_shuffles(run, token);
+    fn stretches(&self, run: &Run, places: &[usize; 4]) -> [&[[i8; VECTOR]]; 4] {
         let stretch = |pool: usize| {
             let start = usize::from(self.shuffles[pool][places[pool]]) % POOL + run.offset % STRETCH;
             self.pools[pool][start..][..STRETCH].as_chunks().0
@@ -154,15 +144,30 @@ fn shuffle<const LEN: usize>(key: usize) -> [u16; LEN] {
 #[inline(always)]
 fn places_in_shuffles(run: &Run, token: u64) -> [usize; 4] {
     let firsts = draw(run.key, token / BURST as u64);
-    from_fn(|pool| (firsts >> (16 * pool)) as usize % POOL + token as usize % BURST)
+    let place = |pool: usize| (firsts >> (16 * pool)) as usize % POOL + token as usize % BURST;
+    [place(0), place(1), place(2), place(3)]
+}
+
+/// For tokens that are one short run each.
+#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
+fn fill_narrow(columns: &Columns, run: &Run, mut token: u64, mut into: &mut [u8]) {
+    while !into.is_empty() {
+        let bytes = (BURST - token as usize % BURST) * run.len;
+        let burst = into.split_off_mut(..bytes.min(into.len())).expect("within it");
+        let places = places_in_shuffles(run, token);
+        let term = |pool: usize| &columns[pool][places[pool] * run.len..][..burst.len()];
+        add_all([term(0), term(1), term(2), term(3)], burst);
+        token = (token + 1).next_multiple_of(BURST as u64);
+    }
 }
 
 /// The same as [`add`] for any length. A whole burst is whole lines.
-#[multiversion(targets("x86_64+avx512bw", "x86_64+avx2"))]
+#[inline(always)]
 fn add_all(terms: [&[i8]; 4], into: &mut [u8]) {
     let sum = |[a, b, c, d]: [i8; 4]| a.wrapping_add(b).saturating_add(c.wrapping_add(d)) as u8;
     let (lines, rest) = into.as_chunks_mut::<LINE>();
-    let [a, b, c, d] = terms.map(|term| &term.as_chunks::<LINE>().0[..lines.len()]);
+    let whole = |pool: usize| &terms[pool].as_chunks::<LINE>().0[..lines.len()];
+    let (a, b, c, d) = (whole(0), whole(1), whole(2), whole(3));
     for (line, sums) in lines.iter_mut().enumerate() {
         let terms = [a[line], b[line], c[line], d[line]];
         for at in 0..LINE {
