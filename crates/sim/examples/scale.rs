@@ -54,6 +54,9 @@ struct Options {
     /// During those switches, the first packet on an idle path is late by up to so many milliseconds.
     #[arg(long, default_value_t = 0)]
     cold: u64,
+    /// Impose these on the network from the submission on. For example: latency=0.02,uneven-links=0.3
+    #[arg(long, value_delimiter = ',')]
+    from_submit: Vec<Overload>,
     /// Impose these from the first frame on. For example: latency=0.02,losses=0.003,pauses=10
     #[arg(long, value_delimiter = ',')]
     from_start: Vec<Overload>,
@@ -76,7 +79,7 @@ fn main() {
         retune_stages::load(&options.program, defines).unwrap_or_else(|error| panic!("{}", error.render()));
     let duration = Duration::from_secs(options.seconds);
     for &nodes in &options.nodes {
-        let mut cluster = Cluster::start(Setup {
+        let setup = Setup {
             program: loaded.program.clone(),
             layout: options.layouts[0].clone(),
             frames_per_second: options.frames_per_node.map_or(options.frames, |each| each * nodes as f64),
@@ -88,13 +91,15 @@ fn main() {
             consumers: options.consumers,
             link_rate: options.link * 1e9,
             seed: options.seed,
-        });
+        };
+        let (mut cluster, submitting) = Cluster::start_under(setup, &options.from_submit);
         options.from_start.iter().for_each(|&overload| cluster.impose(overload));
         if options.json {
             cluster.run(duration);
             println!("{}", control_traffic(nodes, &cluster.run(duration)));
             continue;
         }
+        println!("submitting took {submitting:.2?}");
         print(&format!("{nodes} nodes, warming up"), &cluster.run(duration));
         print(&format!("{nodes} nodes"), &cluster.run(duration));
         for layout in &options.layouts[1..] {

@@ -1,7 +1,8 @@
-//! Gets every table version onto this node's disk, from its parent in a binary tree of nodes.
+//! Gets every table version onto this node's disk, from its parents in two binary trees of nodes, as in SplitStream.
 //!
-//! Chunks flow down the tree in a pipeline, so no node sends a table more than about twice. The tree has two roots,
-//! which a client uploads to. Each takes the other for its parent, for the chunks that the client has passed it over for.
+//! Even chunks flow down one tree in a pipeline, and odd chunks down the other. The inner nodes of each are the leaves of
+//! the other, so no node sends more than it receives. A client uploads all chunks to both roots. Each takes the other for
+//! its parent, for the chunks that the client has passed it over for.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -139,7 +140,9 @@ impl Tables {
         };
         let roster = agent.view().roster.clone();
         let place = roster.serving().position(|node| node == me);
-        let parent = place.and_then(|place| roster.serving().nth(parent_of(place)));
+        let parents: [_; ROOTS] = std::array::from_fn(|tree| {
+            roster.serving().nth(parent_of(place?, roster.serving().count(), tree))
+        });
         let is_stalled = agent.now >= self.progressed + PARENT_TIMEOUT;
         // An update that has its position is on two nodes, so no client will bring it here any more.
         let is_placed = self.missing_from.is_some_and(|from| from > Position(0));
@@ -148,13 +151,19 @@ impl Tables {
             && agent.now < self.uploaded + PARENT_TIMEOUT;
         let is_wanted =
             |&&key: &&Key| block_index.latest(key).is_none() && (!is_fed || self.skipped.contains(&key));
-        for &key in self.missing.iter().filter(is_wanted).take(FETCHES_IN_FLIGHT) {
+        // Each tree has its own window, since a node is near the top of one and at the bottom of the other.
+        let next_in = |tree| {
+            let keys = self.missing.iter().filter(move |&&key| tree_of(key) == tree);
+            keys.filter(is_wanted).take(FETCHES_IN_FLIGHT)
+        };
+        for &key in (0..ROOTS).flat_map(next_in) {
             let asked = self.asked.get(&key);
             if asked.is_some_and(|&(node, again)| agent.now < again && !agent.peers.is_silent(node)) {
                 continue;
             }
             let trusts_parent = asked.is_none() && (!is_stalled || agent.rng.roll().is_multiple_of(2));
-            let from = parent.filter(|&parent| trusts_parent && !agent.peers.is_silent(parent));
+            let from =
+                parents[tree_of(key)].filter(|&parent| trusts_parent && !agent.peers.is_silent(parent));
             if let Some(node) = from.or_else(|| anyone(agent)) {
                 self.asked.insert(key, (node, agent.now + FETCH_TIMEOUT));
                 agent.send(Link::Node(node), Message::Fetch { run, key });
@@ -172,9 +181,18 @@ fn urgency(from: Option<Position>, place: usize, rank: usize) -> (Position, usiz
     from.map_or((Position(u64::MAX), rank, Reverse(place)), |from| (from, 0, Reverse(0)))
 }
 
-/// Places count among the serving nodes.
-fn parent_of(place: usize) -> usize {
-    place.checked_sub(ROOTS).map_or(place ^ 1, |place| place / 2)
+fn tree_of(key: Key) -> usize {
+    if let Key::Table { chunk, .. } = key { chunk % ROOTS } else { 0 }
+}
+
+/// Places count among the serving `nodes`. A tree is a heap of its root and of all the nodes that are no root, which
+/// the second tree takes in reverse.
+fn parent_of(place: usize, nodes: usize, tree: usize) -> usize {
+    let mirrored = |place| if tree == 0 { place } else { nodes - 1 + ROOTS - place };
+    if place < ROOTS {
+        return place ^ 1;
+    }
+    ((mirrored(place) - ROOTS) / 2).checked_sub(1).map_or(tree, |parent| mirrored(ROOTS + parent))
 }
 
 /// In a large cluster it is nearly always a neighbour, since any other would cost a link for good.
@@ -190,4 +208,22 @@ fn anyone(agent: &mut Agent) -> Option<NodeId> {
             .collect();
     }
     agent.rng.pick(nodes.into_iter())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_node_hangs_from_the_root_of_each_tree_and_none_has_more_than_two_children_in_all() {
+        for nodes in ROOTS..70 {
+            let mut children = vec![0; nodes];
+            for (tree, place) in (0..ROOTS).flat_map(|tree| (ROOTS..nodes).map(move |place| (tree, place))) {
+                let path = std::iter::successors(Some(place), |&place| Some(parent_of(place, nodes, tree)));
+                assert_eq!(path.take(8).find(|&place| place < ROOTS), Some(tree));
+                children[parent_of(place, nodes, tree)] += 1;
+            }
+            assert!(children.iter().all(|&count| count <= 2), "{children:?}");
+        }
+    }
 }
