@@ -104,7 +104,8 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The history as a subscription](history-subscriptions.md): a follower of the tables holds versions as a reader holds input.
 - [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.
 - [Home copies](home-copies.md): a block's first copy stays on its source's machine, so it crosses the network once.
-- [Dealing late](dealing.md): each frame goes to the node that would finish it first, and receivers grant its blocks. It replaces the remedies of the next entries.
+- [Dealing by measured queues](measured-queues.md): nodes get frames in turn, by weights that follow their queues.
+- [Dealing late](dealing.md): each frame went to the node that would finish it first, and receivers grant its blocks. It replaced the remedies of the next entries.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
 - [The tuner](tuner.md): it chooses structure only, by the nodes' own rates, and switches once staying has lost what a switch costs.
 - [Slow nodes](slow-nodes.md): links are tested, a node that crawls is treated as dead, and a plan that cannot carry the load is left at once.

@@ -11,10 +11,14 @@ use crate::Job;
 use crate::model::block::{Key, Label};
 use crate::model::view::Roster;
 
-/// `finish` is how long after the frame is due the dealer expects its result.
-pub(crate) fn deal(frame: u64, holders: &[NodeId], roster: &Roster, finish: f64) {
+pub(crate) fn deal(frame: u64, holders: &[NodeId], roster: &Roster) {
     let names = || Vec::from_iter(holders.iter().map(|&node| roster.name(node))).join(",");
-    tracing::trace!(target: "timeline", frame, holders = %names(), finish, "dealt");
+    tracing::trace!(target: "timeline", frame, holders = %names(), "dealt");
+}
+
+/// What the dealer has measured of a node, and its weight so far. These lines need `weights=trace`.
+pub(crate) fn weight(node: &str, reading: impl Debug, weight: impl Debug) {
+    tracing::trace!(target: "weights", node, "{reading:.3?} {weight:.3?}");
 }
 
 /// A block has taken a step on this node: offered, granted, received, synced or replicated.

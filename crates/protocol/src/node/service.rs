@@ -1,6 +1,7 @@
 //! The one estimate of how quick a node is: its link, its disk and its processor, measured while they are busy.
 //!
-//! The dealer goes by it, and so do the holders of a frame when they decide who computes it, the tuner, and `status`.
+//! The holders of a frame go by it when they decide who computes it, and so do the tuner and `status`. The dealer uses
+//! only the processor's.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,9 +11,9 @@ use retune_graph::StageId;
 
 use super::bandwidth::Bandwidth;
 use crate::Time;
-use crate::estimate::{Average, SILENCE_FACTOR};
+use crate::estimate::Average;
 use crate::machine::ms;
-use crate::wire::report::{Meters, Service, Station};
+use crate::wire::report::{Meters, Service};
 
 /// A node can slow down at a stroke, so its speed is taken over only this much busy time.
 const SPEED_MEMORY: Duration = ms(40);
@@ -101,19 +102,6 @@ impl Throughput {
 
     pub fn time_for(&self, bytes: usize) -> Option<Duration> {
         Duration::try_from_secs_f64(self.seconds_per_byte.get()? * bytes as f64).ok()
-    }
-
-    pub fn station(&self, queued_bytes: usize, frame_bytes: usize) -> Station {
-        Station {
-            queued: self.time_for(queued_bytes).unwrap_or_default(),
-            per_frame: self.time_for(frame_bytes),
-        }
-    }
-
-    /// How much longer to expect it to finish nothing, given how long it has not.
-    pub fn stall(&self, now: Time) -> Duration {
-        self.busy_since
-            .map_or(Duration::ZERO, |since| (now - since).saturating_sub(MAX_SAMPLE) * SILENCE_FACTOR)
     }
 }
 
@@ -313,9 +301,7 @@ mod tests {
             link.moved(ms(1000 * second + 20), 1000, 4000);
             link.set_busy(ms(1000 * second + 20), false);
         }
-        let station = link.station(500, 2000);
-        assert!(
-            station.queued.abs_diff(ms(10)) < ms(1) && station.per_frame.unwrap().abs_diff(ms(40)) < ms(1)
-        );
+        let [short, long] = [500, 2000].map(|bytes| link.time_for(bytes).unwrap());
+        assert!(short.abs_diff(ms(10)) < ms(1) && long.abs_diff(ms(40)) < ms(1));
     }
 }

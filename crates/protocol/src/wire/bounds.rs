@@ -52,9 +52,11 @@ impl Message {
             TestLink | Echo { .. } | Echoed { .. } | ProbeLink { .. } | LinkProbed { .. } => Ok(()),
             Bid(bid) => check_duration(bid.left.unwrap_or_default()),
             Dealt { batch, .. } => batch.frames().try_for_each(check_frame),
-            Load(load) => [load.link, load.disk, load.processor].into_iter().try_for_each(|station| {
-                check_duration(station.queued).and(check_duration(station.per_frame.unwrap_or_default()))
-            }),
+            Load(load) => {
+                let times =
+                    [load.stored_ago, load.processor.queued, load.processor.per_frame.unwrap_or_default()];
+                times.into_iter().try_for_each(check_duration).and(check_frame(load.next_frame))
+            }
             // Only a controller makes these, and it keeps the view within its budget.
             Update(_) | NoViewYet | Reply { .. } => Ok(()),
             Request { .. } => Ok(()),

@@ -143,7 +143,7 @@ pub struct RunningTask {
     pub elapsed: Duration,
 }
 
-/// How long a node would take for more input. It tells the dealer with every heartbeat, and in answer to every round.
+/// How far a node has got with its input. It tells the dealer with every heartbeat, and in answer to every round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
     pub run: RunId,
@@ -151,16 +151,19 @@ pub struct Load {
     pub dealt: DealCursor,
     /// The first frame beyond that whose holders it needs to know, unless it hears of every round anyway.
     pub awaited: Option<u64>,
-    /// The frame after the last that it has begun to receive. The queues cover only frames before this.
+    /// The frame after the last that it has begun to receive. The processor's queue covers only frames before this.
     pub next_frame: u64,
-    pub link: Station,
-    pub disk: Station,
+    /// The frame after the last of which it is the worker and has synced three quarters, and how long ago it had.
+    /// Not all, so that a few late sources do not count against it.
+    pub stored: u64,
+    pub stored_ago: Duration,
+    pub is_disk_failing: bool,
     pub processor: Station,
     /// Its processor's speed, if that is low. It then measures that by itself, and needs no frame to show a recovery.
     pub probed_speed: Option<f64>,
 }
 
-/// One resource of a node, as a queue.
+/// A node's processor, as a queue.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Station {
     /// How long it will take for the work that waits.

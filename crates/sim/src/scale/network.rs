@@ -81,6 +81,10 @@ impl Network {
     /// Gives one machine's link this part of the usual rate.
     pub fn set_link_speed(&mut self, machine: Pid, speed: f64) {
         self.interfaces[machine].sending.set_speed(speed);
+        self.set_receiving_speed(machine, speed);
+    }
+
+    pub fn set_receiving_speed(&mut self, machine: Pid, speed: f64) {
         self.interfaces[machine].receiving.set_speed(speed);
     }
 

@@ -34,6 +34,8 @@ pub enum Overload {
     SlowPaths(f64),
     /// The nodes' links have speeds from this up to the full one.
     UnevenLinks(f64),
+    /// Every fourth node's link receives at this speed, and those machines have sources like any other.
+    WeakLinks(f64),
     /// No connection carries more bytes a second than this, however idle the links are.
     Connections(f64),
     /// Every commit takes this long.
@@ -69,6 +71,7 @@ impl FromStr for Overload {
             "losses" => Overload::Losses(number),
             "slow-paths" => Overload::SlowPaths(number),
             "uneven-links" => Overload::UnevenLinks(number),
+            "weak-links" => Overload::WeakLinks(number),
             "connections" => Overload::Connections(number),
             "store" => Overload::Store(time),
             "input" => Overload::Input(number),
@@ -78,8 +81,8 @@ impl FromStr for Overload {
             _ => {
                 return Err(
                     "the kinds are leader, nodes, stragglers, weak-host, pauses, outage, sources, store, \
-                     source-outage, input, latency, losses, slow-paths, uneven-links, connections, \
-                     reconnections, elections and cold"
+                     source-outage, input, latency, losses, slow-paths, uneven-links, weak-links, \
+                     connections, reconnections, elections and cold"
                         .into(),
                 );
             }
@@ -121,6 +124,10 @@ impl Cluster {
                     let speed = 1.0 - (1.0 - slowest) * node as f64 / self.setup.nodes as f64;
                     self.network.set_link_speed(FIRST_NODE + node, speed);
                 }
+            }
+            Overload::WeakLinks(speed) => {
+                let nodes = FIRST_NODE..FIRST_NODE + self.setup.nodes;
+                nodes.step_by(4).for_each(|pid| self.network.set_receiving_speed(pid, speed));
             }
             Overload::Store(delay) => self.store.set_delay(delay),
             Overload::Input(times) => self.frames_per_second = self.setup.frames_per_second * times,

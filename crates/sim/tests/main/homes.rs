@@ -70,7 +70,9 @@ fn blocks_go_round_a_home_that_cannot_take_them() {
         // One seed with each node in turn, so that the home is among them.
         let tally = holds(0..NODES as u64, |node| script(0, &[(1000, fault(node as usize))]));
         let Tally { blocks, worst_delay, .. } = tally;
-        assert!(blocks.crossed > blocks.at_home + FRAMES / 2, "{:?}: {blocks:?}", fault(0));
+        // A copy that the worker relays has gone round the home too.
+        let elsewhere = blocks.crossed + blocks.relayed;
+        assert!(elsewhere > blocks.at_home + FRAMES / 2, "{:?}: {blocks:?}", fault(0));
         assert!(worst_delay < ms(2000), "{:?} delayed output by {worst_delay:?}", fault(0));
     }
 }

@@ -6,7 +6,7 @@ use crate::wire::report::Station;
 const RUN: RunId = RunId(1);
 const STEP: Duration = ms(20);
 
-/// Nodes that store a frame at once, and compute their frames one after another.
+/// Nodes that receive their frames one after another, and then compute them one after another.
 struct Cluster {
     dealer: Dealer,
     roster: Roster,
@@ -16,8 +16,14 @@ struct Cluster {
     silent: Option<NodeId>,
     probing: Option<NodeId>,
     trailing: BTreeMap<NodeId, u64>,
-    /// The time for a frame that some nodes report for their links.
+    /// The time for a frame of the links that take any.
     links: BTreeMap<NodeId, Duration>,
+    /// For each node: the frames after those that it was sent, and when it has them.
+    arrivals: BTreeMap<NodeId, Vec<(u64, Time)>>,
+    /// Every frame takes this much longer to arrive.
+    latency: Duration,
+    /// By so many frames one source runs ahead of the rest.
+    ahead: u64,
     homeless: f64,
     next_frame: u64,
     limit: u64,
@@ -40,6 +46,9 @@ impl Cluster {
             probing: None,
             trailing: BTreeMap::new(),
             links: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+            latency: Duration::ZERO,
+            ahead: 0,
             homeless: 1.0,
             next_frame: 0,
             limit: 1 << 20,
@@ -53,8 +62,13 @@ impl Cluster {
         for _ in 0..frames {
             self.round();
             let node = self.dealer.log.holders(self.next_frame).expect("it was dealt in time")[0].0 as usize;
+            let arrivals = self.arrivals.entry(NodeId(node as u32)).or_default();
+            let link_free = arrivals.last().map_or(Time::ZERO, |&(_, when)| when);
+            let crossing = self.links.get(&NodeId(node as u32)).copied().unwrap_or_default();
+            let arrival = link_free.max(self.now + self.latency) + crossing;
+            arrivals.push((self.next_frame + 1, arrival));
             let (each, free) = &mut self.nodes[node];
-            *free = self.now.max(*free) + *each;
+            *free = arrival.max(*free) + *each;
             (self.delay, self.next_frame) = (self.delay.max(*free - self.now), self.next_frame + 1);
             counts[node] += 1;
         }
@@ -63,21 +77,24 @@ impl Cluster {
 
     fn round(&mut self) {
         self.now += STEP;
-        let (now, next_frame) = (self.now, self.next_frame);
+        let (now, next_frame) = (self.now, self.next_frame + self.ahead);
         for (node, &(each, free)) in (0..).map(NodeId).zip(&self.nodes).filter(|it| Some(it.0) != self.silent)
         {
-            let processor = Station { queued: free.saturating_sub(now), per_frame: Some(each) };
-            let link = Station {
-                queued: Duration::ZERO,
-                per_frame: Some(self.links.get(&node).copied().unwrap_or_default()),
+            let arrivals = self.arrivals.entry(node).or_default();
+            let (stored, when) = arrivals.iter().copied().rfind(|&(_, when)| when <= now).unwrap_or_default();
+            let last_arrival = arrivals.last().map_or(now, |&(_, when)| when.max(now));
+            let load = Load {
+                run: RUN,
+                dealt: self.dealer.log.cursor(),
+                awaited: None,
+                next_frame,
+                stored,
+                stored_ago: now - when,
+                is_disk_failing: false,
+                processor: Station { queued: free.saturating_sub(last_arrival), per_frame: Some(each) },
+                probed_speed: (self.probing == Some(node)).then_some(0.3),
             };
-            let (dealt, disk) = (self.dealer.log.cursor(), Station::default());
-            let probed_speed = (self.probing == Some(node)).then_some(0.3);
-            self.dealer.hear(
-                now,
-                node,
-                Load { run: RUN, dealt, awaited: None, next_frame, link, disk, processor, probed_speed },
-            );
+            self.dealer.hear(now, node, load);
         }
         let table = Table {
             roster: &self.roster,
@@ -110,19 +127,82 @@ fn the_home_of_a_source_that_trails_gets_no_frames_until_that_has_caught_up() {
     assert!(cluster.run(600)[0] > 60);
 }
 
-#[test]
-fn a_node_whose_link_seems_slow_shares_a_backlog_unless_it_would_store_far_too_late() {
-    let links = [(NodeId(0), ms(800)), (NodeId(1), ms(2000))].into();
-    let counts = Cluster { links, homeless: 0.0, ..Cluster::new(&[200; 6]) }.run(300);
-    assert!(counts[0] >= 5 && counts[1] == 0, "{counts:?}");
+/// Twelve nodes whose links take these times for a frame, which comes every 20 ms.
+fn with_links(milliseconds: impl Fn(u32) -> u64) -> Cluster {
+    let links = (0..12).map(|node| (NodeId(node), ms(milliseconds(node)))).collect();
+    Cluster { links, homeless: 0.0, ..Cluster::new(&[30; 12]) }
+}
+
+/// Runs until the weights have settled, and then counts 2,000 frames.
+fn settled(cluster: &mut Cluster) -> Vec<u64> {
+    cluster.run(1000);
+    cluster.delay = Duration::ZERO;
+    cluster.run(2000)
 }
 
 #[test]
-fn a_node_whose_link_seems_slow_is_only_tried_for_sources_that_would_turn_to_a_spare() {
-    // With no homes, each is sent two frames for the one that it computes.
-    let links = [(NodeId(0), ms(400)), (NodeId(1), ms(2000))].into();
-    let counts = Cluster { links, ..Cluster::new(&[200; 6]) }.run(300);
-    assert!((1..5).contains(&counts[0]) && counts[1] == 0, "{counts:?}");
+fn equal_links_that_are_nearly_full_get_equal_shares_and_have_no_queue() {
+    let mut cluster = with_links(|_| 220);
+    let counts = settled(&mut cluster);
+    assert!(counts.iter().all(|count| (160..174).contains(count)), "{counts:?}");
+    assert!(cluster.delay < ms(300), "{:?}", cluster.delay);
+}
+
+#[test]
+fn weak_links_get_what_the_others_cannot_carry_and_have_little_queue() {
+    // The nine others can carry 45 of the 50 frames a second, and these three another six.
+    let mut cluster = with_links(|node| if node < 3 { 500 } else { 200 });
+    let counts = settled(&mut cluster);
+    assert!(counts[..3].iter().all(|count| (60..82).contains(count)), "{counts:?}");
+    assert!(cluster.delay < ms(1500), "{:?}", cluster.delay);
+}
+
+#[test]
+fn a_link_that_crawls_is_only_tried_and_gets_its_share_again_once_it_has_recovered() {
+    let mut cluster = with_links(|node| if node == 0 { 2000 } else { 150 });
+    assert!(settled(&mut cluster)[0] <= 3);
+    cluster.links.insert(NodeId(0), ms(150));
+    cluster.run(2000);
+    assert!(settled(&mut cluster)[0] > 150);
+}
+
+#[test]
+fn a_node_whose_link_is_slow_shares_a_backlog_unless_it_would_store_far_too_late() {
+    let links = [(NodeId(0), ms(800)), (NodeId(1), ms(2000))].into();
+    let mut cluster = Cluster { links, homeless: 0.0, ..Cluster::new(&[200; 6]) };
+    // It takes some frames to measure a link, and one now and then to see whether it has recovered.
+    cluster.run(100);
+    let counts = cluster.run(600);
+    assert!(counts[0] >= 5 && counts[1] <= 1, "{counts:?}");
+}
+
+#[test]
+fn what_delays_every_frame_alike_changes_no_share() {
+    let mut cluster = with_links(|_| 200);
+    cluster.run(200);
+    cluster.latency = ms(1500);
+    let counts = cluster.run(1200);
+    assert!(counts.iter().all(|count| (92..108).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn a_source_that_runs_far_ahead_of_the_others_overloads_no_link() {
+    let mut cluster = with_links(|_| 200);
+    cluster.run(200);
+    for ahead in 0..1000 {
+        cluster.ahead = ahead;
+        cluster.run(1);
+    }
+    cluster.run(6000);
+    assert!(cluster.delay < ms(500), "{:?}", cluster.delay);
+}
+
+#[test]
+fn a_large_node_among_small_ones_gets_frames_by_its_size() {
+    // It can compute 20 frames a second, and each of the others four.
+    let mut cluster = Cluster::new(&[50, 250, 250, 250, 250, 250, 250, 250, 250, 250]);
+    let counts = settled(&mut cluster);
+    assert!((640..=800).contains(&counts[0]) && cluster.delay < ms(600), "{counts:?} {:?}", cluster.delay);
 }
 
 #[test]

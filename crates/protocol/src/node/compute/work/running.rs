@@ -321,7 +321,14 @@ impl Work {
     /// the costlier plan, since the next frames may fall on either side.
     pub fn station(&self, agent: &Agent, end: u64, frame_bytes: usize) -> Station {
         let live = self.of_frames(0..end).filter(|job| self.entries[job].priority.class == Class::Live);
-        let is_queued = |job: &Job| self.entries[job].is_queued();
+        // A task that waits for a late source says nothing of the processor.
+        let ingested =
+            agent.resolved.run.as_ref().map_or(0, |run| agent.view().marks.ingested.0 / run.graph.frame);
+        let has_input = |it: &Speculation| it.is_runnable() || it.frame < ingested;
+        let is_queued = |job: &Job| match &self.entries[job] {
+            Entry { phase: Phase::Ready, .. } => true,
+            entry => entry.is_queued() && entry.speculation.as_ref().is_some_and(has_input),
+        };
         let queued: f64 = live.filter(is_queued).map(|job| self.cost(job)).sum();
         let queued = self.processor.time_for(queued + self.cost_in_hand(None));
         let tasks = agent.resolved.run.as_ref().and_then(|run| {
