@@ -70,6 +70,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [A gateway that does not guess](gateway-that-does-not-guess.md): one array clock, salvage, and what the adversary found that the model had missed. It replaces the rules of the entry above.
 - [Flags in their samples' blocks](flags-in-blocks.md): one witness of what is real, in place of three lists and a guess.
 - [One verdict for each heap](one-verdict-for-each-heap.md): each gateway's own clock, one function that judges timestamps, and the samples that no receiver can prove.
+- [Clocks that lag](clocks-that-lag.md): why a delay of the array excuses no antenna that was behind, and what happens when the clocks are split in halves.
 - [Decoding and salvage](gateway-decoding.md): what a packet must say of itself, and where the gateway's lines went.
 - [Layouts and readers](layouts.md): a lane keeps its bytes as they came, so no rule of time had to change.
 - [The layout is stated](stated-layout.md): a sender is believed for its own descriptors or the operator's word, and never for a wait.

@@ -82,7 +82,7 @@ In two scenes, c374c22e wrote the salvage files. After the upgrade, the dumps ha
 
 It found five bugs, all now fixed: [A140](bugs/A140-a-copy-of-an-early-packet.md), [A141](bugs/A141-stragglers-of-a-clock-that-was-put-right.md), [A142](bugs/A142-a-lagging-clock-with-no-controller.md),
 [A143](bugs/A143-the-first-reply-of-a-new-leader.md) and [B106](bugs/B106-a-vote-from-inside-a-burst.md). Most of the scenes ran before those fixes.
-These cases remain, and the manual's limits did not state them. Each has a twin with right clocks.
+These cases remained, and the manual's limits did not state them. The second and third have been [mended since](clocks-that-lag.md). Each has a twin with right clocks.
 
 | what was seen | its twin |
 |---|---|

@@ -93,6 +93,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A141](A141-stragglers-of-a-clock-that-was-put-right.md) | While no controller answered, stragglers of a lagging clock were believed once it was put right | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | None |
 | [A142](A142-a-lagging-clock-with-no-controller.md) | While no controller answered, a clock that fell behind and was put right was believed | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | With no controller, a loss after a long delay leaves the samples before it doubted |
 | [A143](A143-the-first-reply-of-a-new-leader.md) | The first reply of a new leader widened the clock by the whole outage | with its tests | [scripted.rs](../../crates/gateway/tests/main/scripted.rs) | The clock follows a new leader one report later |
+| [A145](A145-a-lagging-clock-beside-a-delay.md) | A lagging clock was believed once the rest of the array was delayed | with its tests | [lagging.rs](../../crates/gateway/tests/main/lagging.rs) | A path with a steady delay stays doubted if the others get it too |
+| [A146](A146-half-of-the-clocks.md) | If half of the clocks were wrong alike, they could be believed for good | with its tests | [lagging.rs](../../crates/gateway/tests/main/lagging.rs) | Protocol. The right half is doubted too |
 | [B106](B106-a-vote-from-inside-a-burst.md) | The leader kept a vote from inside a burst, and timely heaps were doubted | with its tests | [clocks.rs](../../crates/gateway/tests/main/clocks.rs) | None |
 | [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lagged was believed while the other antennas' heaps looked early | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | A lone antenna that falls behind is salvaged |
 | [A120](A120-elections-widen-the-clock.md) | Each change of leader widened the tolerance for a clock that was ahead | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | Protocol |

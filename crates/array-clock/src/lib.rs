@@ -77,6 +77,8 @@ pub struct Bounds {
     pub maybe_reached: u64,
     /// The position that a majority has surely not passed.
     pub not_passed: u64,
+    /// The position that at least half of the antennas have surely reached.
+    pub half_reached: u64,
     /// Whether a majority is within the tolerance of `surely_reached`.
     pub is_agreed: bool,
 }
@@ -122,16 +124,25 @@ impl Bounds {
         let mut nth_least = |rank: usize, bound: usize| {
             live.select_nth_unstable_by(rank, |a, b| a[bound].total_cmp(&b[bound])).1[bound]
         };
-        let positions = [nth_least(minority, 0), nth_least(minority, 1), nth_least(majority - 1, 1)];
+        let half = minority + majority - antennas.div_ceil(2).max(1);
+        let positions =
+            [nth_least(minority, 0), nth_least(minority, 1), nth_least(majority - 1, 1), nth_least(half, 0)];
         let agreeing = live.iter().filter(|it| (it[0] - positions[0]).abs() <= tolerance).count();
-        let [surely_reached, maybe_reached, not_passed] = positions.map(|it| it.round() as u64);
-        Some(Bounds { surely_reached, maybe_reached, not_passed, is_agreed: agreeing >= majority })
+        let [surely_reached, maybe_reached, not_passed, half_reached] = positions.map(|it| it.round() as u64);
+        Some(Bounds {
+            surely_reached,
+            maybe_reached,
+            not_passed,
+            half_reached,
+            is_agreed: agreeing >= majority,
+        })
     }
 
     fn advanced_by(self, samples: u64) -> Bounds {
-        let [surely_reached, maybe_reached, not_passed] =
-            [self.surely_reached, self.maybe_reached, self.not_passed].map(|it| it.saturating_add(samples));
-        Bounds { surely_reached, maybe_reached, not_passed, ..self }
+        let [surely_reached, maybe_reached, not_passed, half_reached] =
+            [self.surely_reached, self.maybe_reached, self.not_passed, self.half_reached]
+                .map(|it| it.saturating_add(samples));
+        Bounds { surely_reached, maybe_reached, not_passed, half_reached, ..self }
     }
 }
 

@@ -39,6 +39,11 @@ pub(crate) struct Clock {
     last_majority: Option<(Duration, u64)>,
     /// The time of an earlier count, in seconds, and the greatest offset that it allowed.
     first_count: (f64, f64),
+    /// The greatest offset on which it has itself seen a majority agree.
+    max_agreed: Option<f64>,
+    /// The offset of half of the antennas, if they are ahead of the clock and may be the right ones. It is as the
+    /// gateway's own last count has it, and as the leader's.
+    rivals: [Option<f64>; 2],
 }
 
 impl Clock {
@@ -52,6 +57,8 @@ impl Clock {
             counted_until: None,
             last_majority: None,
             first_count: (f64::MIN, f64::MAX),
+            max_agreed: None,
+            rivals: [None; 2],
         }
     }
 
@@ -89,9 +96,15 @@ impl Clock {
         seen.lead(self.settings.rate()) < self.timely_lead()
     }
 
-    /// The least lead of a packet that is not behind.
+    /// The least lead of a packet that is not behind. In a dispute, one half is behind and the other ahead.
     pub fn timely_lead(&self) -> f64 {
-        if self.is_set() { self.min_offset - self.samples_in(self.settings.wait) - 0.5 } else { f64::MIN }
+        let offset = self.rivals.into_iter().flatten().fold(self.min_offset, f64::max);
+        if self.is_set() { offset - self.samples_in(self.settings.wait) - 0.5 } else { f64::MIN }
+    }
+
+    /// Whether half of the antennas are ahead of it, and nothing shows which half is wrong.
+    pub fn is_disputed(&self) -> bool {
+        self.rivals != [None; 2]
     }
 
     /// Whether the votes of `time` have had their chance to move the clock.
@@ -118,12 +131,15 @@ impl Clock {
 
     /// Follows this gateway's own votes, if they are a majority of all.
     pub fn count(&mut self, now: Duration, votes: impl Iterator<Item = Vote>) {
+        self.rivals[0] = None;
         let live = votes
             .filter(|it| it.age <= it.lifetime)
             .flat_map(|it| repeat_n([it.position as f64 + self.samples_in(it.age); 2], it.antennas.len()));
         let tolerance = self.samples_in(self.settings.tolerance());
         if let Some(bounds) = Bounds::of(live.collect(), self.settings.array_antennas, tolerance) {
             self.follow(bounds, [now.as_secs_f64(); 2]);
+            self.rivals =
+                [self.rival(bounds, now.as_secs_f64()), self.rivals[1].filter(|_| !bounds.is_agreed)];
             self.counted_until = self.counted_until.max(Some(now));
             self.last_majority = Some((now, bounds.not_passed));
         }
@@ -153,6 +169,7 @@ impl Clock {
         for bounds in reply.last_agreed.filter(|_| !self.is_set()).into_iter().chain(live) {
             self.follow(bounds, moment);
         }
+        self.rivals[1] = live.and_then(|it| self.rival(it, moment[0]));
         self.last_majority = reply.bounds.map(|it| (answered_at, it.not_passed)).or(self.last_majority);
     }
 
@@ -178,6 +195,24 @@ impl Clock {
         if bounds.is_agreed || self.is_set() {
             (self.state, self.max_offset) = (State::Set, self.max_offset.min(not_passed));
         }
+    }
+
+    /// Takes a live count, which held by `latest`. Returns the offset of a half that disputes the clock.
+    ///
+    /// A half that runs ahead of a clock which all had agreed on is wrong, since no delay makes packets early. But if the
+    /// clock has gone back, or was never seen to be agreed, the other half may as well be the wrong one.
+    fn rival(&mut self, bounds: Bounds, latest: f64) -> Option<f64> {
+        let half = bounds.half_reached as f64 - self.settings.sample_rate? * latest;
+        let tolerance = self.samples_in(self.settings.tolerance());
+        if bounds.is_agreed {
+            self.max_agreed = Some(self.max_agreed.map_or(self.min_offset, |it| it.max(self.min_offset)));
+        }
+        let is_proven = self.max_agreed.is_some_and(|it| it <= self.max_offset + tolerance);
+        let is_disputed = !is_proven && !bounds.is_agreed && half > self.max_offset + tolerance;
+        if is_disputed {
+            self.state = State::Set;
+        }
+        is_disputed.then_some(half)
     }
 
     /// How far the clock advances in some time.

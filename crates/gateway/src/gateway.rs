@@ -456,6 +456,11 @@ impl Gateway {
         self.intake.clock().is_set()
     }
 
+    /// Whether the antennas are split in two halves, of which either may have the wrong time. Neither is believed.
+    pub fn is_clock_disputed(&self) -> bool {
+        self.intake.clock().is_disputed()
+    }
+
     /// The least and the greatest position that the array clock may show at some time, if it is set.
     pub fn clock_reading(&self, time: Duration) -> Option<[u64; 2]> {
         self.is_clock_set().then(|| self.intake.clock().reading(time))

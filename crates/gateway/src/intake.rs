@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use crate::clock::Clock;
+use crate::lag::Lag;
 use crate::ledger::{Content, Ledger, SIGN_REACH};
 use crate::mark::Mark;
 use crate::piece::Span;
@@ -124,8 +125,10 @@ impl Intake {
     ) -> Stamp {
         self.first_heard_at.get_or_insert(seen.arrival);
         self.clock.start(seen.arrival);
-        let (is_ahead, is_behind) = (self.clock.is_ahead(seen), self.clock.is_behind(seen));
-        let timely_lead = self.clock.timely_lead();
+        let own_lead = self.ledgers[lane].lag.as_ref().map_or(f64::MIN, |it| it.timely_lead);
+        let (lead, timely_lead) = (seen.lead(self.settings.rate()), own_lead.max(self.clock.timely_lead()));
+        let is_ahead = lead >= own_lead && self.clock.is_ahead(seen);
+        let is_behind = lead < timely_lead && !is_ahead;
         let stamp = Stamp { seen, heap_start, heap_end, is_last_of_heap, is_ahead, is_behind, timely_lead };
         self.votes.hear(lane, stamp);
         if is_ahead {
@@ -166,10 +169,20 @@ impl Intake {
             // It may be only the oldest of a burst, whose other packets nothing has passed.
             ledger.lag_from(seen.arrival + SIGN_REACH);
         }
-        let is_overtaken =
-            is_behind && (is_passed || ledger.is_lagging(seen.arrival) || ledger.was_lagging_at(span.start));
+        let is_known_to_lag = ledger.is_lagging(seen.arrival)
+            || ledger.was_lagging_at(span.start)
+            || !self.clock.is_behind(seen)
+            || self.clock.is_disputed();
+        let is_overtaken = is_behind && (is_passed || is_known_to_lag);
         if is_overtaken {
             self.heard.raise(seen.arrival, seen.end);
+            // The whole array may go back behind the stream, as when a playback starts again.
+            let others = Sighting { end: furthest.saturating_add(stamp.heap_end - stamp.heap_start), ..seen };
+            if span.start >= ledger.timely_end && (!self.clock.is_behind(others) || self.clock.is_disputed())
+            {
+                ledger.lag.get_or_insert_with(|| Lag::new(stamp));
+            }
+            ledger.follow_lag(stamp, span, is_passed, &self.clock, &self.settings);
         }
         if is_behind && window.is_taken(span) {
             return window.place(stamp, span, Repeat::Unlikely);

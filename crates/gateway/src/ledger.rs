@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use crc_fast::CrcAlgorithm;
 
+use crate::Settings;
+use crate::clock::Clock;
+use crate::lag::Lag;
 use crate::piece::Span;
 use crate::ranges::RangeSet;
 use crate::stamp::{Heap, Sighting, Stamp};
@@ -39,6 +42,8 @@ pub(crate) struct Ledger {
     lags_from: Option<Duration>,
     /// Where that packet began. What comes late from before it is still of the time in which the lane was behind.
     pub lagged_until: u64,
+    /// It is there from the first packet that others have overtaken until one is in time.
+    pub lag: Option<Lag>,
     /// The furthest byte that it had reached near a sign of a wrong clock: an early packet, or a second content.
     pub suspect_end: u64,
     /// The reach of a sign begins again with the first packet after it, since a silence clears nobody.
@@ -104,6 +109,7 @@ impl Ledger {
         self.heard.keep_last(MAX_RUNS);
         let arrival = stamp.seen.arrival;
         if !stamp.is_behind {
+            self.lag.take_if(|_| span.range().end > self.timely_end && !stamp.is_ahead);
             self.timely.insert(span.range());
             self.timely.keep_last(MAX_RUNS);
             self.timely_end = self.timely_end.max(span.range().end);
@@ -129,6 +135,24 @@ impl Ledger {
     /// Notes that its late packets from `time` on cannot be put down to a stall or a delay of the whole array.
     pub fn lag_from(&mut self, time: Duration) {
         self.lags_from = Some(self.lags_from.map_or(time, |it| it.min(time)));
+    }
+
+    /// Shows its lag a packet that it has heard, and that is overtaken.
+    pub fn follow_lag(
+        &mut self,
+        stamp: Stamp,
+        span: Span,
+        is_passed: bool,
+        clock: &Clock,
+        settings: &Settings,
+    ) {
+        let ended = self
+            .lag
+            .take_if(|it| span.start >= self.timely_end && it.hear(stamp, is_passed, clock, settings));
+        // Either way it has not caught up as a delayed path does, so its next packets must not vouch for these.
+        if ended.is_some() || clock.is_ahead(stamp.seen) {
+            self.note(stamp.seen.arrival, true);
+        }
     }
 
     pub fn is_lagging(&self, time: Duration) -> bool {

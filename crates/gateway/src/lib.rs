@@ -29,6 +29,7 @@ mod ending;
 mod frames;
 mod gateway;
 mod intake;
+mod lag;
 mod ledger;
 mod link;
 mod mark;

@@ -13,6 +13,13 @@ pub(super) const SUBJECT: Subject = Subject {
 
 const BUGS: &[Bug] = &[
     Bug {
+        name: "judge a lagging antenna by a clock that has gone back to it",
+        breaks: "nothing from the past",
+        file: "gateway/src/intake.rs",
+        sound: "map_or(f64::MIN, |it| it.timely_lead)",
+        broken: "map_or(f64::MIN, |it| it.timely_lead.min(f64::MIN))",
+    },
+    Bug {
         name: "let the slice's record outrank a predecessor's refusal",
         breaks: "nothing misread",
         file: "formats/src/spead/senders.rs",

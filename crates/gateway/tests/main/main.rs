@@ -5,6 +5,7 @@ mod clocks;
 mod descriptors;
 mod digitiser;
 mod evidence;
+mod lagging;
 mod layout;
 mod long_heaps;
 mod oracle;

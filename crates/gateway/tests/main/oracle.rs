@@ -24,6 +24,8 @@ pub struct Oracle {
     pub is_outvoted: bool,
     /// Whether clocks that lag may have helped to set the array's.
     pub is_misled: bool,
+    /// Whether half of the clocks have been ahead at once. That is how the other half would look if it lagged.
+    pub was_half_ahead: bool,
     /// A gateway knows the clock only to within two round trips: that of the votes, and its own.
     pub longest_round_trip: Tick,
     pub stream: HashMap<Place, Samples>,
@@ -74,7 +76,9 @@ impl Oracle {
             suspects.insert(samples.antenna / self.lanes_per_antenna, self.truth);
             let recent =
                 suspects.values().filter(|then| self.truth - *then <= WAIT + self.longest_round_trip);
-            let are_most = 2 * recent.count() > self.antennas / self.lanes_per_antenna;
+            let (twice, all) = (2 * recent.count(), self.antennas / self.lanes_per_antenna);
+            let are_most = twice > all;
+            self.was_half_ahead |= lead > 0 && twice >= all;
             self.is_outvoted |= lead > 0 && are_most;
             self.is_misled |= lead < 0 && (are_most || !is_clock_set);
         }

@@ -143,6 +143,7 @@ impl Process {
         }
         self.call_controller(is_report_due, slice, around);
         self.read_link(slice, around);
+        around.oracle.is_misled |= around.oracle.was_half_ahead && self.gateway.is_clock_disputed();
         self.write_salvage(around);
         self.feed(slice, around);
         if !reads_first {

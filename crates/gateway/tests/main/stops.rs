@@ -40,6 +40,7 @@ impl Array {
                 surely_reached: position,
                 maybe_reached: position,
                 not_passed: position,
+                half_reached: position,
                 is_agreed: true,
             };
             let reply = Reply {
