@@ -3,8 +3,6 @@
 RETUNE=target/release/retune python3 bench/gateway.py MB_PER_SECOND [ANTENNAS [ANTENNAS_IN_A_HEAP]]
 
 The environment variable PAYLOAD sets how many bytes of samples each packet carries.
-With --for=SECONDS, it runs for so long with no dump, a sender that is cheaper than spead2,
-and a program that costs the nodes next to nothing.
 With --bare, a receiver that only reads its socket takes the gateway's place, to show what the system itself loses.
 The receiver has the last two of this process's cores to itself. Give it a dozen more for the senders and the nodes.
 """
@@ -31,16 +29,7 @@ SENDERS, CORES = 8, 2
 """One process cannot send 1 GB/s. The gateway is held to so many cores."""
 NODES = 8
 HEADER_BYTES = 64
-UDP_SEGMENT = 103
 PACKET_BYTES = HEADER_BYTES + int(os.environ.get("PAYLOAD", "8808"))
-LIGHT_PROGRAM = """
-frame = 65536
-parameters = {antennas = 32, sample_rate = 1.0}
-inputs = {antennas = "ci8[antenna=antennas]", arrived = {token = "u8[antenna=antennas]", every = 512}}
-stages.decimate = {from = "antennas", by = 65536}
-stages.min = {from = "arrived", over = 128}
-outputs = {first = "decimate", real = "min"}
-"""
 
 
 def send(address, rate, antennas, width, began):
@@ -99,40 +88,6 @@ def kernel_drops(port: int) -> int:
 
 def immediates(items: dict[int, int]) -> list[int]:
     return [1 << 63 | item << 48 | value for item, value in items.items()]
-
-
-def send_offloaded(address: tuple[str, int], rate: float, voltages: np.ndarray, rounds: int) -> float:
-    """Sends `voltages[antenna]` as a one-packet heap in each round, by the clock. Returns the rate that it reached.
-
-    Segmentation offload lets one process send for all antennas, which so stay in step even if it is held up.
-    """
-    antennas, payload = voltages.shape
-    packets = np.zeros(antennas, [("words", ">u8", HEADER_BYTES // 8), ("samples", "i1", payload)])
-    words, packets["samples"] = packets["words"], voltages
-    for antenna in range(antennas):
-        items = {1: antenna + 1, 2: payload, 3: 0, 4: payload, 0x1600: 0, 0x3101: antenna}
-        words[antenna] = [0x5304_0206_0000_0007, *immediates(items), 0x3300 << 48]
-    step = np.array([0, antennas, 0, 0, 0, payload // 2, 0, 0], np.uint64)
-    data, size = memoryview(packets.view(np.uint8)), 60_000 // PACKET_BYTES * PACKET_BYTES
-    messages = [data[start : start + size] for start in range(0, len(data), size)]
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, PACKET_BYTES)
-        sender.connect(address)
-        began = last = time.monotonic()
-        interval = voltages.size / rate
-        for index in range(rounds):
-            # After a pause it catches up at a tenth over its rate.
-            due = max(began + index * interval, last + interval / 1.1)
-            while (last := time.monotonic()) < due:
-                pass
-            for message in messages:
-                sender.send(message)
-            words += step
-        stop = {1: rounds * antennas + 1, 2: 0, 3: 0, 4: 0, 6: 2}
-        rate = rounds * voltages.size / (time.monotonic() - began)
-        time.sleep(0.5)  # A full socket would drop the stop.
-        sender.send(np.array([0x5304_0206_0000_0005, *immediates(stop)], ">u8").tobytes())
-    return rate
 
 
 def cores_used(pid, seconds=SECONDS):
@@ -200,46 +155,8 @@ def main(megabytes, antennas=32, width=1):
     print(f"{gaps[during].max():.3f} s then, {gaps[steady & ~during].max():.3f} s otherwise")
 
 
-def sustain(seconds: int, megabytes: int, antennas: int = 32) -> None:
-    payload = PACKET_BYTES - HEADER_BYTES
-    if payload % 1024:
-        sys.exit("with --for, PAYLOAD must be a multiple of 1024")
-    voltages = np.random.default_rng(0).integers(-20, 20, (antennas, payload), np.int8)
-    rounds = int(megabytes * 1e6 * seconds / voltages.size)
-    cores = os.sched_getaffinity(0)
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        site = Site(Path(folder))
-        try:
-            os.sched_setaffinity(0, sorted(cores)[:-CORES])
-            site.up("--nodes 4 --cores 1 --memory 512MiB --disk 1GiB")
-            (site.folder / "light.toml").write_text(LIGHT_PROGRAM)
-            sample_rate = megabytes * 1e6 / antennas / 2
-            site.retune(f"submit light.toml -D antennas={antennas} -D sample_rate={sample_rate}")
-            os.sched_setaffinity(0, cores)
-            with on_receivers_cores():
-                gateway = Gateway(site, f"--close --report {10 * seconds}")
-            readers = [site.start(f"read {name} --to {name}.npy") for name in ("first", "real")]
-            time.sleep(5)  # The gateway and the nodes touch their memory.
-            before = cores_used(gateway.process.pid, seconds)
-            sent = send_offloaded(gateway.address, megabytes * 1e6, voltages, rounds)
-            dropped = kernel_drops(gateway.port)
-            own, kernel = np.subtract(cores_used(gateway.process.pid, seconds), before)
-            print(f"sent {sent / 1e6:.0f} MB/s for {seconds} s; the kernel dropped {dropped} packets")
-            print(f"the gateway took {own:.2f} cores itself and {kernel:.2f} in the kernel")
-            counts = gateway.counts()
-            for reader in readers:
-                site.finish(reader)
-            first, real = site.load("first.npy"), site.load("real.npy").astype(bool)
-        finally:
-            site.close()
-    assert len(first) == rounds * payload // 2 // 65536 and (first == voltages[:, :2])[real].all()
-    missing = 1 - counts["real_samples"] / (rounds * voltages.size / 2)
-    print(f"missing {missing:.4%};", {name: count for name, count in counts.items() if count})
-
-
 if __name__ == "__main__":
     # `--bare` shows what the system itself loses: none at 1,029 MB/s in one run, and 0.65% at 933 in another.
     # Off because it measures no gateway. Turn it on when a gateway loses packets. See journal/gateway.md.
     numbers = [int(word) for word in sys.argv[1:] if not word.startswith("--")]
-    seconds = [int(word.removeprefix("--for=")) for word in sys.argv if word.startswith("--for=")]
-    (sustain if seconds else bare if "--bare" in sys.argv else main)(*seconds, *numbers)
+    (bare if "--bare" in sys.argv else main)(*numbers)

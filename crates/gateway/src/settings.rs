@@ -52,6 +52,11 @@ impl Settings {
         self.sample_rate.unwrap_or(0.0)
     }
 
+    /// How many bytes of samples the slice gets in some time. It is zero without a sample rate.
+    pub fn bytes_in(&self, time: Duration) -> usize {
+        (self.rate() * time.as_secs_f64() * (self.lanes() * self.tiling.cell_bytes()) as f64) as usize
+    }
+
     /// Lowers `buffer_bytes` so that it covers what frames take besides their samples: the rest of their last pages,
     /// and the records of what has arrived.
     pub fn less_overhead(self) -> Settings {

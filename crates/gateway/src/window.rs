@@ -18,6 +18,10 @@ use crate::{Arrivals, Cause, Closed, Counts, Salvaged, Settings, Summary, Supply
 /// The most holes that a summary lists, and the most real ranges. Each lane has an equal share.
 pub(crate) const MAX_SUMMARY_RANGES: usize = 1 << 14;
 
+/// A full buffer takes new frames again once this part of it is free. If it took each as soon as it could, most would
+/// lack their first packets, and cost the cluster as much as whole ones.
+const REFILL_DIVISOR: usize = 32;
+
 /// Whether a packet for a place that has been released as real may be taken for a copy, since it cannot be compared.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Repeat {
@@ -52,6 +56,8 @@ pub(crate) struct Window {
     /// How many bytes have arrived in the frames from the floor on.
     held_bytes: u64,
     supplied_bytes: u64,
+    /// Whether the last frame that was wanted found no room.
+    is_full: bool,
 }
 
 impl Window {
@@ -69,6 +75,7 @@ impl Window {
             real_positions: vec![0; settings.lanes()],
             held_bytes: 0,
             supplied_bytes: 0,
+            is_full: false,
             settings,
         }
     }
@@ -273,11 +280,15 @@ impl Window {
 
     /// Adds a frame if there is room. Queued packets give way first, and then frames that are further ahead.
     fn add_frame(&mut self, number: u64) -> bool {
-        while !self.has_room(self.settings.frame_bytes()) {
+        let is_furthest = self.frames.last_number() < Some(number);
+        let slack = if self.is_full && is_furthest { self.settings.buffer_bytes / REFILL_DIVISOR } else { 0 };
+        while !self.has_room(self.settings.frame_bytes().max(slack)) {
             if !self.evict(Cause::Overflowed, number + 1) {
+                self.is_full = true;
                 return false;
             }
         }
+        self.is_full &= !is_furthest;
         self.frames.add(number);
         true
     }

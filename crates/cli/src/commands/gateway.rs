@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use miette::{IntoDiagnostic, Result};
 use retune_client::find_input;
 use retune_client::gateway::{self, Counts, GatewayOptions, Monitor, Role, Subnet};
+use retune_local::Allowance;
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -20,6 +21,9 @@ use crate::units::{bytes, seconds};
 
 /// In seconds.
 const USUAL_LONGEST_GAP: f64 = 600.0;
+const USUAL_BUFFER_TIME: f64 = 2.0;
+/// The least that `--buffer` is by default.
+const MIN_BUFFER: f64 = (1 << 30) as f64;
 
 /// So much memory is touched before the first packet, since that takes longer than the socket can wait.
 const WARM_BYTES: usize = 192 << 20;
@@ -80,8 +84,9 @@ pub struct Gateway {
     #[arg(long, value_name = "SAMPLES")]
     longest_gap: Option<u64>,
     /// Memory for samples that the cluster has not yet acknowledged
-    #[arg(long, value_name = "SIZE", value_parser = bytes, default_value = "1GiB")]
-    buffer: f64,
+    /// [default: 1GiB, or two seconds' worth if that is more, within a sixth of the machine's memory]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    buffer: Option<f64>,
     /// How often the counts are printed, as a line of JSON
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "10")]
     report: Duration,
@@ -122,19 +127,20 @@ impl Gateway {
             let help = "to listen on one interface, give its address to --listen";
             miette::bail!(help = help, "--interface is only for an IPv4 multicast group");
         }
-        retune_buffer::reserve(WARM_BYTES.min(self.buffer as usize));
+        retune_buffer::reserve(WARM_BYTES.min(self.buffer.unwrap_or(MIN_BUFFER) as usize));
         cluster.with_sender(None, async |client| {
             let graph = client.graph().await.into_diagnostic()?;
             let (input, shape) = find_input(&graph, &self.input).into_diagnostic()?;
-            let usual_gap = client
-                .statements()
-                .into_diagnostic()?
-                .of_present(input)
-                .sample_rate
-                .map_or(1 << 32, |rate| (rate * USUAL_LONGEST_GAP) as u64);
+            let (sample_rate, slice) =
+                (client.statements().into_diagnostic()?.of_present(input).sample_rate, self.slice.slice()?);
+            let usual_gap = sample_rate.map_or(1 << 32, |rate| (rate * USUAL_LONGEST_GAP) as u64);
+            let byte_rate = sample_rate.unwrap_or(0.0)
+                * shape.check_slice(&slice).map_or(0, |()| shape.sliced(&slice).bytes()) as f64;
+            let max_buffer = Allowance::share(4, Path::new(".")).memory_bytes as f64;
+            let usual_buffer = (USUAL_BUFFER_TIME * byte_rate).min(max_buffer).max(MIN_BUFFER);
             let options = GatewayOptions {
                 flags: self.flags,
-                slice: self.slice.slice()?,
+                slice,
                 is_layout_stated: self.layout.is_stated(),
                 layout: self.layout.layout(shape)?,
                 host: self.host,
@@ -146,7 +152,7 @@ impl Gateway {
                 trusts_clocks: self.trust_clocks,
                 wait: self.wait,
                 longest_gap: self.longest_gap.unwrap_or(usual_gap),
-                buffer_bytes: self.buffer as usize,
+                buffer_bytes: self.buffer.unwrap_or(usual_buffer) as usize,
                 close: self.close,
                 senders: self.senders,
                 link: self.link,

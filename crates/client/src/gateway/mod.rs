@@ -115,6 +115,7 @@ impl Gateway {
         if settings.sample_rate.is_none() {
             tracing::warn!("the program has no parameter `sample_rate`, so a wrong clock cannot be detected");
         }
+        socket::fit_buffer(&socket, &settings).map_err(Error::Listen)?;
         // Fresh pages come slower than packets do, so a backlog that needed them would only grow.
         let working_bytes = options.working_bytes(&settings);
         if working_bytes > retune_buffer::usage().resident {
@@ -181,7 +182,7 @@ impl Gateway {
             (has_credentials || sender.to_canonical().is_loopback())
                 && (options.senders.is_empty() || options.senders.iter().any(|it| it.contains(sender)))
         };
-        let listener = Listener::start(socket, queue_bytes, admits, shared.clone());
+        let listener = Listener::start(socket, queue_bytes, admits, shared.clone())?;
         Ok(Gateway { post, shared, reporter, links, listener, role, inlets })
     }
 

@@ -12,7 +12,7 @@ use retune_graph::{Graph, Slice};
 use super::Subnet;
 use super::coverage::Coverage;
 use super::decoder::Decoder;
-use crate::{Error, MIN_WINDOW, Result};
+use crate::{Error, Result};
 
 const MIN_QUEUE_BYTES: usize = 16 << 20;
 
@@ -66,7 +66,7 @@ pub struct GatewayOptions {
 impl GatewayOptions {
     /// The memory, besides the buffer, for transposed copies of the frames that are on their way to the nodes.
     pub(super) fn source_bytes(&self) -> usize {
-        MIN_WINDOW.min(2 * self.queue_bytes() - self.undecoded_bytes())
+        2 * self.queue_bytes() - self.undecoded_bytes()
     }
 
     /// The same for packets that have been read, and wait for the decoder.
@@ -82,9 +82,8 @@ impl GatewayOptions {
 
     /// The memory that a second of samples would fill, within what the gateway may use.
     pub(super) fn working_bytes(&self, settings: &Settings) -> usize {
-        let token_bytes = settings.tiling.lanes() * settings.tiling.cell_bytes();
         let most = self.buffer_bytes + self.source_bytes() + self.queue_bytes();
-        most.min((settings.sample_rate.unwrap_or(0.0) * token_bytes as f64) as usize)
+        most.min(settings.bytes_in(Duration::from_secs(1)))
     }
 
     /// `epoch` is the Unix time from which arrivals count.

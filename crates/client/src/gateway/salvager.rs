@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, OnceLock};
-use std::thread::JoinHandle;
+use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use retune_formats::Timestamp;
@@ -49,13 +49,22 @@ pub(super) struct SalvageOptions {
 pub(super) struct Salvager {
     file: Arc<SalvageFile>,
     /// `None` once it has finished.
-    writer: Option<(Sender<Record>, JoinHandle<()>)>,
+    writer: Option<(Sender<Queued>, JoinHandle<()>)>,
     fragments: u64,
     /// It is added to the number of each case, so that those of several gateways differ.
     first_case: u64,
     /// The senders whose contradictions have been noted.
     contradictors: HashSet<SocketAddr>,
     is_queue_limited: bool,
+}
+
+/// A packet that waits for the disk. It is encoded there, since the thread that decodes is short of time just when much
+/// is salvaged.
+struct Queued {
+    arrival: Arrival,
+    /// The packet is at least this long.
+    bytes: usize,
+    encode: Box<dyn FnOnce() -> Vec<u8> + Send>,
 }
 
 type Record = (Arrival, Vec<u8>);
@@ -118,7 +127,7 @@ impl Salvager {
                 shared.keep_writing(&records, written);
             })
         };
-        let writer = Some((queue, std::thread::spawn(write)));
+        let writer = Builder::new().name("salvager".into()).spawn(write).ok().map(|thread| (queue, thread));
         Salvager {
             file,
             writer,
@@ -130,15 +139,20 @@ impl Salvager {
     }
 
     pub fn save_datagram(&mut self, arrival: Arrival, datagram: &[u8], spare_bytes: usize) {
-        let (bytes, SalvageFile { options, queued_bytes, .. }) = (record_bytes(datagram), &*self.file);
+        let datagram = datagram.to_vec();
+        self.save(Queued { arrival, bytes: datagram.len(), encode: Box::new(|| datagram) }, spare_bytes);
+    }
+
+    fn save(&mut self, packet: Queued, spare_bytes: usize) {
+        let SalvageFile { options, queued_bytes, .. } = &*self.file;
         let max_queued_bytes = (options.max_queued_bytes + spare_bytes) as u64;
-        let problem = if datagram.len() > MAX_DATAGRAM_BYTES {
+        let problem = if packet.bytes > MAX_DATAGRAM_BYTES {
             "a datagram is too long for it"
         } else if self.is_queue_limited && queued_bytes.load(Relaxed) > max_queued_bytes {
             "its disk is too slow"
         } else {
-            queued_bytes.fetch_add(bytes, Relaxed);
-            match self.writer.as_ref().map(|(queue, _)| queue.send((arrival, datagram.to_vec()))) {
+            queued_bytes.fetch_add(packet.footprint(), Relaxed);
+            match self.writer.as_ref().map(|(queue, _)| queue.send(packet)) {
                 Some(Ok(())) => return,
                 _ => "its writer has ended",
             }
@@ -176,10 +190,12 @@ impl Salvager {
                 is_doubted: salvaged.is_doubted(),
                 case: salvaged.case.map(|it| self.case(it)),
                 is_undescribed: salvaged.cause.is_undescribed(),
-                bytes,
+                bytes: &[],
             };
             self.fragments += 1;
-            self.save_datagram(arrival, &fragment.encode(self.fragments), spare_bytes);
+            let (samples, index) = (salvaged.bytes.slice_ref(bytes), self.fragments);
+            let encode = Box::new(move || Fragment { bytes: &samples, ..fragment }.encode(index));
+            self.save(Queued { arrival, bytes: bytes.len(), encode }, spare_bytes);
         }
     }
 
@@ -229,8 +245,11 @@ impl Salvager {
     }
 }
 
-fn record_bytes(datagram: &[u8]) -> u64 {
-    RECORD_BYTES + datagram.len() as u64
+impl Queued {
+    /// The memory that it takes, with what is needed to encode it.
+    fn footprint(&self) -> u64 {
+        (self.bytes + size_of::<Queued>() + size_of::<Fragment>()) as u64
+    }
 }
 
 impl SalvageFile {
@@ -255,22 +274,23 @@ impl SalvageFile {
     }
 
     /// An error costs only its own batch, since the operator may make room at any time.
-    fn keep_writing(&self, records: &Receiver<Record>, written: Sender<Written>) {
+    fn keep_writing(&self, records: &Receiver<Queued>, written: Sender<Written>) {
         let mut open: Option<OpenFile> = None;
         while let Ok(first) = records.recv() {
-            let mut batch = Vec::from_iter([first].into_iter().chain(records.try_iter()).take(MAX_BATCH));
-            let batch_bytes = batch.iter().map(|(_, it)| record_bytes(it)).sum();
+            let queued = Vec::from_iter([first].into_iter().chain(records.try_iter()).take(MAX_BATCH));
+            let batch_bytes = queued.iter().map(Queued::footprint).sum();
             self.leave_if_displaced(&mut open);
             let mut file_bytes = open.as_ref().map_or(0, |it| it.bytes).max(HEADER_BYTES);
             let (max_bytes, why) = self.limit(file_bytes);
-            batch.retain(|(_, datagram)| {
-                file_bytes += record_bytes(datagram);
-                let fits = file_bytes <= max_bytes;
-                if !fits {
-                    self.lose(1, why);
+            let mut batch = Vec::new();
+            for Queued { arrival, bytes, encode } in queued {
+                let datagram = (file_bytes + bytes as u64 <= max_bytes).then(encode);
+                file_bytes += RECORD_BYTES + datagram.as_ref().map_or(bytes, Vec::len) as u64;
+                match datagram.filter(|_| file_bytes <= max_bytes) {
+                    Some(datagram) => batch.push((arrival, datagram)),
+                    None => self.lose(1, why),
                 }
-                fits
-            });
+            }
             let mut outcome = self.append(&mut open, &batch);
             // It may have been copied just before the write. A packet that is saved twice does no harm.
             if self.leave_if_displaced(&mut open) {

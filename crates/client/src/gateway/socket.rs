@@ -10,10 +10,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use nix::errno::Errno;
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::if_nametoindex;
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
+use nix::sys::socket::{
+    ControlMessageOwned, MsgFlags, SockaddrStorage, getsockopt, recvmsg, setsockopt, sockopt,
+};
 use nix::sys::time::{TimeVal, TimeValLike};
 use retune_buffer::Buffer;
 use retune_formats::spead::Arrival;
+use retune_gateway::Settings;
 use retune_net::SetupError;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, Socket, Type};
@@ -22,6 +25,8 @@ use crate::{Client, Error, Result};
 
 /// The system gives no more than its `net.core.rmem_max`.
 const SOCKET_BYTES: usize = 256 << 20;
+/// The socket must hold the packets of this time, for which the thread that reads it may be held up.
+const SOCKET_TIME: Duration = Duration::from_millis(50);
 /// A message is one datagram, or several that the kernel has coalesced.
 const MAX_MESSAGE_BYTES: usize = 1 << 16;
 const CACHE_LINE_BYTES: usize = 64;
@@ -67,6 +72,24 @@ pub fn bind(client: &Client, address: SocketAddr, interface: Option<Ipv4Addr>) -
         Ok(socket.into())
     };
     bind().map_err(Error::Listen)
+}
+
+/// Checks that the socket's buffer suits the rate. A process with `CAP_NET_ADMIN` may exceed the system's limit.
+pub(super) fn fit_buffer(socket: &UdpSocket, settings: &Settings) -> io::Result<()> {
+    // Linux doubles what it is asked for, to allow for its bookkeeping.
+    let (bytes, wanted) = (getsockopt(socket, sockopt::RcvBuf)? / 2, settings.bytes_in(SOCKET_TIME));
+    let asked = wanted.clamp(SOCKET_BYTES, i32::MAX as usize / 2);
+    if bytes < wanted && setsockopt(socket, sockopt::RcvBufForce, &asked).is_err() {
+        let milliseconds = SOCKET_TIME.as_secs_f64() * 1e3 * bytes as f64 / wanted as f64;
+        setsockopt(socket, sockopt::RcvBuf, &asked)?;
+        if getsockopt(socket, sockopt::RcvBuf)? / 2 < wanted {
+            tracing::warn!(
+                "the socket holds only {milliseconds:.1} ms of packets, so the system will drop some; run \
+                 `sysctl -w net.core.rmem_max={asked}`, or give the gateway CAP_NET_ADMIN"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// The index of the interface to which the system routes a group. Nothing is sent.
