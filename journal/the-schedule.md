@@ -48,6 +48,22 @@ The weights are exact: spectra with any lost sample are zeroed before the correl
 The writer uses h5py, so pyuvdata is an independent check. Its w agrees to 10⁻¹¹ m. Its u and v differed by up to 3.4 cm in 800 m, which I first took for my own mistake.
 pyuvdata takes the angle of north at one end of an arc of one degree, and the meridians' convergence over half of that explains the 9 arcseconds.
 
+## Figures
+
+All are of the development build, on two cores of a busy machine.
+
+`retune run --threads 1` of night.toml on 1.07 GB of noise, with 64 antennas, 1,024 channels, 4 beams and `correlate=1024`, three times in turn:
+
+| outputs | core-seconds |
+|---|---|
+| all five | 12.2, 11.6, 11.1 |
+| without `visibilities` and `counts` | 5.2, 5.0, 4.3 |
+| only `beams` and `real` | 2.9, 2.9, 2.6 |
+
+No kernel stands out in the first row's profile. A guest for just those scans that need the correlator would save that time in the others, and was not tried.
+
+With 512 antennas and 256 beams, `--check` of 200 scans took 7.3 s, a table of delays 0.02 s, and one of weights 11 s. No cluster has run a night of that size.
+
 ## What went wrong
 
 - The check that no token mixes two scans compared the outputs' times exactly, and refused night.toml's own visibilities. Their flags reach to the end of a stretch, so they are up to half a spectrum later.

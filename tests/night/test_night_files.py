@@ -165,3 +165,22 @@ def test_a_wide_band_is_in_the_beam_and_in_its_place_in_the_visibilities(tmp_pat
     data.phase(ra=place.ra.rad, dec=place.dec.rad, cat_name="there")
     for pair in (0, 1), (0, 2), (4, 5):
         assert abs(data.get_data(*pair)[0].mean() - 800) < 60
+
+
+def test_real_samples_are_followed_by_a_program_that_is_changed_as_the_manual_says(tmp_path):
+    rate, count = 80e6, 1 << 15
+    write_array(tmp_path, dict(channels=64), sample_rate=rate)
+    program = (tmp_path / "night.toml").read_text().replace('"ci8[antenna', '"i8[antenna')
+    program = program.replace('width = "sample_rate"', 'width = "sample_rate / 2"')
+    (tmp_path / "night.toml").write_text(program.replace('stretch = "channels"', 'stretch = "2 * channels"'))
+    write_scans(tmp_path, scan("a", 0, 1, record=["beams.fil", "visibilities.uvh5"]))
+    instrument, (planned,) = read(tmp_path)
+    for table in TABLES:
+        instrument.program.set_table(table, Span(planned, table, 0, count).contents(instrument))
+    turns = (FREQUENCY - rate / 4 + np.fft.rfftfreq(count, 1 / rate))[:, None] * lags(*SOURCES["A"], 0)
+    wave = np.fft.rfft(np.random.default_rng(0).normal(0, 20, count))[:, None] * np.exp(-2j * np.pi * turns)
+    samples = np.rint(np.fft.irfft(wave, axis=0)).astype(np.int8)[..., None].repeat(2, axis=-1)
+    made = instrument.program.run(
+        antennas=samples, arrived=np.ones((count // 128, 6, 2), np.uint8), threads=1
+    )
+    assert made["beams"][:, 0].mean() / (88**2 * 6**2 * 2 * 400 * 16) == pytest.approx(1, rel=0.05)

@@ -158,3 +158,27 @@ def test_a_scan_is_not_called_complete_if_its_output_ends_behind_the_horizon(nig
         "a/beams-0.fil",
         "a/visibilities.uvh5",
     ]
+
+
+def test_a_file_in_the_way_only_delays_its_output_and_output_that_is_given_up_is_reported(night):
+    write_scans(night.folder, scan("a", 0, 1), scan("b", 1, 2, "B"), scan("c", 9, 1, "C"))
+    night.start()
+    night.await_tables("c", 10)
+    (night.archive / "a").mkdir()
+    (night.archive / "a/beams-0.fil").write_text("somebody's notes")
+    night.feed(np.concatenate([sky("A", 0, 1), sky("B", 1, 2)]))
+    night.await_log("cannot record `beams` yet")
+    (night.archive / "a/beams-0.fil").rename(night.folder / "notes")
+    wait_for("the next scan's file", (night.archive / "b/beams-0.fil").exists)
+
+    night.kill()
+    night.cluster.unsubscribe(night.cluster.status()["run"]["subscriptions"][0]["name"])
+    night.feed(sky("B", 2, 4))
+    assert night.rest() < 9
+    night.start()
+    night.feed(sky("C", 4, 10.5))
+    night.finish(3)
+    assert (night.folder / "notes").read_text() == "somebody's notes"
+    assert_holds(night, "a/beams-0.fil", "A", 0, 1)
+    assert_holds(night, "c/beams-0.fil", "C", 9, 10)
+    assert [": complete" in it for it in night.log().splitlines()[-3:]] == [True, False, True]

@@ -2,15 +2,21 @@
 
 from __future__ import annotations
 
+import time
+
 from retune import _native
 from retune.observing.archive import Archive, Part, make_folder
 from retune.observing.instrument import Instrument
+
+_SKIP_SECONDS = 1.0
+"""How often output that nobody wants is let go. It costs the controller a commit."""
 
 
 class Recorder:
     def __init__(self, output: str, client: _native.Client, archive: Archive, instrument: Instrument) -> None:
         self._output, self._client, self._archive, self._instrument = output, client, archive, instrument
         self._recording: _native.Recording | None = None
+        self._next_skip = 0.0
         self.reached = 0
         """The tokens before this one are safely in their files, or belong in none."""
 
@@ -20,7 +26,9 @@ class Recorder:
         assert progress.decided is not None
         part = next((it for it in progress.parts if output in it.jobs), None)
         if part is None or (part.start > ingested and progress.end is None):
-            self._skip(instrument.tokens(output, 0, min(ingested, progress.decided)).stop)
+            if time.monotonic() >= self._next_skip:
+                self._next_skip = time.monotonic() + _SKIP_SECONDS
+                self._skip(instrument.tokens(output, 0, min(ingested, progress.decided)).stop)
             return False
 
         tokens = instrument.tokens(output, part.start, part.end)

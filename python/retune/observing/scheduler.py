@@ -28,6 +28,7 @@ from retune.observing.settings import ScheduleError
 from retune.tokens import Array, as_bytes, as_stream
 
 POLL_SECONDS = 0.25
+_POINTING_SECONDS = 0.5
 _CLOCK_TOLERANCE = 10.0
 """The seconds by which live samples may seem to come from the future before `start` is questioned."""
 
@@ -69,7 +70,7 @@ class Scheduler:
         recorders = {it: Recorder(it, self._reader._client, archive, instrument) for it in instrument.outputs}
         for output, recorder in recorders.items():
             self._keep_doing(f"record `{output}`", partial(self._record, recorder))
-        self._keep_doing("point the array", self._point)
+        self._keep_doing("point the array", self._point, _POINTING_SECONDS)
         self._keep_doing(
             "calibrate", partial(products.calibrate_next, client, archive, instrument, recorders)
         )
@@ -287,7 +288,7 @@ class Scheduler:
     def _record(self, recorder: Recorder) -> bool:
         return recorder.step(self._ingested)
 
-    def _keep_doing(self, duty: str, step: Callable[[], bool]) -> None:
+    def _keep_doing(self, duty: str, step: Callable[[], bool], pause: float = POLL_SECONDS) -> None:
         """Repeats `step` on a thread of its own, with a pause whenever it has found nothing to do."""
 
         def repeat() -> None:
@@ -301,7 +302,7 @@ class Scheduler:
                     was_busy, complaint = False, str(error)
                 except BaseException as bug:
                     return self._bugs.put(bug)
-                time.sleep(0 if was_busy else POLL_SECONDS)
+                time.sleep(0 if was_busy else pause)
 
         threading.Thread(target=repeat, name=duty, daemon=True).start()
 
