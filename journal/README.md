@@ -158,7 +158,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [One crossing on 200 machines](two-hundred-machines.md): 14 GB/s sustained under drift on the third set of machines, and where the delay goes.
 - [The tail of delay on 200 machines](tail-delay.md): lost packets and slow paths, and the hedges, windows and socket options that answer them.
 - [Switches on 1,000 machines](thousand-machines.md): a run that failed, then 2 GB/s through ten switches, moves of state and three faults.
-- [The order of reads](order-of-reads.md): reading the oldest frame first shortened a backlog's gaps, and why blocks are read twice. Not kept.
+- [The order of reads](order-of-reads.md): why a backlog had gaps and its blocks were read twice, and how much of the disks it may fill.
 - [Against Apache Flink](flink.md): the same kernels and cores under another runtime.
 
 ## Bugs

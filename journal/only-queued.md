@@ -22,7 +22,37 @@ We logged every block that a node took in, with its reason. This is one run at 2
 
 1. **A source with a queue on its own link took the dealer for silent,** and sent by the ring. Each such block crossed the network three times. Now a node's word that it hears the dealer counts from when it arrives, and the timeout is no less than that for a node's answer.
 2. **Repair moved blocks that tasks were fetching.** A block that has two sound copies now stays where it is while readers are advancing within a window of it.
-3. **Repair gave a source 8 s for a block's second copy,** although an overloaded source is further behind than that. The time now counts from that source's latest block on the node. After a change of the roster it counts from the block itself, as before.
+3. **Repair gave a source 8 s for a block's second copy,** although an overloaded source is further behind than that. The time now counts from that source's latest progress on the node. After a change of the roster it counts from the block itself, as before.
 4. **A runner stopped bidding while it waited for its disk or for look-ahead,** and so seemed to have died. It now goes on. Unless it is the worker and has the frame, its bid grows with the time by which its input is overdue.
 5. **A runner that a reader turned to gathered with no limit.** It now needs budget, or must find the worker silent itself, or waits 0.8 s after the frame is stored.
    The budget is 3% of the node's time, charged by the clock while a frame comes. It was a tenth, charged by a forecast.
+
+## What it gained
+
+These are single runs of development builds on four cores of a busy machine, with the dealer that forecast. Outputs were not compared.
+
+| lab | before | after |
+|---|--:|--:|
+| 280 MB/s offered: delivered | 142 | 197, 202, 208 |
+| 420 MB/s offered: delivered | 94 | 161, 140 |
+| three slow links at 160 MB/s: p99 delay, s | 1.04 | 1.55 |
+| one node paused for 3 s | 2.32 | 2.08, 1.93 |
+| two paused | 3.75 | 4.06 |
+| one slowed | 1.94 | 1.69 |
+| one killed | 1.98 | 1.37 |
+
+The five changes were measured together. The first table splits their gain in bytes.
+
+On a quiet machine, `scenarios/main.toml` ran in memory with three seeds, in turn with c374c22e. The new build also had the other changes since that release. Every output was exact.
+
+| | c374c22e | after |
+|---|---|---|
+| flat out under drift for 9 s, MB/s | 1,208, 1,342, 1,275 | 1,327, 1,402, 1,357 |
+| p99 delay at 1,200 MB/s for 28 s, s | 2.29, 1.09, 0.92 | 0.92, 0.89, 0.98 |
+
+## What failed, or was not built
+
+- **A budget of a sixteenth, and a wait of 1 s without it.** Under overload readers found sound workers silent, and used it all: 5% of the frames were gathered. With half of that budget, a real pause would often have found none left. So a runner's own ping decides then.
+- **Counting only a source's new blocks as its progress.** One whose window was full wrote none to its home for over 8 s, and repair copied 434 MB. A block that it settles counts too.
+- **A budget in frames.** Under the ring a slowed node needs an eighth of the frames taken over, which idle links can well afford. Time on the link is what a gathering costs.
+- **One type for all hedges.** A reader's hedge, a takeover and a hedged read still have a rule each. Only gathering has one budget, whoever asks for it.

@@ -1,46 +1,52 @@
 # The order of reads behind a backlog
 
-**Reading the oldest frame first shortened the gaps, but was not kept.** It may slow the backlog's shrinking, and it does not have blocks read once. The code is in e599947d.
+**A backlog now clears about twice as fast, and each block is read about once.** The order of reads mattered less than three kinds of repeated read.
 
 ## The problem
 
-A backlog has gaps of seconds with no switch. Readers ask for a whole window of frames, and a node gives its disk an eighth of its memory in reads, in the order of the requests. The next output waits for all of those.
+A backlog had gaps of seconds with no switch. Readers ask for a whole window of frames, and a node gave its disk an eighth of its memory in reads, in the order of the requests. The next output waited for all of those. Each block was read 1.6 times or more.
 
 ## What was built
 
-Reads for requests wait in a queue, the oldest frame first. The disk has two reads, and as many more as it ended in the last 50 ms, so no constant depends on its speed.
-Fetches, copies and checks pass the queue. A source that adopts its newest block would otherwise wait for the whole backlog.
+1. **No takeover of a frame that waits for its disk.** Its worker [goes on bidding](only-queued.md).
+2. **Reads for requests wait in a queue,** the oldest live frame first. A trailing reader's frames get one turn in four. The disk has two reads, and as many more as it ended in the last 50 ms, so no constant depends on its speed.
+   Fetches, copies and checks pass the queue. A source that adopts its newest block would otherwise wait for the whole backlog.
+3. **Look-ahead that is not in memory comes from its frame's worker,** which must read the block anyway. Without a home, the previous frame's worker read its own whole copy for a ninth of it.
+4. **A hedged read must earn the next.** A busy disk seems slow, so every node fetched its whole queue from the others, whose disks were as busy. Many of those fetches timed out, and were read twice.
+   A holder is now asked for one block at first, and for more only while it is quicker than our disk.
 
 ## Measurements
 
-Eight nodes took 11.7 MB/s in frames of 1 MiB, dealt by the ring, behind a backlog of about 110 s. Each disk moved 7.3 MB/s, which is five times its share of the input. Figures are for 35 s, and every output was exact.
-Each cluster had one core of a very crowded machine, whose load was between 60 and 300 on 32 cores. Each row is one seed on one development build, with both runs at the same time.
+Eight nodes with homes took 11.7 MB/s in frames of 1 MiB, behind a backlog of about 110 s. Each disk moved 7.3 MB/s, which is five times its share of the input.
+Each row is one run of a development build on two cores of a busy machine, and every output was exact. Frames and gaps are for 35 s. Reads are for 33 s of those, for each block of the frames that were computed then.
 
-| longest gap, s: as asked | oldest first | frames delivered: as asked | oldest first |
-|--:|--:|--:|--:|
-| 10.9 | 1.5 | 79 | 538 |
-| 1.5 | 1.9 | 533 | 536 |
-| 17.5 | 1.2 | 37 | 547 |
-| 4.0 | 1.1 | 318 | 615 |
-| 3.0 | 1.3 | 301 | 542 |
-| 1.5 | 1.0 | 559 | 614 |
-| 1.0 | 1.1 | 624 | 584 |
-| 3.5 | 0.8 | 642 | 495 |
+| dealt by the ring | frames delivered | longest gap, s | reads of a block |
+|---|--:|--:|--:|
+| before | 522 | 0.68 | about 2 |
+| 1 and 2, with at most four hedged reads at a holder | 729 | 0.38 | 1.49 |
+| those and 3 | 841 | 0.42 | 1.25 |
+| the same, with no limit on hedged reads | 841 | 0.54 | 1.25 |
+| the same, with one at a holder | 982 | 0.47 | 1.02 |
+| the same, with none | 1,189 | 0.56 | 0.88, since some were in memory |
+| **all four** | 935 | 0.45 | 1.05 |
 
-c374c22e had gaps of 6.1, 1.7, 1.2 and 4.8 s, and delivered 462, 398, 370 and 363 frames. The median read took 1.3 to 2.0 s as asked, and 0.65 to 0.76 s in order.
+| dealt by forecasts | frames delivered | longest gap, s |
+|---|--:|--:|
+| before | 654 | 1.69 |
+| 1 | 676 | 1.69 |
+| 1 and 2 | 788 | 0.59 |
+| 1 and 2, with no hedged reads | 542 | 0.85 |
+| **all four** | 774 | 0.60 |
 
-The two worst runs may show the machine more than the order, since their input was already late before the readers returned. The last two rows were the least disturbed, and there the ordered disks ended 12% and 20% fewer reads.
-Why was not traced. A short queue may lose its share of the disk to writes. No gap came below the 0.5 s that a switch needs.
+Hedged reads cost a fifth where the disks have equal work, and gain a third where they do not. They stay, since they also cover a disk that is really slow.
 
-## Why blocks are read twice
+## Wrong guesses
 
-In order, a block was still read 1.4 to 1.6 times. One run had 6,522 reads of 4,307 blocks. Only 87 repeated a read on the same node, and 2,128 were of the block's other copy. So neither the order nor the cache is the cause. There are two others:
+- That the order loses throughput because a short queue loses its share of the disk to writes. An earlier trial of the order alone, e599947d, delivered up to 23% less in its two quietest runs. Here the disks were full with the order and without it.
+- That hedged reads cause no repeats. Takeovers hid those.
 
-- A fifth of the frames were gathered by more than one node. A bid knows nothing of the disk, so a frame that only waits for its reads is taken over.
-- The previous frame's worker reads a whole block for its look-ahead, if it holds the second copy. This was seen in the trace, and not counted.
+## The room for a backlog
 
-A wrong guess was that hedged reads cause the repeats. Without them a block was read 1.7 times, and the gaps were 1.5 and 9.0 s.
-
-## What is left to try
-
-Stop takeovers of frames that only wait for a disk, and send the look-ahead with its frame. Then measure the order again on a quiet machine, with a share of the disk for reads.
+Eight disks took input until two copies filled 66% of them. The limit leaves out two disks or a twelfth, whichever is more, and 7% of the rest. That is 46% of four disks, 77% of twelve, and 85% of 24 or more.
+One of the two is for a lost node. The other is needed only if that node's partner has all the free room, which the dealer's shares make unlikely but do not rule out.
+Trusting them would raise eight disks from 70% to 80%, and change nothing from 24 on. It was not built.

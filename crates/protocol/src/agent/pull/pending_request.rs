@@ -181,6 +181,16 @@ impl<T> PendingRequest<T> {
         }
     }
 
+    /// Asks `node` in place of this one, unless it has been tried. Returns whether it did.
+    pub fn prefer(&mut self, agent: &mut Agent, node: NodeId) -> bool {
+        let is_next = self.given_up == 0 && self.width == 1 && self.nodes.get(1) == Some(&node);
+        if is_next {
+            self.nodes.swap(0, 1);
+            self.restart(agent);
+        }
+        is_next
+    }
+
     /// Turns to the next node, if there is one.
     pub fn give_up(&mut self, agent: &mut Agent) -> bool {
         let is_next = self.given_up + 1 < self.nodes.len();

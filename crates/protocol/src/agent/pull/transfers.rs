@@ -19,7 +19,7 @@ use retune_graph::Position;
 use crate::agent::Agent;
 use crate::limits::PROGRESS_INTERVAL;
 use crate::model::block::CHECKSUM;
-use crate::settings::ANSWER_PART_BYTES;
+use crate::settings::{ANSWER_PART_BYTES, REPLAY_TURN};
 use crate::{AnswerOffer, Link, Message, Nodes, Time, Urgency};
 
 /// The bytes that may be on their way, from all senders and from one. One that stalls leaves the rest to the others.
@@ -31,8 +31,6 @@ const OWN_FRAME_WINDOW: usize = 3 * WINDOW;
 const YIELDING_WINDOW: usize = ANSWER_PART_BYTES;
 /// A shadow is granted nothing while this much is on its way, so a live answer never queues behind much more.
 const SHADOW_WINDOW: usize = ANSWER_PART_BYTES;
-/// One of so many grants goes to replay before live output, so that neither can starve the other.
-const REPLAY_TURN: u64 = 4;
 
 /// Smaller is granted first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -276,3 +276,11 @@ pub struct Watermarks {
     /// The latest position of any table version whose record has been dropped for want of room.
     pub last_forgotten: Option<Position>,
 }
+
+impl Watermarks {
+    /// Work that ends by this position is replay. Punctual readers are always a little apart, most of all those of
+    /// outputs that are made from each other.
+    pub(crate) fn punctual_from(&self) -> Position {
+        Position(self.live.0.saturating_sub(self.window / 2))
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! The blocks of a dead worker's frame lie on all the homes, which all turn to the same replacement. So a copy waits
 //! for its receiver's grant as a source's block does, and both ends pace the *calm* ones, which hold up no output.
+//! A *move* is a calm copy of a block that has two already, as in a drain. Moves come last, and keep no queue on a link.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +10,9 @@ use std::time::Duration;
 use retune_compiler::NodeId;
 
 use super::block_index::BlockIndex;
+use super::pace::Pace;
 use crate::agent::Agent;
+use crate::estimate::SLACK;
 use crate::machine::ms;
 use crate::model::block::{Holder, Key, Label};
 use crate::node::send_budget::SendBudget;
@@ -23,6 +26,8 @@ const WINDOW_BYTES: usize = 4 << 20;
 const WINDOW_COPIES: usize = 256;
 /// How many blocks are looked at for one whose window is not full.
 const LOOKAHEAD: usize = 64;
+/// Only so many moves are under way as are answered in this time, which includes two round trips and a sync.
+const MOVE_TIME: Duration = SLACK;
 /// The rate at which a node sends calm copies, and at which it takes them from all others together.
 const BYTES_PER_SECOND: f64 = 150e6;
 const BURST: Duration = ms(100);
@@ -31,16 +36,25 @@ const MAX_CALM_OFFERS: usize = 4096;
 
 /// The copies that this node is to send.
 pub(super) struct CopySender {
-    /// Blocks to copy and where to, by whether they are calm.
-    queued: BTreeMap<(bool, Key), NodeId>,
+    /// Blocks to copy and where to.
+    queued: BTreeMap<(Need, Key), NodeId>,
+    moves: Pace,
     transfers: BTreeMap<Key, Transfer>,
     bandwidth: TokenBucket,
+}
+
+/// Why a block is copied, the most pressing first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Urgent,
+    Calm,
+    Move,
 }
 
 struct Transfer {
     label: Label,
     to: NodeId,
-    is_calm: bool,
+    need: Need,
     step: Step,
     deadline: Time,
 }
@@ -59,23 +73,31 @@ fn window_bytes(label: Label) -> usize {
 impl Default for CopySender {
     fn default() -> CopySender {
         let bandwidth = TokenBucket::new(BYTES_PER_SECOND, BURST);
-        CopySender { queued: BTreeMap::new(), transfers: BTreeMap::new(), bandwidth }
+        CopySender { queued: BTreeMap::new(), moves: Pace::default(), transfers: BTreeMap::new(), bandwidth }
     }
 }
 
 impl CopySender {
     pub fn queue(&mut self, key: Key, to: NodeId, is_calm: bool) {
-        self.queued.insert((is_calm, key), to);
+        self.queued.insert((if is_calm { Need::Calm } else { Need::Urgent }, key), to);
+    }
+
+    pub fn queue_move(&mut self, key: Key, to: NodeId) {
+        self.queued.insert((Need::Move, key), to);
     }
 
     pub fn contains(&self, key: Key) -> bool {
         self.transfers.contains_key(&key)
-            || [false, true].iter().any(|&calm| self.queued.contains_key(&(calm, key)))
+            || [Need::Urgent, Need::Calm, Need::Move]
+                .iter()
+                .any(|&need| self.queued.contains_key(&(need, key)))
     }
 
     /// The copy of `key` has been stored or refused.
-    pub fn answered(&mut self, key: Key) {
-        self.transfers.remove(&key);
+    pub fn answered(&mut self, now: Time, key: Key) {
+        if self.transfers.remove(&key).is_some_and(|transfer| transfer.need == Need::Move) {
+            self.moves.note_end(now);
+        }
     }
 
     pub fn lost(&mut self, node: NodeId) {
@@ -110,18 +132,22 @@ impl CopySender {
         if self.queued.is_empty() {
             return;
         }
-        let mut windows: BTreeMap<(bool, NodeId), usize> = BTreeMap::new();
+        let mut windows: BTreeMap<(Need, NodeId), usize> = BTreeMap::new();
         for transfer in self.transfers.values() {
-            *windows.entry((transfer.is_calm, transfer.to)).or_default() += window_bytes(transfer.label);
+            *windows.entry((transfer.need, transfer.to)).or_default() += window_bytes(transfer.label);
         }
-        while let Some((&(is_calm, key), &to)) = self
+        let moving = self.transfers.values().filter(|transfer| transfer.need == Need::Move).count();
+        let mut moves_left = (self.moves.items_in(agent.now, MOVE_TIME) + 1).saturating_sub(moving);
+        while let Some((&(need, key), &to)) = self
             .queued
             .iter()
             .take(LOOKAHEAD)
-            .find(|&(&(is_calm, _), &to)| windows.get(&(is_calm, to)) < Some(&WINDOW_BYTES))
+            .find(|&(&(need, _), &to)| windows.get(&(need, to)) < Some(&WINDOW_BYTES))
+            && let is_calm = need != Need::Urgent
+            && (need != Need::Move || moves_left > 0)
             && (!is_calm || self.bandwidth.has_credit(agent.now))
         {
-            self.queued.remove(&(is_calm, key));
+            self.queued.remove(&(need, key));
             let is_due = need_repair(key) && !self.transfers.contains_key(&key);
             let Some(item) = block_index.held.get(&key).map(|held| held.item).filter(|_| is_due) else {
                 continue;
@@ -130,8 +156,9 @@ impl CopySender {
             // Urgent copies exceed the rate, which must not hold up the others afterwards.
             self.bandwidth.forgive_debt(agent.now);
             self.bandwidth.spend(agent.now, label.len);
-            *windows.entry((is_calm, to)).or_default() += window_bytes(label);
-            self.transfers.insert(key, Transfer { label, to, is_calm, step: Step::Offered, deadline });
+            *windows.entry((need, to)).or_default() += window_bytes(label);
+            moves_left -= usize::from(need == Need::Move);
+            self.transfers.insert(key, Transfer { label, to, need, step: Step::Offered, deadline });
             agent.send(Link::Node(to), Message::OfferCopy { item, is_calm });
             agent.watch(to);
         }

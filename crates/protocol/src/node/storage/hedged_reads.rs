@@ -2,7 +2,10 @@
 //!
 //! Those who ask the node for a block, or for a task, then wait no longer than they would for a sound one. The disk is
 //! still given one read at a time, which shows when it has recovered. A fetch that fails or is late goes to the disk
-//! after all, and its holder is left alone for a while. So if all disks are equally slow, few blocks cross the network.
+//! after all.
+//!
+//! A disk that is merely busy seems slow too, and then so do all the others. So a holder is asked for one block at first,
+//! and for one more at a time whenever it has been quicker than our disk. One that has not is left alone for a while.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -44,9 +47,23 @@ pub(super) struct HedgedReads {
     began: Time,
     /// When the last slow read ended, and how long it had taken.
     last_slow: Option<(Time, Duration)>,
-    /// Whom each block has been asked of, and when that is late.
-    fetching: BTreeMap<Label, (NodeId, Time)>,
-    resting_until: BTreeMap<NodeId, Time>,
+    fetching: BTreeMap<Label, Fetch>,
+    holders: BTreeMap<NodeId, Holder>,
+}
+
+struct Fetch {
+    holder: NodeId,
+    /// When our own disk would have read the block, and when the fetch is given up.
+    due: Time,
+    deadline: Time,
+}
+
+#[derive(Default)]
+struct Holder {
+    /// The fetches that are under way, and how many more than one it has earned.
+    fetches: usize,
+    earned: usize,
+    resting_until: Time,
 }
 
 impl HedgedReads {
@@ -90,31 +107,46 @@ impl HedgedReads {
         self.overrun(now).max(recent.map(|(_, took)| took))
     }
 
-    /// The reads that wait for the disk alone.
-    pub fn unhedged(&self) -> impl Iterator<Item = Label> {
-        self.on_disk.iter().map(|&(label, _)| label).filter(|label| !self.fetching.contains_key(label))
+    /// The reads that wait for the disk alone, if it has stalled. They cannot be called back, so a hedge reads them twice.
+    pub fn stalled(&self, now: Time) -> impl Iterator<Item = Label> {
+        let has_stalled = now >= self.began + FETCH_TIMEOUTS.0;
+        let labels = self.on_disk.iter().map(|&(label, _)| label);
+        labels.filter(move |label| has_stalled && !self.fetching.contains_key(label))
     }
 
     /// Returns whether to fetch the block from `holder`.
     pub fn begin_fetch(&mut self, now: Time, label: Label, holder: NodeId) -> bool {
-        self.resting_until.retain(|_, until| now < *until);
-        let Some(took) = self.slowness(now).filter(|_| !self.resting_until.contains_key(&holder)) else {
-            return false;
+        let Some(took) = self.slowness(now).filter(|_| !self.fetching.contains_key(&label)) else {
+            return self.fetching.contains_key(&label);
         };
-        self.fetching.insert(label, (holder, now + took.clamp(FETCH_TIMEOUTS.0, FETCH_TIMEOUTS.1)));
-        true
+        let known = self.holders.entry(holder).or_default();
+        let may_ask = now >= known.resting_until && known.fetches <= known.earned;
+        if may_ask {
+            known.fetches += 1;
+            let deadline = now + took.clamp(FETCH_TIMEOUTS.0, FETCH_TIMEOUTS.1);
+            self.fetching.insert(label, Fetch { holder, due: deadline.min(now + took), deadline });
+        }
+        may_ask
     }
 
     /// Returns whether the block had been asked for.
-    pub fn end_fetch(&mut self, label: Label) -> bool {
-        self.fetching.remove(&label).is_some()
+    pub fn end_fetch(&mut self, now: Time, label: Label) -> bool {
+        let Some(Fetch { holder, due, .. }) = self.fetching.remove(&label) else { return false };
+        let known = self.holders.get_mut(&holder).expect("it was asked");
+        known.fetches -= 1;
+        match now < due {
+            true => known.earned += 1,
+            false => (known.earned, known.resting_until) = (0, now + HOLDER_REST),
+        }
+        true
     }
 
     /// Gives up the fetches that are late, and returns their blocks.
     pub fn take_late(&mut self, now: Time) -> Vec<Label> {
-        let late = Vec::from_iter(self.fetching.extract_if(.., |_, &mut (_, deadline)| now >= deadline));
-        self.resting_until.extend(late.iter().map(|&(_, (holder, _))| (holder, now + HOLDER_REST)));
-        late.into_iter().map(|(label, _)| label).collect()
+        let late = self.fetching.iter().filter(|(_, fetch)| now >= fetch.deadline);
+        let late = Vec::from_iter(late.map(|(&label, _)| label));
+        late.iter().for_each(|&label| _ = self.end_fetch(now, label));
+        late
     }
 }
 
@@ -152,5 +184,21 @@ mod tests {
         assert_eq!([999, 1000].map(|now| reads.take_late(ms(now))), [vec![], vec![label(1)]]);
         assert_eq!([1, 2].map(|node| reads.begin_fetch(ms(1500), label(2), NodeId(node))), [false, true]);
         assert!(reads.begin_fetch(ms(3000), label(3), NodeId(1)));
+    }
+
+    #[test]
+    fn a_holder_is_asked_for_more_blocks_at_once_only_while_it_is_quicker_than_the_disk() {
+        let mut reads = HedgedReads::default();
+        reads.begin_read(Time::ZERO, label(0), 8);
+        let mut round = |now, took| {
+            let asked =
+                (1..10).take_while(|&frame| reads.begin_fetch(ms(now), label(frame), NodeId(1))).count();
+            (1..10).for_each(|frame| _ = reads.end_fetch(ms(now + took), label(frame)));
+            asked
+        };
+        assert_eq!(
+            [round(100, 10), round(110, 10), round(120, 150), round(300, 10), round(2300, 10)],
+            [1, 2, 4, 0, 1]
+        );
     }
 }

@@ -25,6 +25,7 @@ mod hedged_reads;
 mod ingress;
 mod inventory_poll;
 mod juror;
+mod pace;
 mod partners;
 mod quarantine;
 mod read_queue;
@@ -307,7 +308,8 @@ impl Storage {
                 self.put(cx, room, Some(link), item, is_intact(item.label.body_crc), body);
             }
             (Message::Fetched(item), Link::Node(_))
-                if is_intact(item.label.body_crc) && self.take_hedged_read(item.label, &body) => {}
+                if is_intact(item.label.body_crc)
+                    && self.take_hedged_read(cx.agent.now, item.label, &body) => {}
             (Message::Fetched(item), Link::Node(_)) => {
                 self.put(cx, room, None, item, is_intact(item.label.body_crc), body);
                 self.resume_offers(cx, room);
@@ -462,7 +464,7 @@ impl Storage {
                 return Some(effect);
             }
         }
-        self.next_queued_read(agent.now).map(Effect::Read)
+        self.next_queued_read(agent).map(Effect::Read)
     }
 }
 

@@ -70,7 +70,7 @@ impl Storage {
 
     /// A copy that we sent has been stored.
     pub(super) fn stored(&mut self, cx: &mut Context, node: NodeId, label: Label, receipt: SignedReceipt) {
-        self.repair.sender.answered(label.key);
+        self.repair.sender.answered(cx.agent.now, label.key);
         if let Some(source) = self.relays.end(label.key) {
             cx.agent.send(source, Message::Relayed { label, receipt });
         }

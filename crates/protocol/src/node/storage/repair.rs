@@ -17,6 +17,7 @@ use crate::agent::Agent;
 use crate::backoff::Backoff;
 use crate::machine::ms;
 use crate::model::block::{Holder, Item, Key, Label, Receipt, SourceId};
+use crate::model::frames::first_frame_needed;
 use crate::model::view::State;
 use crate::node::send_budget::SendBudget;
 use crate::settings::{IDLE_TIMEOUT, MAX_ITEMS_PER_TICK, RETRY_INTERVAL};
@@ -25,7 +26,7 @@ use crate::{Link, Message, Nodes, Time, ViewVersion};
 /// How long a new block's source has to say that it is replicated.
 const SETTLE_TIMEOUT: Duration = ms(1500);
 /// While its frame is not yet acknowledged, the second copy is probably in a queue, which another would only lengthen.
-/// The block is then left to its source until that has sent nothing for this long.
+/// The block is then left to its source until that has got no further for this long.
 const BUSY_SETTLE_TIMEOUT: Duration = ms(8000);
 /// Most blocks that lose a partner are consumed within this time, and copying them would only add load.
 const REPAIR_DELAY: Duration = ms(700);
@@ -43,8 +44,8 @@ pub(super) struct Repair {
     /// When each node last refused a copy.
     last_refusals: BTreeMap<NodeId, Time>,
     repaired: ViewVersion,
-    /// When each source's latest block was synced here.
-    last_blocks: BTreeMap<SourceId, Time>,
+    /// When each source last had a block synced here, or settled one.
+    last_progress: BTreeMap<SourceId, Time>,
     /// How far the foremost reader has got, and since when.
     delivered: (Position, Time),
 }
@@ -124,6 +125,12 @@ fn is_acknowledged(agent: &Agent, key: Key) -> bool {
     frame(key).is_some_and(|frame| frame < frames)
 }
 
+/// Whether no task needs the frame any more.
+fn is_only_kept(agent: &Agent, frame: u64) -> bool {
+    let run = agent.resolved.run.as_ref();
+    run.is_some_and(|run| frame < first_frame_needed(&run.graph, agent.view().marks.floor))
+}
+
 /// Whether nobody can compute from the block until it is repaired.
 fn is_urgent(agent: &Agent, held: &Held, candidates: &[NodeId]) -> bool {
     held.item.replicated < held.item.label.len || !agent.me.is_some_and(|me| candidates.contains(&me))
@@ -145,7 +152,7 @@ impl Repair {
     /// A new block is its source's to settle, for a while.
     pub fn expect(&mut self, now: Time, key: Key) {
         let Key::Input { source, .. } = key else { return };
-        self.last_blocks.insert(source, now);
+        self.last_progress.insert(source, now);
         self.await_source(key, now + SETTLE_TIMEOUT, Some(now));
     }
 
@@ -171,7 +178,7 @@ impl Repair {
     /// acknowledged with a copy on the lost node.
     fn is_awaited(&self, agent: &Agent, held: &Held) -> bool {
         let key @ Key::Input { frame, source } = held.item.label.key else { return false };
-        let active = self.last_blocks.get(&source).filter(|_| held.arrived == agent.view().roster.changed);
+        let active = self.last_progress.get(&source).filter(|_| held.arrived == agent.view().roster.changed);
         let since = self.repair_tasks[&key].awaited_since.map(|own| *active.unwrap_or(&own));
         agent.is_arriving(frame) && since.is_some_and(|since| agent.now < since + BUSY_SETTLE_TIMEOUT)
     }
@@ -215,6 +222,11 @@ impl Repair {
         let candidates = agent.resolved.holders_of(label.key);
         if settles && agent.resolved.standing_bytes(held.item) == label.len {
             held.item.replicated = label.len;
+            if let Key::Input { source, .. } = label.key
+                && self.repair_tasks.get(&label.key).is_some_and(|it| it.awaited_since.is_some())
+            {
+                self.last_progress.insert(source, agent.now);
+            }
         }
         // The newest word wins. Whoever comes to rely on us is then our partner too, in place of one that may have
         // freed its copy without telling us.
@@ -271,7 +283,7 @@ impl Repair {
     }
 
     pub fn refused(&mut self, now: Time, node: NodeId, key: Key) {
-        self.sender.answered(key);
+        self.sender.answered(now, key);
         self.last_refusals.insert(node, now);
         if let Some(oldest) = frame(key).into_iter().chain(self.backoff.reason(node).copied()).min() {
             self.backoff.begin(node, now + REFUSAL_TIMEOUT, oldest);
@@ -353,11 +365,16 @@ impl Repair {
                 Some(held) if is_safe(agent, held, &candidates) => self.forget(key),
                 Some(held) if !lacking.is_empty() => {
                     let is_calm = !is_urgent(agent, held, &candidates);
-                    let can_wait = is_calm
-                        && worth(agent, held.partner, &candidates) == Worth::Misplaced
-                        && self.is_being_consumed(agent, frame);
-                    if !can_wait && let Some(to) = self.destination(agent, held, frame, &lacking) {
-                        self.sender.queue(key, to, is_calm);
+                    let to = self.destination(agent, held, frame, &lacking);
+                    match (to, worth(agent, held.partner, &candidates)) {
+                        (None, _) => {}
+                        (_, Worth::Misplaced) if is_calm && self.is_being_consumed(agent, frame) => {}
+                        (Some(to), Worth::Misplaced | Worth::Passing)
+                            if is_calm || is_only_kept(agent, frame) =>
+                        {
+                            self.sender.queue_move(key, to)
+                        }
+                        (Some(to), _) => self.sender.queue(key, to, is_calm),
                     }
                     self.schedule(key, agent.now + RETRY_INTERVAL);
                 }
