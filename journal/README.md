@@ -85,8 +85,9 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [State by name](state-by-name.md): one definition, the carry, serves switches, crashes and the floor.
 - [One part at a time](mirrors.md): unchanged tasks are renamed, an heir mirrors a late owner, and a new owner opens its links first.
 - [A reader that was away](trailing-reader.md): its output is kept on disk, and recalled across switches.
-- [Rehearsals](rehearsal.md): a plan runs as a shadow before it takes over, and only what nodes measure can withdraw it.
-- [One gate for unproven plans](switch-gate.md): what a rehearsal cannot show is judged by the plan's bytes and by probes of the links.
+- [Commit, guard, undo](guard.md): a plan takes over at once, the old one makes any output that is late, and a bad one is undone.
+- [Rehearsals](rehearsal.md), superseded: a plan ran as a shadow before it took over.
+- [One gate for unproven plans](switch-gate.md), superseded: what a rehearsal could not show was judged by the plan's bytes and by probes of the links.
 - [The switch](switch.md): nothing is held back, and the old plan serves until the new one answers.
 - [The stalls that were left](switch-stalls.md): what the switches showed at full size, and the cause of each stall.
 - [The first switch](switch-cushion.md): what a ramp and a cushion cured, and what they only hid.

@@ -1,5 +1,7 @@
 # Rehearsals
 
+**Superseded** by [the guard](guard.md), which has replaced rehearsals.
+
 2027-01-08. A rehearsal has replaced [the forecast and the trial](switch.md) of a switch.
 
 ## The problem

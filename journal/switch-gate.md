@@ -1,5 +1,7 @@
 # One gate for unproven plans
 
+**Superseded** by [the guard](guard.md). The gate and its probes are gone.
+
 ## The problem
 
 A [rehearsal](rehearsal.md) passed a plan if nothing spoke against it. On busy cores, and between rare frames, nothing can: see [E18](bugs/E18-switch-to-fetched-on-slow-links.md) and [E19](bugs/E19-at-70-load-a-plan-that.md).

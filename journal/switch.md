@@ -1,5 +1,7 @@
 # The switch
 
+Its forecast and its trial are **superseded** by [the guard](guard.md).
+
 2027-01-04. Consumers hold nothing back. The old plan serves a reader until the new one answers it, and stays for as
 long as any reader depends on it. Live output never waits for a replay. A switch is judged by stall, slip and least rate.
 

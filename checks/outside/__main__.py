@@ -19,8 +19,8 @@ from pathlib import Path
 import absences  # noqa: F401 (it adds its scenes)
 import homes  # noqa: F401 (it adds its scenes)
 import laggards  # noqa: F401 (it adds its scenes)
+import probations  # noqa: F401 (it adds its scenes)
 import record
-import rehearsals  # noqa: F401 (it adds its scenes)
 import restarts  # noqa: F401 (it adds its scenes)
 import spoil
 import upgrades  # noqa: F401 (it adds its scenes)

@@ -28,4 +28,4 @@ A refusal takes one more probe, which may run beside the shadow. A hiccup that c
 
 ## Tests
 
-[a_hiccup_during_the_probes_has_no_sound_plan_withdrawn](../../crates/sim/tests/main/rehearsals.rs)
+[a_hiccup_during_the_probes_has_no_sound_plan_withdrawn](../../crates/sim/tests/main/probation.rs)

@@ -15,7 +15,7 @@ Of 240 switches on a simulated network with uneven delays, 4 were called off bef
 
 ## Tests
 
-`one_peak_of_lag_does_not_withdraw_a_plan_but_peaks_that_go_on_do` in `plans/rehearsal.rs`, and the count in [rehearsals.rs](../../crates/sim/tests/main/rehearsals.rs)
+`one_peak_of_lag_does_not_withdraw_a_plan_but_peaks_that_go_on_do` in `plans/rehearsal.rs`, and the count in [probation.rs](../../crates/sim/tests/main/probation.rs)
 
 ## Cost
 

@@ -50,7 +50,7 @@ The busiest node needed 0.70 to 1.02 s for each frame of that plan, and frames c
 | a frame takes 371 to 440 ms longer | 3 | the cost model, since most nodes had yet to time all their tasks. Those timed so far gave 183 to 277 ms |
 | only one frame in 1,023 ms | 1 | the nodes' times |
 
-These are [the stated rules](../../docs/plans.md#rehearsals), so nothing was changed. It is not known whether those switches would have stalled for over 500 ms.
+These are [the stated rules](../../docs/plans.md#probation), so nothing was changed. It is not known whether those switches would have stalled for over 500 ms.
 The test's mark also excuses a switch to `unfused` that is called off as too slow. It excuses no other refusal, none of `dealt`, and no broken promise but that on stalls.
 
 ## Cost

@@ -37,13 +37,11 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E11](E11-overload-with-state.md) | Near or beyond a plan's limit, a program with state stalls for a little over 500 ms | 7f1b9d7c, 132bfaa6, c9b9f6f0 | [a_new_shard_need_not_redo_what_a_fast_old_one_has_answered](../../crates/sim/tests/main/state.rs) | Ten causes are mended, and one in part. Two wider priorities for the foremost reader moved the stalls elsewhere |
 | [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
 | [E24](E24-a-drain-fills-slow-links.md) | The copies of a drain fill slow links, and stall output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
-| [E25](E25-probes-on-very-slow-links.md) | On very slow links, probes still hold up a frame |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
-| [F53](F53-a-sound-link-is-blamed.md) | A sound plan or a drain is called off, and a sound link is blamed |  | [rehearsals.rs](../../crates/sim/tests/main/rehearsals.rs) | One fix could not be proven |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output is slow for too long when nodes with heavy state slow down |  | [tests.rs](../../crates/sim/examples/drift/tests.rs) | No fix was tried |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
 | [G8](G8-forced-switch-of-kurtosis.md) | A forced switch of `kurtosis` to `unfused` once stalled for 1.3 s, and overstepped the memory | 6bdf862b | [test_forced_switches_of_kurtosis_do_not_stall](../../tests/switches/test_kurtosis.py) | The cause is mended: memory is touched while a plan is prepared. Its test has passed too few times, and on slower cores the switch is called off |
@@ -81,6 +79,8 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source took sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A noisy antenna among three takes `leave_out` |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` let a blind majority set the gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Solving takes 3 to 7 times as long with 512 antennas |
 | [B94](B94-the-only-copy-of-a-run.md) | A controller that was given `--dir` alone had the only copy of its run | with its tests | [test_only_copy.py](../../tests/control/test_only_copy.py) | It needs `--mirror` or `--no-mirror` |
+| [F53](F53-a-sound-link-is-blamed.md) | A sound plan or a drain was called off, and a sound link was blamed | with [the guard](../guard.md) | [probation.rs](../../crates/sim/tests/main/probation.rs) | None: no link is probed for a switch |
+| [E25](E25-probes-on-very-slow-links.md) | On very slow links, probes held up a frame | with [the guard](../guard.md) | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | None: no link is probed for a switch |
 | [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |
 | [A127](A127-a-receipt-for-an-overtaken-block.md) | The receipt for a block that had been overtaken could settle its overruled part | with its test | [ingress.rs](../../crates/protocol/src/node/storage/ingress.rs) | None |
@@ -113,7 +113,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C102](C102-a-slow-node-that-rejoins.md) | With the tuner off, a slow node that joins is given state, and output crawls | with its tests | [a_slow_node_that_rejoins_does_not_make_output_crawl](../../crates/sim/tests/main/moves.rs) | on its page |
 | [C80](C80-one-slow-link-with-the-tuner.md) | One slow link with the tuner off, or one slow disk, stopped a program with state | with its tests | [test_slow_reads.py](../../tests/storage/test_slow_reads.py) | A paused plan is no longer a frozen baseline beside a node that crawls |
 | [E23](E23-probes-held-up-a-frame.md) | The probes of a slow link held up a frame | with its tests | [test_slow_links.py](../../tests/switches/test_slow_links.py) | On slow links a switch is answered up to 8 s later |
-| [E22](E22-a-hiccup-during-a-probe.md) | A hiccup of the network during a probe has a sound plan withdrawn | with its tests | [a_hiccup_during_the_probes_has_no_sound_plan_withdrawn](../../crates/sim/tests/main/rehearsals.rs) | A refusal takes one more probe, which may run beside the shadow |
+| [E22](E22-a-hiccup-during-a-probe.md) | A hiccup of the network during a probe has a sound plan withdrawn | with its tests | [a_hiccup_during_the_probes_has_no_sound_plan_withdrawn](../../crates/sim/tests/main/probation.rs) | A refusal takes one more probe, which may run beside the shadow |
 | [C57](C57-small-nodes-at-full-speed.md) | in plain use at full speed, a small node goes beyond its memory | with its tests | [test_small_nodes.py](../../tests/large/test_small_nodes.py) | Small nodes cache fewer blocks, and take more page faults when nearly full |
 | [C90](C90-memory-a-gateway-takes-five-times.md) | Memory: a gateway takes five times its `--buffer`, a stored run goes 40% beyond `--memory`, and `run` grows with a VDIF file | with its tests | [test_small_frames.py](../../tests/gateway/test_small_frames.py) | Batches of up to eight spectra with many channels always form beams by panels |
 | [D24](D24-memory-under-attack.md) | attacks still take a small node up to a fifth beyond its memory | with its tests | [test_attacks.py](../../tests/large/test_attacks.py) | As for C57 |
@@ -186,7 +186,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A80](A80-update-of-a-replaced-table.md) | `set` on a replaced program's table succeeded and did nothing | with its tests | [test_tables_after_replace.py](../../tests/guests/test_tables_after_replace.py) | None is known |
 | [F40](F40-removing-an-output-drops-a-pinned.md) | Removing an output dropped a pinned plan, and a history dropped a guest whose name came again | with its tests | [test_pinned_plan.py](../../tests/guests/test_pinned_plan.py) | What is left of such a plan is not fused anew |
 | [F41](F41-a-best-effort-reader-misses-output.md) | A best-effort reader missed output too soon, and a host on small disks waited for a best-effort guest | with its tests | [test_best_effort_slack.py](../../tests/guests/test_best_effort_slack.py) | On full disks, a best-effort guest with state is evicted sooner |
-| [F43](F43-sound-plans-are-withdrawn.md) | One peak of lag withdrew a sound plan | with its tests | [rehearsals.rs](../../crates/sim/tests/main/rehearsals.rs) | 1 of 240 is still called off on a network with uneven delays |
+| [F43](F43-sound-plans-are-withdrawn.md) | One peak of lag withdrew a sound plan | with its tests | [probation.rs](../../crates/sim/tests/main/probation.rs) | 1 of 240 is still called off on a network with uneven delays |
 | [D27](D27-names-that-callers-choose-reach-an.md) | Names that callers choose reach an operator's terminal with their escape codes | with its tests | [text.rs](../../crates/cli/src/text.rs) | Speed was not measured |
 | [B86](B86-a-viewer-freed-kept-input.md) | A best-effort reader of a failed scan had its kept input freed | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | `status` lists those subscriptions for longer |
 | [B87](B87-a-monitor-passed-for-an-heir.md) | A monitor passed for the heir of a scan that failed at its start | with its tests | [test_kept_input.py](../../tests/guests/test_kept_input.py) | A side guest that has failed may need a discard |

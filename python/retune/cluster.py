@@ -263,7 +263,7 @@ class Cluster:
     ) -> int:
         """Moves to another plan, which leaves out the nodes `without`. Returns its epoch once it has taken over.
 
-        A plan that fails its rehearsal raises `ClusterError`. `force` accepts one that only overloads the cores.
+        A plan that proves too slow is undone, and raises `ClusterError`. `force` accepts one that only falls behind.
         """
         return self._client.switch(layout, _listed(without), force)
 

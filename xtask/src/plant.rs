@@ -5,8 +5,8 @@ mod builds;
 mod gateway;
 mod guests;
 mod moves;
-mod rehearsal;
 mod trailing;
+mod undo;
 mod upgrades;
 
 use std::path::Path;
@@ -35,7 +35,7 @@ const SUBJECTS: [Subject; 22] = [
     trailing::SUBJECT,
     moves::MIRRORS,
     upgrades::VERSIONS,
-    rehearsal::SUBJECT,
+    undo::SUBJECT,
     blocks::ROOM,
     blocks::ROT,
     blocks::KEPT,

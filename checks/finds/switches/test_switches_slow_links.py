@@ -31,8 +31,7 @@ def eight_nodes(bed, link_rate, period, **links):
     return Stream(bed, grinding(bed, 0, lanes=352), period, lanes=352, layout="dealt")
 
 
-@pytest.mark.open_bug("E25", shows="stall", timing=True)
-def test_probes_do_not_hold_up_a_frame_that_takes_seven_seconds(bed):
+def test_a_switch_does_not_hold_up_a_frame_that_takes_seven_seconds(bed):
     eight_nodes(bed, 2e5, 10).through(lambda: bed.cluster.switch("fetched", force=True), settle=2, watch=12)
 
 

@@ -77,6 +77,11 @@ impl Tuner {
         self.switching.note_withdrawal(now);
     }
 
+    /// The newest plan has been undone, and the one before it runs again. If it was the tuner's, the next best is tried.
+    pub fn note_undo(&mut self, now: Duration) {
+        self.switching.note_undo(now);
+    }
+
     /// `known`, with what has been measured: for plans that others ask for.
     pub fn machines(&self, known: &Machines) -> Machines {
         self.model.dependable(known)

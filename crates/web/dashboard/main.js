@@ -43,6 +43,8 @@ function showHeader(status, mayControl, shortfall) {
   showState(STATE_TONES[state] ?? "", state);
   const facts = run ? [run.program.split("/").pop(), `epoch ${status.epoch}`, run.tuning ? "tuner on" : "tuner paused"] : [];
   if (run?.preparing) facts.push(`preparing epoch ${run.preparing}`);
+  if (run?.on_probation) facts.push(`epoch ${run.on_probation} on probation`);
+  if (run?.undone) facts.push(`epoch ${run.undone} undone`);
   $("#facts").textContent = [...facts, `led by ${status.controller}${status.confirmed ? "" : ", unconfirmed"}`].join("  ·  ");
   $("#right").textContent = mayControl ? "may control" : "watching only";
   $("#tune").hidden = $("#switch").hidden = !(mayControl && run);

@@ -34,8 +34,8 @@ const OF_RUN: &[Figure<RunStatus>] = &[
     ("confirmed_positions_total", "All output before this is confirmed.", |it| it.floor as f64),
     ("store_used_ratio", "Of the room for input. At 1, ingress is held.", RunStatus::store_used),
     ("tuning", "Whether the tuner is on.", |it| it.tuning.into()),
-    ("switching", "Whether a plan is being prepared or rehearsed, or two overlap.", |it| {
-        (it.preparing.is_some() || it.plans.len() > 1).into()
+    ("switching", "Whether a plan is being prepared, or two overlap.", |it| {
+        (it.preparing.or(it.undone).is_some() || it.plans.len() > 1).into()
     }),
 ];
 

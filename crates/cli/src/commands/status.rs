@@ -98,7 +98,13 @@ fn summary(run: &RunStatus) -> Vec<String> {
     lines.extend(
         run.plans.iter().map(|plan| format!("epoch {} from {}: {}", plan.epoch, plan.cut, plan.summary)),
     );
-    lines.extend(run.preparing.map(|epoch| format!("epoch {epoch} is being prepared or rehearsed")));
+    lines.extend(run.preparing.map(|epoch| format!("epoch {epoch} is being prepared")));
+    lines.extend(
+        run.on_probation.map(|epoch| format!("epoch {epoch} is on probation, and may yet be undone")),
+    );
+    lines.extend(
+        run.undone.map(|epoch| format!("epoch {epoch} has been undone, and is handing its work back")),
+    );
     // All that are still open, and the latest few of the others.
     let (open, mut closed): (Vec<_>, Vec<_>) = run.filled.iter().partition(|filled| filled.end.is_none());
     closed.sort_by_key(|filled| filled.end);

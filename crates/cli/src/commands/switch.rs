@@ -22,10 +22,10 @@ pub struct Switch {
     // journal/switch-cushion.md.
     #[arg(long)]
     stop_the_world: bool,
-    /// Switch even if the nodes' cores cannot carry the load under the new plan
-    // Gains nothing that can be measured. Off because a plan whose rehearsal shows that it carries under 90% of the
+    /// Switch even if the nodes cannot carry the load under the new plan
+    // Gains nothing that can be measured. Off because a plan whose probation shows that it carries under 90% of the
     // load falls behind. Turn it on to try such a plan, or if a backlog is acceptable. It does not allow a stall.
-    // See journal/rehearsal.md.
+    // See journal/guard.md.
     #[arg(long)]
     force: bool,
 }

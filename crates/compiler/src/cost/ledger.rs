@@ -26,8 +26,6 @@ pub(crate) struct Ledger {
     pub missing: Option<NodeId>,
     /// The bytes that consumers receive.
     pub delivered: f64,
-    /// The bytes that nodes receive as input, in all its copies.
-    pub ingested: f64,
 }
 
 #[derive(Clone, Default)]
@@ -38,8 +36,6 @@ pub(crate) struct PieceCost {
     pub seconds: f64,
     /// The part of its units that have anything to do.
     pub busy: f64,
-    /// The bytes of input that its nodes happen to hold on average. A unit cannot count on that.
-    pub held_by_chance: f64,
     /// The node whose shard takes the most real time, and that time.
     pub slowest: Option<(usize, f64)>,
 }
@@ -68,7 +64,6 @@ struct Clerk<'a> {
     fractions: Vec<Vec<f64>>,
     /// For each piece, and last for the input: what answering others costs those who have it.
     served: Vec<Load>,
-    held_by_chance: Vec<f64>,
     delivered: f64,
 }
 
@@ -88,7 +83,6 @@ impl Ledger {
             memory: vec![plan.program_bytes() as u64; count],
             pieces: vec![PieceCost::default(); pieces],
             missing,
-            ingested: clerk.ingest().received,
             delivered: 0.0,
         };
 
@@ -126,7 +120,6 @@ impl Ledger {
         for (index, piece) in ledger.pieces.iter_mut().enumerate() {
             let served = clerk.served[index];
             piece.load += served;
-            piece.held_by_chance = clerk.held_by_chance[index];
             if plan.plan.pieces[index].crew == Crew::Holders {
                 ledger.holding += served;
             } else {
@@ -185,7 +178,6 @@ impl<'a> Clerk<'a> {
             costs: HashMap::new(),
             fractions: fractions.collect(),
             served: vec![Load::default(); posts.len() + 1],
-            held_by_chance: vec![0.0; posts.len()],
             delivered: 0.0,
         }
     }
@@ -246,9 +238,6 @@ impl<'a> Clerk<'a> {
             let part = fraction(graph, need.stream, slice);
             let token_bytes = graph[need.stream].shape.bytes() as f64 * part;
             let bytes = (need.tokens - need.tokens_at_home) * token_bytes * away;
-            if writer.is_none() && by_chance < 1.0 {
-                self.held_by_chance[index] += bytes * by_chance / (1.0 - by_chance);
-            }
             let messages = (need.origins - need.origins_at_home) * self.fan_in(need, slice) * away;
             let cutting =
                 if part < 1.0 { need.tokens * token_bytes * per_position * prices.copy } else { 0.0 };

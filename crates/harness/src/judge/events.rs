@@ -109,7 +109,8 @@ impl History<'_> {
             let felt = during.start..during.end + super::SWITCH_STALL;
             let before = quantile(self.delays(&(felt.start - 1.0..felt.start)), 0.5);
             let later = disturbances.iter().map(|times| times.start).filter(|&start| start >= felt.end);
-            let end = later.fold(self.retired_before(epoch).unwrap_or(during.end) + SETTLING, f64::min);
+            let end =
+                later.fold(self.overlap_end(epoch, committed).unwrap_or(during.end) + SETTLING, f64::min);
             let judged = felt.start..end.max(felt.end);
             SwitchMeasure {
                 epoch,
@@ -134,13 +135,16 @@ impl History<'_> {
         switches
     }
 
-    /// When the plan that `epoch` took over from left the view.
-    fn retired_before(&self, epoch: Epoch) -> Option<f64> {
-        let retired = self.events().filter_map(|(at, event)| match *event {
-            Event::Retired { epoch: old } if old < epoch => Some((old, at)),
-            _ => None,
-        });
-        retired.max_by_key(|&(old, _)| old).map(|(_, at)| at)
+    /// When the plan before this one went, or else this one itself, as it does if it is undone.
+    fn overlap_end(&self, epoch: Epoch, committed: f64) -> Option<f64> {
+        let retired = || {
+            self.events().filter_map(move |(at, event)| match *event {
+                Event::Retired { epoch: old } if old <= epoch && at >= committed => Some((old, at)),
+                _ => None,
+            })
+        };
+        let before = retired().filter(|&(old, _)| old < epoch).max_by_key(|&(old, _)| old);
+        before.into_iter().chain(retired().find(|&(old, _)| old == epoch)).map(|(_, at)| at).reduce(f64::min)
     }
 
     /// Every time at which something done from outside could stall output.

@@ -29,7 +29,6 @@ pub enum Cause {
     Planning,
     AnotherChange,
     Preparation,
-    Rehearsal,
     Takeover,
     FirstPlan,
     OldPlans,
@@ -55,7 +54,7 @@ impl Cause {
             Preparation | Takeover | FirstPlan | LostNodes | BetterMoment | Eviction | Nodes | Clients => {
                 SWITCH_TIMEOUT
             }
-            Planning | AnotherChange | Rehearsal | Handover | Copies => QUEUE_TIMEOUT,
+            Planning | AnotherChange | Handover | Copies => QUEUE_TIMEOUT,
         }
     }
 
@@ -65,7 +64,6 @@ impl Cause {
             Cause::Planning => "a plan to be made",
             Cause::AnotherChange => "another switch to end",
             Cause::Preparation => "the nodes to prepare its plan",
-            Cause::Rehearsal => "its plan's rehearsal to end",
             Cause::Takeover => "its plan to take over",
             Cause::FirstPlan => "the run's first plan",
             Cause::OldPlans => "the slowest reader to finish with the oldest of three plans",

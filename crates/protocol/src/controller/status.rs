@@ -200,7 +200,14 @@ impl Controller {
             capacity: self.switcher.estimate(self.observed()).map(|estimate| estimate.present),
             forecast: self.switcher.estimate(self.observed()).map(|estimate| estimate.forecast),
             plans: plans.collect(),
-            preparing: view.plans.proposed.as_ref().map(|entry| entry.epoch),
+            preparing: view
+                .plans
+                .proposed
+                .as_ref()
+                .filter(|_| view.plans.undone().is_none())
+                .map(|entry| entry.epoch),
+            on_probation: self.switcher.on_probation(),
+            undone: view.plans.undone().map(|entry| entry.epoch),
             sources: sources.collect(),
             filled: self.log.draft.filled(),
             subscriptions,

@@ -122,7 +122,7 @@ fn the_readers_of_a_thousand_subscriptions_are_found_without_a_search() {
                 delivered: 0,
                 answered: Default::default(),
                 epoch: Epoch(0),
-                kept_up: None,
+                failed: None,
                 waiting: None,
             };
             controller.progress.keep_report(
@@ -224,7 +224,7 @@ fn nodes_and_readers_that_miss_hundreds_of_terms_can_still_follow() {
                     delivered: 0,
                     answered: Default::default(),
                     epoch: Epoch(0),
-                    kept_up: None,
+                    failed: None,
                     waiting: None,
                 });
                 Message::Watch { have, heard: None, is_checking: false, report }

@@ -7,7 +7,7 @@ use crate::limits::MAX_BODY_BYTES;
 use crate::model::block::{Key, SourceId};
 use crate::model::frames::{frame_of, frame_tokens, is_covered, is_region_covered, source_region};
 use crate::model::resolved_view::{ResolvedRun, ResolvedView};
-use crate::model::view::{CANDIDATES, PlanEntry, View};
+use crate::model::view::{CANDIDATES, PlanEntry};
 use crate::{Epoch, Job, Nodes, Urgency, Via};
 
 /// Why a name is wanted, which decides the plan that it is asked under.
@@ -21,7 +21,7 @@ pub(crate) enum Origin {
     Carry { position: Position, epoch: Option<Epoch>, urgency: Urgency },
     /// As part of the carry at `position`, by the next task of a mirror.
     Mirrored { position: Position, epoch: Epoch, urgency: Urgency },
-    /// As the carry from which a mirror starts. It comes from the old owner alone.
+    /// As the carry from which a mirror starts, or an old plan starts again. It comes from the plan that ran up to there.
     Borrowed { position: Position, urgency: Urgency },
     /// For a reader that trails, if this node has kept it. No plan has a say.
     Cache(NodeId),
@@ -38,14 +38,6 @@ impl Origin {
             | Origin::Mirrored { urgency, .. }
             | Origin::Borrowed { urgency, .. } => Some(urgency),
         }
-    }
-
-    /// Whether it is for a plan that is only proposed.
-    pub fn is_rehearsal(self, view: &View) -> bool {
-        let (Origin::Need { epoch, .. } | Origin::Carry { epoch: Some(epoch), .. }) = self else {
-            return false;
-        };
-        view.plans.log.last().is_some_and(|newest| epoch > newest.epoch)
     }
 }
 
@@ -106,8 +98,18 @@ impl Router<'_> {
             (Origin::Mirrored { position, epoch, .. }, _) if position > self.run.bounds.floor => {
                 self.carriers(position, epoch, true, name)
             }
-            (Origin::Mirrored { position, .. } | Origin::Borrowed { position, .. }, _) => {
-                self.carry(position, None, name)
+            (Origin::Mirrored { position, .. }, _) => self.carry(position, None, name),
+            (Origin::Borrowed { position, .. }, _) => {
+                let undone = self
+                    .resolved
+                    .view
+                    .plans
+                    .undone()
+                    .filter(|it| it.cut.max(self.run.bounds.floor) < position);
+                match undone {
+                    Some(undone) => self.carriers(position, undone.epoch, false, name),
+                    None => self.carry(position, None, name),
+                }
             }
         };
         let mut routes = routes.unwrap_or_else(|| vec![Route::unknown(name.clone(), None)]);

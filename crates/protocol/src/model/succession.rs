@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use retune_compiler::{Compiled, NodeId, Piece, Shard, TaskId};
-use retune_graph::Name;
+use retune_graph::{Name, Position};
 
 use crate::model::resolved_view::ResolvedView;
 use crate::model::view::Plans;
@@ -42,34 +42,6 @@ impl Succession {
             }
         }
         Succession(pairs)
-    }
-}
-
-/// How much a switch changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Difference {
-    /// Every task is unchanged.
-    Nothing,
-    /// Shards move, each piece's to at least as many nodes as it had.
-    Owners,
-    #[default]
-    Structure,
-}
-
-impl Difference {
-    pub fn between(old: &Compiled, new: &Compiled) -> Difference {
-        let of_piece = |(index, likeness): (usize, Likeness)| {
-            let Some(successor) = likeness.successor else { return Difference::Structure };
-            let (before, after) = (&old.plan.pieces[index], &new.plan.pieces[successor]);
-            if is_placed_alike(before, after) {
-                if likeness.has_same_tasks { Difference::Nothing } else { Difference::Owners }
-            } else if (1..=owners(after).len()).contains(&owners(before).len()) {
-                Difference::Owners
-            } else {
-                Difference::Structure
-            }
-        };
-        compare(old, new).into_iter().enumerate().map(of_piece).max().unwrap_or_default()
     }
 }
 
@@ -143,6 +115,18 @@ impl ResolvedView {
         let heir = Job { epoch: next, task: TaskId { piece, ..job.task } };
         let is_mirror = self.mirrored_epoch(heir) == Some(job.epoch);
         is_mirror.then(|| (next, run.plans[&next].makers_in(piece, job.task.unit, name)))
+    }
+
+    /// Whether a job with state lies in what a later plan has run, so that it could start from that plan's carry.
+    pub(crate) fn can_borrow(&self, job: Job, start: Position) -> bool {
+        let mut plans = self.view.plans.running().skip_while(|entry| entry.epoch != job.epoch);
+        let Some((old, new)) = plans.next().zip(plans.next()) else { return false };
+        // If units lie across the cut, the new plan's first carry may wait for the old plan's tasks just beyond it.
+        let spans = || old.plan.pieces.iter().map(|piece| piece.span);
+        let overhang = if spans().all(|span| new.cut.0.is_multiple_of(span)) { 0 } else { spans().sum() };
+        start.0 > new.cut.0.saturating_add(overhang)
+            && self.view.plans.running().all(|it| it.epoch < old.epoch || it.revision == old.revision)
+            && plans.chain([new]).all(|it| !it.held && self.is_unchanged(job, it.epoch) != Some(true))
     }
 
     fn next_epoch(&self, epoch: Epoch) -> Option<Epoch> {

@@ -27,8 +27,6 @@ const COST_MEMORY: f64 = 8.0;
 /// Stops are averaged over this long. None counts for longer than `MAX_STOP`, so it takes several to make a node slow.
 const STOP_MEMORY: Duration = ms(5000);
 const MAX_STOP: Duration = ms(1500);
-/// A process that stands still for more than this share of the time is expected to go on doing so.
-const MOSTLY_STOPPED: f64 = 0.5;
 
 /// Tasks that take about the same time for each position, under whichever plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -215,12 +213,6 @@ impl Processor {
     /// How long all cores together take for `cost`.
     pub fn time_for(&self, cost: f64) -> Duration {
         Duration::try_from_secs_f64(cost / (self.cores * self.speed())).unwrap_or_default()
-    }
-
-    /// The same in the long run, for a process that keeps being stopped.
-    pub fn time_with_stops(&self, cost: f64) -> Duration {
-        let stopped = self.stopped.get().filter(|&share| share > MOSTLY_STOPPED).unwrap_or(0.0);
-        self.time_for(cost / (1.0 - stopped).max(MIN_SPEED))
     }
 }
 

@@ -49,7 +49,7 @@ impl Message {
                 at_most("the parts of an answer", offer.parts, MAX_ANSWER_PARTS.min(offer.len))
             }
             AnswerGrant { .. } | AnswerPart { .. } | NotCached { .. } => Ok(()),
-            TestLink | Echo { .. } | Echoed { .. } | ProbeLink { .. } | LinkProbed { .. } => Ok(()),
+            TestLink | Echo { .. } | Echoed { .. } => Ok(()),
             Bid(bid) => check_duration(bid.left.unwrap_or_default()),
             Dealt { batch, .. } => batch.frames().try_for_each(check_frame),
             Load(load) => {

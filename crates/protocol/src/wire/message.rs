@@ -13,7 +13,7 @@ use crate::model::deals::{DealBatch, DealCursor};
 use crate::model::view::{Head, OtherVersion, Profile, RunId, Update};
 use crate::wire::inventory::Page;
 use crate::wire::inventory_poll;
-use crate::wire::report::{ClientReport, Load, NodeReport, ProbedRate};
+use crate::wire::report::{ClientReport, Load, NodeReport};
 use crate::wire::request::{Origin, Reply, Request, RequestError};
 use crate::{Epoch, Identity, Incarnation, Right, Secret, SignedReceipt, Time, ViewVersion, Vote};
 
@@ -77,7 +77,7 @@ pub enum Urgency {
     Live,
     /// A snapshot, or a subscriber that trails.
     Replay,
-    /// Nobody yet. It repeats live work, under a plan that is being rehearsed.
+    /// Nobody yet. It repeats live work, as a mirror of state that is about to move.
     Shadow,
     /// Nobody but callers that only look.
     Watch,
@@ -363,16 +363,6 @@ pub enum Message {
     /// All that follows on this link comes from a caller with this right.
     OnBehalf {
         right: Right,
-    },
-
-    /// The controller asks whether a node's link has the bytes a second that a proposed plan wants.
-    ProbeLink {
-        epoch: Epoch,
-        wanted: u64,
-    },
-    LinkProbed {
-        epoch: Epoch,
-        rate: ProbedRate,
     },
 
     /// The controller's answer to a `Join` that it refuses. The node goes on asking.

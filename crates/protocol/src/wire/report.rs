@@ -67,44 +67,8 @@ pub struct NodeReport {
     pub disk_trouble: Option<String>,
     pub disk: DiskCondition,
     pub usage: Usage,
-    pub rehearsal: Option<RehearsalReport>,
-}
-
-/// What a node has measured of a proposed plan.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct RehearsalReport {
-    pub epoch: Epoch,
-    pub proposed: FrameTime,
-    pub present: FrameTime,
-    /// Whether a shadow task can run whose kind has yet to be timed.
-    pub is_timing: bool,
-    /// How long ago live output passed its oldest shadow task, and its oldest live task.
-    pub lag: Duration,
-    pub live_lag: Duration,
-    /// The share of the recent time in which shadow work waited for other work, on the cores or on the link.
-    pub crowded_out: f64,
-    /// The share in which it waited for answers to cross a link, and for nothing else.
-    pub link_bound: f64,
-}
-
-/// The rate that a node has seen on its link to other nodes.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ProbedRate {
-    pub bytes_per_second: u64,
-    /// Whether the link could carry no more. Otherwise the rate is a lower bound.
-    pub is_full: bool,
-}
-
-/// How long a node's cores take for one frame under some plan. Tasks of a kind that has never run there count for nothing.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct FrameTime {
-    /// For the shards that the plan gives it: on average, and when it is the turn of their teams.
-    pub shards: Duration,
-    pub shards_in_turn: Duration,
-    /// For the pieces that go to holders, if it is the frame's worker.
-    pub held: Duration,
-    /// Whether the plan has work for it, and all of that has been timed.
-    pub is_whole: bool,
+    /// The tasks that an old plan has been given beyond the next plan's cut.
+    pub guarding_tasks: u64,
 }
 
 /// What a node has asked for, and not yet got, of the snapshot that it is to store.
@@ -229,9 +193,9 @@ pub struct ConsumerReport {
     pub delivered: u64,
     /// The end of the newest answer, in or out of order.
     pub answered: Position,
-    /// Of the newest plan that has answered it, or zero.
+    /// Of the newest plan that has answered it and needs no guard, or zero.
     pub epoch: Epoch,
-    /// Of the plan that is being rehearsed, if that has been keeping up with its live output.
-    pub kept_up: Option<Epoch>,
+    /// Of a plan that keeps needing the help of the one before it.
+    pub failed: Option<Epoch>,
     pub waiting: Option<Waiting>,
 }

@@ -36,7 +36,7 @@ pub enum RequestError {
     /// A node could not build the kernels of the new plan.
     #[error("{0}")]
     Unbuildable(String),
-    /// The new plan failed its rehearsal.
+    /// The new plan failed its probation, and was undone.
     #[error("the switch was called off, because {0}")]
     CalledOff(String),
     /// A removal would end the main program, and leaves open which of these guests follows it. Commas part their names.

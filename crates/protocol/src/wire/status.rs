@@ -123,6 +123,10 @@ pub struct RunStatus {
     pub plans: Vec<PlanStatus>,
     /// The epoch that nodes are preparing, if a switch is under way.
     pub preparing: Option<Epoch>,
+    /// The epoch of the newest plan, while it may yet be undone.
+    pub on_probation: Option<Epoch>,
+    /// The epoch of a plan that has just been undone, until it has handed all its work back.
+    pub undone: Option<Epoch>,
     pub sources: Vec<SourceStatus>,
     /// The input that is zeros, because its source was absent.
     pub filled: Vec<Filled>,

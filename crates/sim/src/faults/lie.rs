@@ -21,9 +21,12 @@ pub fn falsify(world: &mut World, sender: Pid, mut message: Message) -> Message 
         && world.now() < until
     {
         let plans = &world.control.records.view.plans;
-        let rehearsed = plans.rehearsed().map(|entry| entry.epoch);
-        world.tally.lies += u64::from(rehearsed.is_some());
-        consumer.kept_up = rehearsed.filter(|_| matches!(lie, Fault::PassAllRehearsals(..)));
+        let newest = plans.log.iter().skip(1).next_back().map(|entry| entry.epoch);
+        world.tally.lies += u64::from(newest.is_some());
+        consumer.failed = newest.filter(|_| !matches!(lie, Fault::PassAllPlans(..)));
+        if let (Fault::PassAllPlans(..), Some(newest)) = (lie, newest) {
+            consumer.epoch = newest;
+        }
         if let (Fault::ClingToOldestPlan(..), Some(oldest)) = (lie, plans.log.first()) {
             consumer.epoch = oldest.epoch;
         }

@@ -93,12 +93,12 @@ pub enum Fault {
     Memory(usize, u64),
     /// A source or consumer reports positions far beyond the stream.
     LieAboutPosition(Target, Duration),
-    /// A consumer reports that no shadow ever keeps up.
-    FailAllRehearsals(Target, Duration),
+    /// A consumer reports that every new plan keeps needing help.
+    FailAllPlans(Target, Duration),
     /// The same, and that no plan but the oldest ever answers it.
     ClingToOldestPlan(Target, Duration),
-    /// A consumer reports that every shadow has kept up, at once.
-    PassAllRehearsals(Target, Duration),
+    /// A consumer reports that every new plan has passed its probation, at once.
+    PassAllPlans(Target, Duration),
     /// The machines read a clock that should never step, but a virtual machine's can.
     StepClock {
         target: Target,
@@ -392,9 +392,9 @@ impl World {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
                 self.mischief.lying.insert(pid, until);
             }
-            Fault::FailAllRehearsals(target, duration)
+            Fault::FailAllPlans(target, duration)
             | Fault::ClingToOldestPlan(target, duration)
-            | Fault::PassAllRehearsals(target, duration) => {
+            | Fault::PassAllPlans(target, duration) => {
                 let (pid, until) = (self.find(target)?, self.lasts(duration));
                 self.mischief.lying_about_plans.insert(pid, (fault, until));
             }

@@ -92,6 +92,7 @@ impl World {
                 let entries: Vec<_> = self.control.records.entries.clone().into_iter().collect();
                 let view = View::from_entries(&entries).expect("the store has what was committed");
                 self.tally.elections_in_a_switch += u64::from(view.plans.proposed.is_some());
+                self.tally.elections_on_probation += u64::from(view.plans.log.len() > 1);
                 self.control.elections += 1;
                 (self.control.leader, self.control.renewed) = (Some(pid), now);
                 let side_records = SideRecords::from_entries(&entries, &view);
@@ -185,23 +186,24 @@ impl World {
         if is_checked && self.control.records.view.roster.changed == commit.version {
             check_spread(self);
         }
-        if proposed > was_proposed {
+        let is_proposal = proposed > was_proposed && plans.undone().is_none();
+        if is_proposal {
             check_proposal(self);
         }
         self.observer.switching(self.agenda.now, &self.control.records.view);
         if was_last.is_some() && last.is_some() {
             let steps = [
-                (Step::Proposed, proposed > was_proposed),
+                (Step::Proposed, is_proposal),
                 (Step::Committed, last > was_last),
-                (Step::Retired, plans.log.len() < old.log.len()),
+                (Step::Retired, plans.log.len() < old.log.len() && last >= was_last),
+                (Step::Undone, last < was_last),
             ];
             let epochs = plans.log[plans.log.len() - 1].epoch.0 + 1 - plans.log[0].epoch.0;
             let outlived = epochs - plans.log.len() as u64;
             self.tally.retired_out_of_turn = self.tally.retired_out_of_turn.max(outlived);
+            self.tally.undone += u64::from(last < was_last);
             if last > was_last {
                 self.tally.held_switches += u64::from(plans.log.last().is_some_and(|entry| entry.held));
-                self.tally.promotions +=
-                    u64::from(old.rehearsed().map(|it| it.cut) == plans.log.last().map(|it| it.cut));
                 self.tally.most_left_out = self.tally.most_left_out.max(left_out);
                 (self.tally.switches, self.tally.last_switch) = (self.tally.switches + 1, self.agenda.now);
             }

@@ -57,6 +57,8 @@ pub(crate) struct Switching {
     /// A switch that has been asked for, and one that has come and whose gain is yet to be told.
     asked: Option<Asked>,
     untold: Option<Asked>,
+    /// The switch that brought the present plan, if it was asked for here.
+    present: Option<Asked>,
     lessons: Lessons,
     shortlist: Shortlist,
 }
@@ -83,6 +85,12 @@ impl Switching {
         }
     }
 
+    /// The same for one that has already come, whose gain is then not to be told.
+    pub fn note_undo(&mut self, now: Duration) {
+        (self.asked, self.untold) = (self.asked.take().or(self.present.take()), None);
+        self.note_withdrawal(now);
+    }
+
     /// Keeps track of plans, whoever chose them. If the gain of a switch can no longer be seen, it says so.
     pub fn follow(&mut self, at: &Situation, flow: &Flow) -> Option<Decision> {
         let (epoch, mut interruption) = (self.epoch, None);
@@ -90,7 +98,7 @@ impl Switching {
         let asked = self.asked.take();
         if at.epoch != self.epoch {
             (self.began, self.took_over, self.news, self.verdict, self.regret) = Default::default();
-            self.epoch = at.epoch;
+            (self.epoch, self.present) = (at.epoch, asked.clone());
             interruption = self.untold.take().map(|_| "another plan came");
             if let Some(asked) = asked {
                 self.cost = Some(f64::midpoint(self.cost(), since(at.now, asked.time)).max(FIRST_COST / 2.0));

@@ -48,9 +48,9 @@ pub struct Plant {
     pub hidden_loss: f64,
     /// What the controller would say against a plan.
     pub obstacle: fn(&Proposal) -> Option<String>,
-    /// Whether a plan would fail its rehearsal.
+    /// Whether a plan would be withdrawn.
     pub is_withdrawn: fn(&Proposal) -> bool,
-    epoch: Epoch,
+    pub epoch: Epoch,
     preparing: Option<(f64, Proposal)>,
     usages: Vec<Usage>,
     ingested: f64,

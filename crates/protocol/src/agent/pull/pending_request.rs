@@ -258,9 +258,7 @@ impl<T> PendingRequest<T> {
             self.outdated.retain(|other| *other != node);
             let urgency = self.urgency(agent);
             let name = self.route.name.clone();
-            // A shadow's node must have heard of the rehearsal, which changes no other route.
-            let routing =
-                agent.routing.max(if self.is_shadow() { agent.view().plans.changed } else { agent.routing });
+            let routing = agent.routing;
             let want = ValueRequest { id: self.id, run, routing, name, via, ahead, urgency, is_repeat };
             agent.send(Link::Node(node), Message::ValueRequest(want));
         }

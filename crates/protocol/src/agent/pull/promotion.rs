@@ -1,4 +1,4 @@
-//! Shadow requests, which a [`Puller`] keeps apart from the others until they are promoted.
+//! Gives standing requests another tag or urgency, as when the task that made them is renamed or promoted.
 
 use super::{Puller, queue_of};
 use crate::agent::Agent;
@@ -6,20 +6,6 @@ use crate::model::route::Origin;
 use crate::{Urgency, Via};
 
 impl<T: Copy + Ord> Puller<T> {
-    /// How many of the requests are shadows.
-    pub fn shadows(&self) -> usize {
-        let queues = self.queues.iter().filter(|&(&(.., is_shadow), _)| is_shadow);
-        queues.map(|(_, queue)| queue.order.len()).sum()
-    }
-
-    /// Whether any shadow's answer has been offered and has yet to come, and whether a more urgent one has.
-    pub fn shadow_transfers(&self) -> (bool, bool) {
-        (
-            self.transfers.has(Urgency::Shadow),
-            self.transfers.has(Urgency::Live) || self.transfers.has(Urgency::Replay),
-        )
-    }
-
     /// Gives the requests of `old` another tag and origin. They go on standing, and their nodes are not told.
     pub fn promote(&mut self, old: T, tag: T, origin: Origin) {
         for id in Vec::from_iter(self.tagged(old)) {

@@ -174,10 +174,6 @@ impl Transfers {
         }
     }
 
-    pub fn has(&self, urgency: Urgency) -> bool {
-        self.queue.range(first_of(urgency)..).next().is_some_and(|((rank, _), _)| rank.urgency == urgency)
-    }
-
     /// The request has been answered or cancelled.
     pub fn close(&mut self, id: u64) {
         for (transfer, rank) in Vec::from_iter(self.ranks.extract_if(of_request(id), |_, _| true)) {

@@ -1,25 +1,23 @@
 //! Makes plans, and switches the running program from one to the next.
 //!
 //! An operator, the tuner, a guest or a change of nodes may call for a new plan. A background job makes it. It is then
-//! proposed, prepared by the nodes, rehearsed as a shadow and committed at a cut, and at last the old plan is retired.
+//! proposed, prepared by the nodes, and committed at a cut. After its probation the old plan is retired, or it is undone.
 //! [`Switcher`] remembers how far that has got, starts the jobs, and decides what comes next. `steps/plans.rs` and
 //! `steps/amending.rs` write its decisions into the view.
 
 pub mod amending;
 mod crawlers;
 pub mod cut;
-mod gate;
 mod link_tests;
 pub mod main_program;
-mod measurements;
 mod old_plans;
 pub mod orders;
 pub mod panics;
 pub mod planner;
 pub mod planning;
 mod preparation;
+pub mod probation;
 mod refusals;
-pub mod rehearsal;
 pub mod replacing;
 mod retirement;
 pub mod source_notes;
@@ -35,10 +33,11 @@ use retune_tuner::Tuner;
 use self::crawlers::Crawlers;
 use self::link_tests::LinkTests;
 use self::preparation::Unprepared;
+use self::probation::{Probation, Undoing};
 use self::retirement::Retirement;
 use self::switch::{SwitchRequest, Switching};
 use self::tuning::Deliberation;
-use crate::Time;
+use crate::{Epoch, Time};
 
 /// The switch that is under way, what is remembered of earlier ones, and the tuner.
 #[derive(Default)]
@@ -47,6 +46,11 @@ pub struct Switcher {
     switching: Option<Switching>,
     /// What was asked of that switch, unless it only follows the nodes or the tuner.
     order: Option<SwitchRequest>,
+    /// The plan that has been committed, until it is kept or undone.
+    probation: Option<Probation>,
+    undoing: Option<Undoing>,
+    /// The last epoch that was kept, and then put on probation again.
+    resumed: Epoch,
     /// When the last plan was committed, or else when this term began.
     switched: Time,
     unprepared: Option<Unprepared>,
@@ -76,8 +80,13 @@ impl Switcher {
 
     /// Forgets what belongs to the run that has been stopped. A deliberation stays until its background job returns.
     pub fn end_run(&mut self) {
-        (self.switching, self.order, self.unprepared) = Default::default();
-        (self.retirement, self.tuner, self.crawlers) = Default::default();
+        (self.switching, self.order, self.probation, self.undoing, self.unprepared) = Default::default();
+        (self.retirement, self.tuner, self.crawlers, self.resumed) = Default::default();
+    }
+
+    /// Whether a plan is being prepared, is on probation, or is being undone. There is one switch at a time.
+    fn is_under_way(&self) -> bool {
+        self.switching.is_some() || self.probation.is_some() || self.undoing.is_some()
     }
 
     /// Whether a switch is under way that somebody has asked for.
@@ -106,13 +115,7 @@ mod tests {
         let entry = plans.proposed.insert(plans.log[0].clone());
         entry.epoch = entry.epoch.next();
         let epoch = entry.epoch;
-        switcher.begin_preparation(
-            scene.seen(),
-            epoch,
-            (0..3).map(NodeId).collect(),
-            String::new(),
-            Default::default(),
-        );
+        switcher.begin_preparation(scene.seen(), epoch, (0..3).map(NodeId).collect(), String::new());
         (scene, switcher, NodeReport { prepared: epoch, ..NodeReport::default() })
     }
 

@@ -12,7 +12,6 @@ use retune_compiler::{
 };
 use retune_graph::{Graph, Position};
 
-use super::gate::Gate;
 use super::refusals::{MIN_SHARE_OF_PRESENT, Traffic};
 use super::switch::Overlap;
 use crate::Epoch;
@@ -51,7 +50,6 @@ pub(in crate::controller) struct Approved {
     /// Whether it must wait for the old plan to finish.
     pub held: bool,
     pub reason: String,
-    pub gate: Gate,
 }
 
 /// Why a switch cannot be made.
@@ -145,9 +143,7 @@ impl Planner {
             reason +=
                 "; both plans do not fit in memory, so the new one starts when the old one has finished";
         }
-        let gate =
-            if overlap == Overlap::Required { self.gate_for(&proposal.compiled) } else { Gate::default() };
-        Ok(Approved { plan: Arc::new(proposal.compiled), nodes: self.nodes.clone(), held, reason, gate })
+        Ok(Approved { plan: Arc::new(proposal.compiled), nodes: self.nodes.clone(), held, reason })
     }
 
     pub fn first_plan(&self, target: &Target) -> Result<Approved, RequestError> {
@@ -178,9 +174,13 @@ impl Planner {
         }
         check_plan(proposal.plan())?;
         self.check_units_fit(&proposal.compiled)?;
-        // Any other is timed in its rehearsal.
+        // Any other is timed in its probation.
+        let is_unguarded = switch.stop_the_world || self.weakens_the_guard();
+        if let Some(why) = self.shortfall(&proposal.compiled).filter(|_| is_unguarded && !switch.force) {
+            return Err(why.into());
+        }
         if let Some(why) =
-            self.shortfall(&proposal.compiled).filter(|_| switch.stop_the_world && !switch.force)
+            self.rare_frames(&proposal.compiled).filter(|_| is_unguarded && !switch.stop_the_world)
         {
             return Err(why.into());
         }

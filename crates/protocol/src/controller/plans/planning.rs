@@ -8,7 +8,7 @@ use retune_compiler::{Machine, Machines, NodeId};
 use super::Switcher;
 use super::planner::Planner;
 use super::refusals::Traffic;
-use super::switch::needed_overlap;
+use super::switch::{Overlap, needed_overlap};
 use crate::Time;
 use crate::controller::background_jobs::{BackgroundJobs, Finished, Purpose};
 use crate::controller::observed::Observed;
@@ -135,7 +135,9 @@ impl Switcher {
     /// Starts to plan for nodes that have gone or come.
     pub fn replan(&self, seen: Observed, jobs: &mut BackgroundJobs) {
         let view = seen.view();
-        if seen.log.draft.run.is_none() || !self.may_replan(seen.now, jobs) {
+        // Only a lost node cannot wait for the last switch to be kept or undone.
+        let must_wait = self.is_under_way() && needed_overlap(seen) == Overlap::Required;
+        if seen.log.draft.run.is_none() || !self.may_replan(seen.now, jobs) || must_wait {
             return;
         }
         let Some(present) = view.plans.log.last() else {

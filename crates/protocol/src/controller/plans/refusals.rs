@@ -1,24 +1,21 @@
 //! Plans that are refused before they are proposed, because their shape alone would hold output up.
 //!
-//! Whether a plan is quick enough is left to its rehearsal. Only those that have none are judged by a forecast.
+//! Whether a plan is quick enough is left to its probation. Only those that have no guard are judged by a forecast.
 
 use std::time::Duration;
 
-use retune_compiler::{Compiled, Machines, bytes_text, predict};
+use retune_compiler::{Compiled, Crew, Machines, bytes_text, predict};
 use retune_graph::{Position, Slice, StageId};
 
 use super::planner::Planner;
 use crate::controller::progress::flow::Gauge;
 use crate::controller::progress::frontier::Frontier;
-use crate::estimate::SLACK;
 use crate::model::awaited::{Awaited, makers};
 use crate::model::frames::filling;
 use crate::model::view::Subscription;
-use crate::settings::MAX_STALL;
+use crate::settings::{BEARABLE, MAX_STALL};
 use crate::wire::report::ConsumerReport;
 
-/// What a new plan may add to the wait for an output. The rest of the promise's 500 ms is for the work itself.
-pub(super) const BEARABLE: Duration = MAX_STALL.saturating_sub(SLACK);
 /// Frames are dealt one by one, so a node may get two longer units in a row, and output then waits for both.
 const MAX_TASK_TIME: Duration = MAX_STALL.checked_div(2).unwrap();
 /// A plan is taken to carry a load if its forecast reaches this share of it, since forecasts err.
@@ -135,6 +132,31 @@ impl Planner {
                  (`force` in Python and HTTP)",
                 text(new_rate),
                 text(load)
+            )
+        })
+    }
+
+    /// Whether the switch takes the input away from some nodes. An old plan that runs where the input is then loses them
+    /// too, and cannot guard the new one.
+    pub(in crate::controller) fn weakens_the_guard(&self) -> bool {
+        let follows_input =
+            |plan: &Compiled| plan.plan.pieces.iter().any(|piece| piece.crew == Crew::Holders);
+        self.present_plan().is_some_and(follows_input)
+            && self.view.plans.basis.iter().any(|node| self.nodes.binary_search(node).is_err())
+    }
+
+    /// Why `new` must not be chosen even by force, if it is slower and its frames would come too far apart.
+    pub(in crate::controller) fn rare_frames(&self, new: &Compiled) -> Option<String> {
+        let period = |rate: f64| Duration::try_from_secs_f64(new.graph.frame as f64 / rate).ok();
+        let present =
+            period(predict(self.present_plan()?, self.measured_basis.as_ref()?).positions_per_second)?;
+        let new = period(predict(new, &self.measured).positions_per_second)?;
+        let spacing = period(self.traffic.ingress.rate().max(self.traffic.delivery.rate()))?;
+        let is_read = !self.traffic.consumers.is_empty();
+        (is_read && new.mul_f64(MIN_SHARE_OF_LOAD) > present && new > spacing + BEARABLE).then(|| {
+            format!(
+                "that plan is expected to make only one frame in {} ms, so output would stall",
+                new.as_millis()
             )
         })
     }

@@ -4,17 +4,21 @@
 //! failure can leave both programs running, or neither.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use retune_compiler::{Compiled, Layout, Plan, Proposal, Search};
+use retune_compiler::{Compiled, Layout, Plan, Proposal, Search, serial_seconds};
 use retune_graph::{Graph, Position, Writer};
 
 use super::planner::{Approved, Planner, Refusal};
-use super::refusals::BEARABLE;
-use super::rehearsal::MAX_STEP;
 use super::switch::Overlap;
 use crate::limits::MAX_TOKEN;
+use crate::machine::ms;
 use crate::model::view::{Amendment, GuestEntry};
+use crate::settings::{BEARABLE, MAX_STALL};
 use crate::wire::bounds::check_plan;
+
+/// A replacement that is expected to answer later than the old program by more than this is refused.
+const MAX_STEP: Duration = MAX_STALL.saturating_sub(ms(50));
 
 /// What is committed after a replacement. `graph` has it as a guest already.
 pub fn removals(graph: &Graph, guest: &GuestEntry) -> impl Iterator<Item = Amendment> + use<> {
@@ -46,17 +50,17 @@ pub(super) fn plan_replacement(
 }
 
 /// `best`, or another plan if its first output would come so long after the old program's last that output stalls.
-/// A replacement cannot be rehearsed, and the old program cannot bridge it, so the cost model must judge that.
+/// A replacement cannot be undone, and the old program cannot guard it, so the cost model must judge that.
 fn made_prompt(planner: &Planner, best: Approved, force: bool) -> Result<Approved, Refusal> {
     let is_read = !planner.traffic.consumers.is_empty() && planner.view.marks.ingested > Position(0);
-    let step = planner.forecast_step(&best.plan);
+    let step = forecast_step(planner, &best.plan);
     if !is_read || step <= BEARABLE {
         return Ok(best);
     }
     let search = Search::new(planner.run.graph.clone(), planner.machines.clone());
     let within = |limit| {
         let suits = |new: &Proposal| {
-            planner.forecast_step(&new.compiled) <= limit
+            forecast_step(planner, &new.compiled) <= limit
                 && planner.obstacle(new).is_none()
                 && planner.shortfall(&new.compiled).is_none()
         };
@@ -71,6 +75,13 @@ fn made_prompt(planner: &Planner, best: Approved, force: bool) -> Result<Approve
             step.as_millis()
         ).into()),
     }
+}
+
+/// By the cost model, how much longer the cores take over one output under `new` than they do now.
+fn forecast_step(planner: &Planner, new: &Compiled) -> Duration {
+    let Some(present) = planner.present_plan() else { return Duration::ZERO };
+    let before = serial_seconds(present, planner.measured_basis.as_ref().unwrap_or(&planner.measured));
+    Duration::try_from_secs_f64(serial_seconds(new, &planner.measured) - before).unwrap_or_default()
 }
 
 /// The present plan followed by these pieces, if the nodes have the memory for that.

@@ -32,6 +32,8 @@ pub(in crate::controller) struct Usage {
     pub progress: Option<u64>,
     /// The same for those of them that are near the cut.
     pub approach: Option<u64>,
+    /// Whether one of those is waiting for output, which may be seconds apart behind a backlog.
+    pub is_awaited: bool,
     /// How far its quickest state has got. `None` until input has come for the next plan.
     pub state_reached: Option<Position>,
     /// Whether it has state that no snapshot has yet.
@@ -95,6 +97,9 @@ impl Countdown {
         if usage.approach.is_some() && usage.approach != self.approach && !usage.has_lost_nodes {
             (self.deadline, self.approached) = (None, now);
         }
+        if usage.is_awaited && !usage.has_lost_nodes && now < self.approached + ABANDONED_TIMEOUT {
+            self.deadline = None;
+        }
         if has_advanced || usage.state_reached != self.state_reached {
             self.advanced = now;
         }
@@ -117,6 +122,7 @@ mod tests {
         is_overdue: false,
         progress: None,
         approach: None,
+        is_awaited: false,
         state_reached: None,
         has_unsaved_state: false,
         has_lost_nodes: false,
@@ -170,6 +176,19 @@ mod tests {
         assert_eq!(retirement(false, false, |second| Some(second.min(20))), Some((31, 1)));
         assert_eq!(retirement(false, false, |_| None), Some((11, 1)));
         assert_eq!(retirement(false, true, Some), Some((11, 1)));
+    }
+
+    #[test]
+    fn a_plan_stays_through_the_gaps_of_a_reader_that_waits_for_it_although_another_has_left_it() {
+        let retirement = |is_awaited, approach: fn(u64) -> u64| {
+            first_retirement(|second| {
+                let (progress, approach) = (Some(approach(second)), Some(approach(second)));
+                vec![(Epoch(1), Usage { progress, approach, is_awaited, ..LEFT })]
+            })
+        };
+        assert_eq!(retirement(true, |second| second / 14), None);
+        assert_eq!(retirement(false, |second| second / 14), Some((3, 1)));
+        assert_eq!(retirement(true, |_| 0), Some((22, 1)));
     }
 
     #[test]

@@ -160,13 +160,15 @@ impl Switcher {
         let cut = view.plans.log.last().map_or(0, |entry| entry.cut.0);
         let wanted = seen.consumers().any(|(consumer, _)| consumer.waiting.is_some());
         let (planner, keeps_slow_nodes) = (self.planner(seen, nodes.clone()), self.keeps_slow_nodes);
+        // Only the rescue from a slow node cannot wait, and that asks for no obstacle.
+        let too_early = self.is_under_way().then_some("the last switch has yet to be kept or undone");
         jobs.start(Purpose::Tuning, &seen.log.draft.view, move || {
             let name = &|node| names.get(&node).cloned().unwrap_or_default();
             let decision = tuner.decide(&Situation {
                 now,
                 machines,
                 name,
-                obstacle: &|new| planner.obstacle(new),
+                obstacle: &|new| too_early.map(String::from).or_else(|| planner.obstacle(new)),
                 epoch,
                 plan: &plan,
                 cut,
@@ -211,6 +213,11 @@ impl Switcher {
 
     pub fn tell_tuner_of_withdrawal(&mut self, now: Time) {
         self.tuner.iter_mut().for_each(|tuner| tuner.note_withdrawal(now));
+    }
+
+    pub fn tell_tuner_of_undo(&mut self, now: Time) {
+        self.tuner.iter_mut().for_each(|tuner| tuner.note_undo(now));
+        self.overrule_tuner();
     }
 
     pub fn tell_tuner_of_amendment(&mut self, seen: Observed) {

@@ -40,13 +40,14 @@ impl Flow {
     }
 }
 
-/// When input was acknowledged, from the floor on.
+/// When input was acknowledged, from the floor on, and how far apart the last two times were.
 #[derive(Default)]
-pub struct Arrivals(VecDeque<(Time, Position)>);
+pub struct Arrivals(VecDeque<(Time, Position)>, Duration);
 
 impl Arrivals {
     pub fn record(&mut self, now: Time, ingested: Position, floor: Position) {
         if self.0.back().is_none_or(|&(_, last)| ingested > last) {
+            self.1 = self.lull(now);
             self.0.push_back((now, ingested));
         }
         while self.0.len() > 1 && self.0[0].1 <= floor {
@@ -63,6 +64,10 @@ impl Arrivals {
     pub fn age(&self, now: Time, position: Position) -> Duration {
         let first_beyond = self.0.get(self.0.partition_point(|&(_, ingested)| ingested <= position));
         first_beyond.map_or(Duration::ZERO, |&(when, _)| now - when)
+    }
+
+    pub fn interval(&self) -> Duration {
+        self.1
     }
 
     /// How long no input has come.

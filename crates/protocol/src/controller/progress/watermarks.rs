@@ -99,7 +99,7 @@ fn next_position(run: &ResolvedRun, subscription: &Subscription) -> Position {
     if is_finished { Position(u64::MAX) } else { run.graph.position_of(stream, subscription.confirmed) }
 }
 
-/// How far the floor could rise, but for best-effort consumers and shadows.
+/// How far the floor could rise, but for best-effort consumers.
 pub fn held_from(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Position {
     let view = seen.view();
     // A guest's fault can leave no output at all. The input from there on is kept for another guest.
@@ -111,8 +111,8 @@ pub fn held_from(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Posit
 /// How far the floor may rise.
 fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Position {
     let (view, held, loan) = (seen.view(), held_from(seen, run, marks), &seen.flow().loan);
-    // A best-effort consumer that is a moment behind the others should miss nothing, and a shadow needs its input
-    // too. They are lent only room that the run can spare, so they can never keep the floor from rising.
+    // A best-effort consumer that is a moment behind the others should miss nothing. It is lent only room that
+    // the run can spare, so it can never keep the floor from rising.
     let spare = marks.limit.0.saturating_sub(run.least_limit(marks.floor));
     // The window may have been cut to fit in memory, but what is lent lies on the disks.
     let grace = (BEST_EFFORT_WINDOWS * marks.window.max(seen.flow().ingress.over(WINDOW))).min(spare / 4);
@@ -120,8 +120,7 @@ fn highest_floor(seen: Observed, run: &ResolvedRun, marks: &Watermarks) -> Posit
     let within = |most: u64, position: Position| position.max(Position(held.0.saturating_sub(most)));
     let is_connected = |it: &Subscription| loan.covers_the_unheard() || seen.consumer_of(it).is_some();
     let connected = view.subscriptions.iter().filter(|it| it.is_best_effort && is_connected(it));
-    let shadow = view.plans.rehearsed().map(|entry| within(grace, entry.cut));
-    connected.map(|it| within(lent, next_position(run, it))).chain(shadow).fold(held, Position::min)
+    connected.map(|it| within(lent, next_position(run, it))).fold(held, Position::min)
 }
 
 /// How far beyond the acknowledged input the quicker sources will be after one [`WINDOW`].

@@ -16,7 +16,6 @@ use crate::controller::plans::amending::{
     Amending, Baggage, End, are_stored, can_start_at, check_inputs_stay_read, find_end, shortened,
 };
 use crate::controller::plans::main_program::{self, Ending, Role, check_named, kept_for};
-use crate::controller::plans::orders::wait_of_proposal;
 use crate::controller::plans::planner::Refusal;
 use crate::controller::plans::replacing::removals;
 use crate::controller::progress::eviction::due_eviction;
@@ -47,7 +46,7 @@ impl Controller {
         // What is proposed may yet be committed, so it must be withdrawn before any refusal.
         if matches!(&self.view().amendments.proposed, Some(Amendment::Add(guest)) if guest.id == addition.id)
         {
-            return wait_for(wait_of_proposal(self.observed()));
+            return wait_for(Cause::Preparation);
         }
         if let Role::Ordinary { mends: Some(name) } = Role::of(&addition)? {
             let kept = kept_for(self.view(), &self.observed().running().graph, &name)?;

@@ -206,6 +206,29 @@ impl View {
         roster.has_shrunk(node, plan) || is_small_outsider()
     }
 
+    /// The epoch of the newest plan, if the one before it is fit to take all its work back.
+    pub(crate) fn undoable(&self) -> Option<Epoch> {
+        let [.., old, new] = self.plans.log.as_slice() else { return None };
+        let is_lost = |node: NodeId| {
+            let is_in_service =
+                self.roster.get(node).is_some_and(|it| matches!(it.state, State::Up | State::Draining));
+            !is_in_service || self.roster.has_shrunk(node, old)
+        };
+        let teams = old.plan.pieces.iter().flat_map(|piece| piece.crew.teams()).filter(|team| team.share > 0);
+        let mut owners = teams.flat_map(|team| &team.shards).filter_map(|shard| shard.nodes.first());
+        let is_alike = old.revision == new.revision && !new.held && new.cut > Position(0);
+        (is_alike && !owners.any(|&node| is_lost(node))).then_some(new.epoch)
+    }
+
+    /// How many positions a plan has in hand when every node is busy.
+    pub(crate) fn in_flight(&self, entry: &PlanEntry) -> u64 {
+        let spans = entry.plan.pieces.iter().map(|piece| {
+            let shards = piece.crew.teams().first().map_or(1, |team| team.shards.len());
+            piece.span.saturating_mul(self.plans.basis.len().div_ceil(shards) as u64)
+        });
+        spans.max().unwrap_or(0).min(self.marks.window)
+    }
+
     pub fn head(&self) -> Head {
         self.lineage.head(self.version())
     }
@@ -226,7 +249,8 @@ impl View {
         self.routing_without_plans() == old.routing_without_plans()
             && (self.plans.changed == old.plans.changed
                 || (self.plans.basis == old.plans.basis
-                    && self.plans.log.iter().map(term).eq(old.plans.log.iter().map(term))))
+                    && self.plans.log.len() == old.plans.log.len()
+                    && self.plans.running().map(term).eq(old.plans.running().map(term))))
     }
 
     /// The last version that changed whom to ask for what, other than by a plan.

@@ -90,7 +90,7 @@ impl Run {
 pub struct Plans {
     /// By rising epoch and cut. The first also covers all before its cut.
     pub log: Vec<PlanEntry>,
-    /// What nodes are to prepare. Its cut is zero until its rehearsal begins.
+    /// What nodes are to prepare, while its cut is zero. With a cut, it is [undone](Plans::undone).
     pub proposed: Option<PlanEntry>,
     pub last_epoch: Epoch,
     pub tune: bool,
@@ -105,14 +105,14 @@ pub struct Plans {
 }
 
 impl Plans {
-    /// The proposed plan, once it runs as a shadow from its cut on.
-    pub fn rehearsed(&self) -> Option<&PlanEntry> {
+    /// A plan that has just been undone. It is in charge of nothing, but the one before it may still need its state.
+    pub fn undone(&self) -> Option<&PlanEntry> {
         self.proposed.as_ref().filter(|entry| entry.cut > Position(0))
     }
 
-    /// The plans that have a cut: those in the log, and then the one that is rehearsed.
+    /// The plans that have a cut: those in the log, and then the one that is undone.
     pub fn running(&self) -> impl DoubleEndedIterator<Item = &PlanEntry> + Clone {
-        self.log.iter().chain(self.rehearsed())
+        self.log.iter().chain(self.undone())
     }
 }
 

@@ -341,11 +341,6 @@ impl Compute {
         if is_work_void {
             orphans.extend(self.demand.requests.keys());
         }
-        if self.work.follow_rehearsal(&mut cx.agent, old) {
-            for (&(link, _), request) in &mut self.demand.requests {
-                serve::update_urgency(cx, &self.work, link, request);
-            }
-        }
         self.reconsider(cx, storage, orphans);
         self.work.follow_reader(view.marks.delivered);
         self.lookahead.follow(&mut cx.agent, &mut self.work.puller, self.demand.has_parked());
@@ -458,7 +453,7 @@ impl Compute {
         report.hindmost_state = unread::hindmost_state(agent, &self.results);
         report.waiting = self.work.puller.waiting(agent);
         report.longest_task = self.work.longest_task(agent.now);
-        report.rehearsal = self.work.rehearsal_report(agent);
+        report.guarding_tasks = tally.guarding_tasks;
         report.fault = tally.fault.clone();
         report.usage.pieces = tally.pieces.values().cloned().collect();
         report.usage.queue = self.work.queue();

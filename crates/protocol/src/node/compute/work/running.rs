@@ -33,6 +33,8 @@ pub(in crate::node::compute) struct Tally {
     pub fault: Option<Fault>,
     /// The end of the foremost unit with state that has been done in this run.
     pub state_reached: Position,
+    /// The tasks that an old plan has been given beyond the next plan's cut.
+    pub guarding_tasks: u64,
 }
 
 pub(in crate::node::compute) struct Made {
@@ -51,10 +53,7 @@ impl Work {
             view.run.as_ref().and_then(|run| run.lead).map_or(Position(u64::MAX), |_| view.marks.horizon);
         let known_until = horizon.min(tables.missing_from.unwrap_or(horizon));
         self.give_turn_to_overtaken(agent);
-        let is_shadows_turn = self.is_shadows_turn(agent);
-        while let Some((priority, job)) =
-            self.next_to_start(agent, known_until, &tables.index, room, is_shadows_turn)
-        {
+        while let Some((priority, job)) = self.next_to_start(agent, known_until, &tables.index, room) {
             if self.running.len() > self.cores {
                 return self.free_a_place(agent, job);
             }
@@ -112,7 +111,6 @@ impl Work {
         known_until: Position,
         tables: &TableIndex,
         room: usize,
-        is_shadows_turn: bool,
     ) -> Option<(Priority, Job)> {
         let room_for_carry = self.room_for_carry(room);
         let can_run = |(_, job): &&(Priority, Job)| {
@@ -120,7 +118,6 @@ impl Work {
             task.table_positions.as_ref().is_none_or(|uses| uses.end <= known_until)
                 && room_for_carry.is_none_or(|room| entry.carry_out_bytes() <= room)
                 && tables.reaches_back_to(plan, task)
-                && (entry.is_shadow() || !is_shadows_turn)
                 && !self.would_displace_promoted(entry.priority)
         };
         if let Some(&held_up) = self.held_up_by_guests(agent.now).find(can_run) {
@@ -402,8 +399,7 @@ impl Work {
         let taken = elapsed / self.cores as u32;
         self.running.values_mut().for_each(|other| other.precedence.ran_beside(&precedence, taken));
         let entry = self.entries.get(&job).filter(|entry| entry.phase == Phase::Running { ticket });
-        let done =
-            entry.filter(|it| matches!(outcome, Outcome::Made(_)) && !self.would_skew_costs(agent, it));
+        let done = entry.filter(|_| matches!(outcome, Outcome::Made(_)));
         let done = done.map(|entry| (entry.kind, entry.work));
         let delivered = agent.view().marks.delivered;
         let is_ahead =

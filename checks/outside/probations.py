@@ -1,4 +1,4 @@
-"""Scenes of rehearsals: plans that must be withdrawn unnoticed, and faults while a shadow runs."""
+"""Scenes of probations: plans that must be undone with no stall, and faults while one is on probation."""
 
 import contextlib
 import time
@@ -18,8 +18,12 @@ def propose_in_vain(t: Trial, owners: list[str], force: bool) -> None:
             delay = max(delay, worst_delay(t, 0.3))
     delay, answer = max(delay, worst_delay(t, 2)), switch.result()
     stays = not (answer.ok or answer.unknown) and eventually(t.status, 15)["epoch"] == epoch
-    t.expect([33, 141], stays, f"a plan that is too slow does not take over: {answer.said.strip()}")
-    t.expect([141], delay < usual + 0.5, f"nobody notices it; delay went from {usual:.2f} to {delay:.2f} s")
+    t.expect([33, 141], stays, f"a plan that is too slow is not kept: {answer.said.strip()}")
+    t.expect(
+        [141],
+        delay < usual + 6.5,
+        f"it adds 6 s of delay at most; that went from {usual:.2f} to {delay:.2f} s",
+    )
 
 
 @scene(**HEAVY_STATE, tune=False, etcd=False, sliced=False, how=["processor", "link"])
@@ -60,7 +64,7 @@ def busy_plan(t: Trial) -> None:
     homes=[0, 2],
     flushes=True,
 )
-def rehearsal(t: Trial) -> None:
+def probation(t: Trial) -> None:
     """State is moved again and again. At some moment of each switch a fault strikes, or the input pauses."""
     t.log("at stake", promises=[8, 142])
     t.operate("updates")
@@ -85,5 +89,5 @@ def rehearsal(t: Trial) -> None:
             [37, 142], eventually(lambda at=due: t.output() > at, 30), "output goes on within 30 s"
         ):
             break
-    t.count("faults in rehearsed switches", aimed)
+    t.count("faults in probations", aimed)
     t.finish([8, 142])

@@ -1,11 +1,11 @@
-//! A plan runs as a shadow before it takes over. A bad one is withdrawn unnoticed, and no sound one is refused.
+//! A plan is committed at once, and the old one guards it. A bad one is undone with no stall, and a sound one is kept.
 
 use std::time::Duration;
 
 use retune_compiler::Layout;
 use retune_graph::{Graph, Stage};
 use retune_sim::scale::{Cluster, Setup};
-use retune_sim::scenario::When;
+use retune_sim::scenario::{Step, When};
 use retune_sim::{Fault, Return, Scenario, Target};
 
 use crate::holds;
@@ -46,17 +46,16 @@ fn in_a_row(index: u64, load: u64, switches: u64) -> Scenario {
 }
 
 #[test]
-fn a_shadow_that_has_room_takes_over_as_it_is() {
+fn a_plan_that_has_room_is_kept_and_hardly_noticed() {
     let tally = holds(0..12, |index| in_a_row(index, 25, 6));
     assert_eq!((tally.switches, tally.called_off), (72, 0));
-    assert!(tally.promotions >= 60 && tally.smoothness.stall <= ms(150), "{tally:?}");
+    assert!(tally.smoothness.stall <= ms(150), "{tally:?}");
 }
 
 #[test]
 fn two_hundred_switches_at_seventy_percent_load_are_all_made_and_none_stalls() {
     let tally = holds(0..2, |index| in_a_row(index, 70, 200));
     assert_eq!((tally.switches, tally.called_off), (400, 0));
-    assert!(tally.promotions < 200, "the shadows had room");
 }
 
 #[test]
@@ -73,7 +72,7 @@ fn no_program_stalls_or_is_refused_at_any_load() {
 }
 
 #[test]
-fn a_new_leader_withdraws_a_shadow_and_the_switch_is_begun_again() {
+fn a_new_leader_keeps_a_sound_plan_that_is_on_probation() {
     let crash =
         Fault::Crash { target: Target::Leader, has_power: true, disk: Return::Intact, duration: ms(1000) };
     let with_programs = |program: fn(u64) -> u64| {
@@ -82,12 +81,12 @@ fn a_new_leader_withdraws_a_shadow_and_the_switch_is_begun_again() {
             is_calm: false,
             ..in_a_row(program(index), 25, 1)
         });
-        assert!(tally.elections_in_a_switch >= 6 && tally.promotions > 0, "{tally:?}");
+        assert!(tally.elections_on_probation >= 6 && tally.undone == 0, "{tally:?}");
         assert!(tally.switches + tally.called_off >= 8, "{tally:?}");
         tally
     };
     let mixed = with_programs(|index| index);
-    assert!(mixed.promotions >= 6 && mixed.called_off == 0, "{mixed:?}");
+    assert!(mixed.called_off == 0, "{mixed:?}");
     assert_eq!(with_programs(|index| 2 * index).called_off, 0);
     let refusals = with_programs(|index| 2 * index + 1).refusals;
     assert!(refusals.is_empty(), "{refusals:?}");
@@ -100,7 +99,7 @@ fn sound_plans_are_made_on_a_network_with_uneven_delays() {
 }
 
 #[test]
-fn a_hiccup_during_the_probes_has_no_sound_plan_withdrawn() {
+fn a_hiccup_during_the_probation_has_no_sound_plan_undone() {
     let faults = vec![(When::After(ms(3000)), Fault::SlowPeerLinks(ms(700), ms(2500)))];
     let tally = holds(0..16, |seed| Scenario {
         seed,
@@ -109,12 +108,11 @@ fn a_hiccup_during_the_probes_has_no_sound_plan_withdrawn() {
         has_short_delays: true,
         ..in_a_row(1, 70, 1)
     });
-    // These links have no limit on their rate.
-    assert!(!tally.refusals.iter().any(|it| it.contains("% of the link of")), "{:?}", tally.refusals);
+    assert!(tally.switches == 16 && tally.refusals.is_empty(), "{:?}", tally.refusals);
 }
 
 #[test]
-fn echoes_that_are_late_for_long_are_not_blamed_on_a_links_rate() {
+fn messages_that_are_late_for_long_are_not_blamed_on_a_link() {
     let faults = vec![(When::After(ms(3000)), Fault::SlowPeerLinks(ms(700), ms(12_000)))];
     let tally = holds(0..16, |seed| Scenario {
         seed,
@@ -123,8 +121,59 @@ fn echoes_that_are_late_for_long_are_not_blamed_on_a_links_rate() {
         has_short_delays: true,
         ..in_a_row(1, 70, 1)
     });
-    let is_blamed = tally.refusals.iter().any(|it| it.contains("% of the link of"));
-    retune_sim::open_bug("F53", || assert!(!is_blamed, "{:?}", tally.refusals));
+    assert!(tally.switches == 16 && !tally.refusals.iter().any(|it| it.contains("link of")), "{tally:?}");
+}
+
+/// Four nodes share some state. After 5 s, the part of one is moved to a fifth, which is sixty times too slow.
+fn onto_a_slow_node(index: u64) -> Scenario {
+    let suits = |graph: &Graph| divides_by_four(graph) && graph.is_sequential();
+    let mut scenario = steady(index / 4, 5, suits, 24, ms(40));
+    let workload = &mut scenario.programs[0];
+    (workload.layouts, workload.left_out, workload.moves) =
+        (vec![Layout::Dealt], vec![4], vec![[index as usize % 4, 4]]);
+    (workload.cost, workload.switches, workload.forces_switches) = (ms(24), vec![ms(500), ms(5000)], false);
+    let faults = vec![(When::After(ms(4000)), Fault::SlowNode(4, 60, ms(60_000)))];
+    Scenario { faults, keeps_slow_nodes: true, ..scenario }
+}
+
+/// `cargo xtask plant` runs this one.
+#[test]
+fn state_comes_back_from_a_plan_that_is_undone_with_no_stall() {
+    let tally = holds(0..12, onto_a_slow_node);
+    assert_eq!((tally.switches, tally.undone, tally.called_off), (24, 12, 12), "{:?}", tally.refusals);
+}
+
+#[test]
+fn a_fault_inside_any_step_of_a_switch_that_is_undone_costs_only_time() {
+    let steps = [(Step::Proposed, 1), (Step::Committed, 1), (Step::Undone, 0)];
+    let tally = holds(0..45, |index| {
+        let mut scenario = onto_a_slow_node(index % 8);
+        let targets =
+            [Target::Leader, Target::Node(index as usize % 4), Target::Node(4), Target::Consumer(0)];
+        let crash =
+            |target| Fault::Crash { target, has_power: true, disk: Return::Intact, duration: ms(1500) };
+        let fault = targets
+            .get(index as usize % 5)
+            .map_or(Fault::Pause(Target::Consumer(0), ms(4000)), |&it| crash(it));
+        let (step, count) = steps[index as usize % 3];
+        scenario.faults.push((When::Switch(step, count), fault));
+        Scenario { seed: index, is_calm: false, has_short_delays: true, ..scenario }
+    });
+    assert!(tally.faults == 2 * tally.seeds && tally.undone >= 30, "{tally:?}");
+    assert!(tally.elections_on_probation > 0 && tally.elections_in_a_switch > 0, "{tally:?}");
+}
+
+#[test]
+fn a_new_leader_undoes_a_bad_plan_that_the_last_one_committed() {
+    let crash =
+        Fault::Crash { target: Target::Leader, has_power: true, disk: Return::Intact, duration: ms(1000) };
+    let tally = holds(0..4, |index| {
+        let mut scenario = onto_a_slow_node(index);
+        scenario.programs[0].lengthen(1000, ms(40));
+        scenario.faults.push((When::After(ms(7000)), crash));
+        Scenario { is_calm: false, has_short_delays: true, ..scenario }
+    });
+    assert_eq!((tally.elections_on_probation, tally.undone, tally.called_off), (4, 4, 4), "{tally:?}");
 }
 
 /// Asks 24 nodes with frames of 64 MiB to leave `dealt`. Returns whether they did, and the longest gap in the output.
@@ -149,23 +198,23 @@ fn modelled(layout: &str, link_rate: f64) -> (bool, Duration) {
     });
     cluster.run(ms(3000));
     cluster.switch_to(layout);
-    let figures = cluster.run(ms(8000));
+    let figures = cluster.run(ms(12_000));
     let run = cluster.status().run.expect("it is running");
     println!("{layout}: a gap of {:?}", figures.longest_gap);
-    assert!(figures.plans == 1 && run.preparing.is_none(), "there was no verdict");
+    assert!(figures.plans == 1 && run.preparing.or(run.on_probation).is_none(), "there was no verdict");
     (run.plans.last().is_some_and(|plan| plan.epoch.0 > 1), figures.longest_gap)
 }
 
 #[test]
-fn a_plan_that_the_links_cannot_carry_is_withdrawn_unnoticed() {
+fn a_plan_that_the_links_cannot_carry_is_undone_with_no_stall() {
     for (layout, link_rate) in [("fetched", 280e6), ("corner-turn", 280e6), ("fetched", 600e6)] {
-        let (is_committed, gap) = modelled(layout, link_rate);
-        assert!(!is_committed && gap <= ms(300), "{layout} on {link_rate}");
+        let (is_kept, gap) = modelled(layout, link_rate);
+        assert!(!is_kept && gap <= ms(400), "{layout} on {link_rate}");
     }
 }
 
 #[test]
-fn control_one_that_they_can_carry_is_committed() {
-    let (is_committed, gap) = modelled("held-turn", 1250e6);
-    assert!(is_committed && gap <= ms(300));
+fn control_one_that_they_can_carry_is_kept() {
+    let (is_kept, gap) = modelled("held-turn", 1250e6);
+    assert!(is_kept && gap <= ms(300));
 }

@@ -1,0 +1,272 @@
+//! Watches a plan that has just been committed, and decides whether it is kept or undone.
+//!
+//! Nothing is predicted: the plan is in charge, and the old one guards it at each reader. It is undone if it keeps
+//! needing that help, or if it falls behind. Readers may lie, so the nodes must bear either out.
+
+use std::time::Duration;
+
+use retune_compiler::NodeId;
+use retune_graph::Position;
+
+use super::old_plans::is_served_by;
+use super::refusals::{MIN_SHARE_OF_LOAD, MIN_SHARE_OF_PRESENT};
+use crate::controller::observed::Observed;
+use crate::controller::progress::reports::Reader;
+use crate::estimate::SLACK;
+use crate::machine::ms;
+use crate::model::succession::owners;
+use crate::model::view::{PlanEntry, Plans};
+use crate::settings::{CONTACT_TIMEOUT, PROBATION_TIMEOUT};
+use crate::wire::report::NodeReport;
+use crate::wire::request::Target;
+use crate::{Epoch, Time};
+
+/// Reports come a few times a second, so a shorter time shows neither a pace nor a rest.
+const STRETCH: Duration = ms(1000);
+
+/// Who has called for a switch.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Motive {
+    /// Nodes have come or are leaving, or the program is amended.
+    #[default]
+    Need,
+    /// The operator or the tuner. `is_forced` if the plan is wanted even though it falls behind.
+    Choice { is_forced: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    Keep,
+    Undo(Flaw),
+}
+
+/// Why a plan is undone.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Flaw {
+    #[error(
+        "the new plan kept needing the old one's help, and output would have stalled without it; split each frame \
+         among more nodes, keep slow links out of the plan, or switch with --stop-the-world"
+    )]
+    NeedsHelp,
+    /// It delivered this share of the load.
+    #[error(
+        "the new plan fell behind, and carried only {:.0}% of the load; switch all the same with --force (`force` in \
+         Python and HTTP)", 100.0 * .0
+    )]
+    FallsBehind(f64),
+}
+
+pub struct Probation {
+    pub epoch: Epoch,
+    pub motive: Motive,
+    /// Whether it does without nodes that were slow to prepare.
+    pub is_short_handed: bool,
+    /// What a commit changes, as it was before.
+    before: (Vec<NodeId>, Target, Vec<NodeId>),
+    /// Positions a second that it must deliver, if as many come. `None` if any pace will do.
+    least_rate: Option<f64>,
+    progress: Progress,
+    /// When output first passed the cut, and how far it got then.
+    began: Option<(Time, Position)>,
+    /// The same for the stretch over which its pace is being measured.
+    stretch: (Time, Position),
+    /// Whether work has waited on the nodes throughout that stretch. If not, they are not what holds output up.
+    is_busy: bool,
+    /// Whether the last whole stretch was quick enough.
+    keeps_pace: bool,
+    /// The nodes' count of the old plan's tasks beyond the cut, and when that first and last rose.
+    helps: u64,
+    helped: Option<(Time, Time)>,
+}
+
+/// Follows the output, to tell when waiting for more of it is pointless.
+pub(super) struct Progress {
+    position: Position,
+    moved: Time,
+    awaited: Time,
+}
+
+impl Progress {
+    pub fn new(seen: Observed) -> Progress {
+        Progress { position: seen.view().marks.live, moved: seen.now, awaited: seen.now }
+    }
+
+    /// Returns whether the output has moved.
+    pub fn follow(&mut self, seen: Observed) -> bool {
+        let live = seen.view().marks.live;
+        let has_moved = std::mem::replace(&mut self.position, live) != live;
+        self.moved = if has_moved { seen.now } else { self.moved };
+        if has_moved || readers(seen).any(|(reader, _)| reader.waiting.is_some()) {
+            self.awaited = self.awaited.max(seen.now);
+        }
+        has_moved
+    }
+
+    /// Whether nobody reads, or no output is to be expected soon. Frames may be seconds apart.
+    pub fn is_at_rest(&self, seen: Observed) -> bool {
+        let patience = STRETCH.max(2 * seen.flow().arrivals.interval());
+        let are_finished = seen.consumers().next().is_some() && readers(seen).next().is_none();
+        are_finished || seen.now > (self.awaited + patience).min(self.moved + 2 * PROBATION_TIMEOUT)
+    }
+}
+
+/// Those that have more output to come.
+fn readers(seen: Observed<'_>) -> impl Iterator<Item = Reader<'_>> {
+    seen.consumers().filter(move |&(reader, stream)| reader.delivered < seen.running().length(stream))
+}
+
+pub(super) fn has_failed_a_reader(seen: Observed, epoch: Epoch) -> bool {
+    readers(seen).any(|(reader, _)| reader.failed == Some(epoch))
+}
+
+fn reports(seen: Observed<'_>) -> impl Iterator<Item = &NodeReport> {
+    seen.view().roster.alive().filter_map(move |node| seen.report(node))
+}
+
+/// Whether work is waiting on any node, for a core or for what it needs.
+fn is_busy(seen: Observed) -> bool {
+    let waits_long = |it: &NodeReport| it.waiting.as_ref().is_some_and(|waiting| waiting.waited > SLACK);
+    reports(seen).any(|it| it.usage.queue > 0 || waits_long(it))
+}
+
+fn helps(seen: Observed) -> u64 {
+    reports(seen).map(|report| report.guarding_tasks).fold(0, u64::wrapping_add)
+}
+
+impl Probation {
+    /// Call once the plan of `epoch` has been committed, with the plans as they were `before`.
+    pub fn new(seen: Observed, epoch: Epoch, motive: Motive, before: &Plans) -> Probation {
+        let (marks, flow) = (&seen.view().marks, seen.flow());
+        let is_slipping = flow.delivery.rate() < MIN_SHARE_OF_LOAD.midpoint(1.0) * flow.ingress.rate();
+        let is_at_limit = is_slipping || marks.ingested.0 > marks.live.0 + marks.window / 2;
+        let share = if is_at_limit { MIN_SHARE_OF_PRESENT } else { MIN_SHARE_OF_LOAD };
+        Probation {
+            epoch,
+            motive,
+            is_short_handed: false,
+            before: (before.without.clone(), before.target.clone(), before.basis.clone()),
+            least_rate: (motive != Motive::Choice { is_forced: true }).then(|| share * flow.delivery.rate()),
+            progress: Progress::new(seen),
+            began: None,
+            stretch: (seen.now, marks.live),
+            is_busy: true,
+            keeps_pace: false,
+            helps: helps(seen),
+            helped: None,
+        }
+    }
+
+    /// For a plan that an earlier leader has committed, or that was kept while its readers were away. Neither the pace of
+    /// the old plan is known then, nor what was asked for before.
+    pub fn resumed(seen: Observed) -> Option<Probation> {
+        let (epoch, mut before) = (seen.view().undoable()?, (*seen.view().plans).clone());
+        let old = &before.log[before.log.len() - 2].plan;
+        before.target = match before.target {
+            Target::Plan(_) => Target::Plan((**old).clone()),
+            _ => Target::Best,
+        };
+        let mut probation = Probation::new(seen, epoch, Motive::Need, &before);
+        // Readers take a while to find a new leader.
+        (probation.least_rate, probation.progress.awaited) = (None, seen.now + CONTACT_TIMEOUT);
+        Some(probation)
+    }
+
+    /// Call with every tick. `None` while it goes on.
+    pub fn judge(&mut self, seen: Observed) -> Option<Verdict> {
+        let (view, now, has_moved) = (seen.view(), seen.now, self.progress.follow(seen));
+        let plan = view.plans.log.last().filter(|_| !self.progress.is_at_rest(seen));
+        let Some(plan) = plan.filter(|_| view.undoable() == Some(self.epoch)) else {
+            return Some(Verdict::Keep);
+        };
+        if std::mem::replace(&mut self.helps, helps(seen)) < self.helps {
+            self.helped.get_or_insert((now, now)).1 = now;
+        }
+        let keeps_being_helped =
+            self.helped.is_some_and(|(first, last)| last + STRETCH >= first + PROBATION_TIMEOUT);
+        if keeps_being_helped && has_failed_a_reader(seen, self.epoch) {
+            return Some(Verdict::Undo(Flaw::NeedsHelp));
+        }
+        if self.began.is_none() && view.marks.live > plan.cut {
+            (self.began, self.stretch) = (Some((now, view.marks.live)), (now, view.marks.live));
+        }
+        let began = self.began?;
+        if let Some(flaw) = self.follow_pace(seen, began, has_moved) {
+            return Some(Verdict::Undo(flaw));
+        }
+        let mut near = readers(seen).filter(|&it| is_near(seen, plan, it)).peekable();
+        // A reader may be blocked, or lie.
+        let last_helped = self.helped.map_or(began.0, |(_, last)| last.max(began.0));
+        let have_passed = (near.peek().is_some() && near.all(|it| is_served_by(seen, plan, it)))
+            || now >= last_helped + PROBATION_TIMEOUT;
+        ((have_passed && self.keeps_pace) || now >= began.0 + 2 * PROBATION_TIMEOUT).then_some(Verdict::Keep)
+    }
+
+    /// A plan falls behind if it is too slow both lately and since it `began`, once it has had its time.
+    fn follow_pace(&mut self, seen: Observed, began: (Time, Position), has_moved: bool) -> Option<Flaw> {
+        let (now, live, input_rate) = (seen.now, seen.view().marks.live, seen.flow().ingress.rate());
+        let least = self.least_rate.unwrap_or(0.0).min(MIN_SHARE_OF_LOAD * input_rate);
+        let rate = |(since, from): (Time, Position)| {
+            live.0.saturating_sub(from.0) as f64 / (now - since).as_secs_f64()
+        };
+        self.is_busy &= is_busy(seen);
+        if !has_moved || now < self.stretch.0 + STRETCH {
+            self.keeps_pace |= least == 0.0 || !self.is_busy;
+            return None;
+        }
+        self.keeps_pace = !self.is_busy || rate(self.stretch) >= least;
+        (self.stretch, self.is_busy) = ((now, live), true);
+        let has_failed = !self.keeps_pace && now >= began.0 + PROBATION_TIMEOUT && rate(began) < least;
+        has_failed.then(|| Flaw::FallsBehind(rate(began) / input_rate))
+    }
+
+    /// Puts the old plan in charge again. The new one stays as [undone](Plans::undone), since it has the newest state.
+    /// Returns the nodes that the old plan counts on.
+    pub fn undo(self, plans: &mut Plans) -> Vec<NodeId> {
+        plans.proposed = plans.log.pop();
+        let mut basis;
+        (plans.without, plans.target, basis) = self.before;
+        // A node that has joined gets input all the same, or the same plan would be made for it again.
+        if self.motive == Motive::Need {
+            basis.extend(&plans.basis);
+        }
+        for owner in plans.log.last().iter().flat_map(|old| &old.plan.pieces).flat_map(owners) {
+            plans.without.retain(|&node| node != owner);
+            basis.push(owner);
+        }
+        basis.sort_unstable();
+        basis.dedup();
+        basis
+    }
+}
+
+/// Whether a commit has changed anything that could be undone. A plan whose cut was no earlier has left the log.
+pub fn can_go_back(before: &Plans, after: &Plans) -> bool {
+    let ([.., guard, new], Some(old)) = (after.log.as_slice(), before.log.last()) else { return false };
+    guard.epoch == old.epoch && (new.plan != old.plan || after.basis != before.basis)
+}
+
+/// Whether a reader has asked for anything beyond the plan's cut.
+fn is_near(seen: Observed, plan: &PlanEntry, (reader, stream): Reader) -> bool {
+    let position = seen.running().graph.position_of(stream, reader.delivered);
+    position.0.saturating_add(seen.view().marks.window) > plan.cut.0
+}
+
+/// Follows the plan that is in charge again after an undo, to tell when the undone one can go.
+pub(super) struct Undoing {
+    progress: Progress,
+    /// By here every reader has had all that it had asked for, so each chain of state has borrowed its carry.
+    end: Position,
+}
+
+impl Undoing {
+    pub fn new(seen: Observed) -> Undoing {
+        let marks = &seen.view().marks;
+        Undoing { progress: Progress::new(seen), end: Position(marks.live.0.saturating_add(marks.window)) }
+    }
+
+    /// Call with every tick.
+    pub fn is_over(&mut self, seen: Observed) -> bool {
+        self.progress.follow(seen);
+        seen.view().marks.live >= self.end || self.progress.is_at_rest(seen)
+    }
+}
