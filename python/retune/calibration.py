@@ -37,6 +37,7 @@ def calibrate(
     input: str = "antennas",
     table: str = "gains",
     unpack: dict[str, Any] | None = None,
+    reader: Cluster | None = None,
     **channelize: Any,
 ) -> Calibration:
     """Correlates a running array's input in a guest, solves for its gains, and sets its live table of gains.
@@ -48,6 +49,7 @@ def calibrate(
         integrate: As for the stage `correlate`, and so is `every`.
         response: As for `fit_gains`, and so is `leave_out`.
         name: The guest's name. A run has each name once.
+        reader: The same cluster with the right `read`, if `cluster` has only the right `control`.
         unpack: The arguments of the running program's `unpack`, if it has one.
         channelize: The arguments of its `channelize`, such as `channels` and `taps`, if it has one. If that follows
             the sky, `max_delay` and `delays` are by default those in force.
@@ -69,7 +71,7 @@ def calibrate(
 
     added = cluster.add(guest, name, best_effort=True)
     try:
-        outputs = cluster.read(added.outputs[0], best_effort=True)
+        outputs = (reader or cluster).read(added.outputs[0], best_effort=True)
         visibilities = _newest(outputs, every)
         if delays:
             while (start := added.start + (outputs.position - 1) * every * delays.step) < delays.start:

@@ -5,8 +5,11 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from night_kit import RATE, Observatory, scan, sky, write_scans
+from array_site import ROOT
+from night_kit import RATE, Observatory, as_samples, scan, sky, write_scans
+from testbed import Call, Reader
 
+import retune
 from retune.observing.solving import solve
 
 ANTENNAS, CHANNELS, SPECTRA = 6, 8, 1024
@@ -95,3 +98,19 @@ def test_a_calibration_that_the_scheduler_missed_is_made_when_it_returns_and_a_f
     assert night.log().count("not calibrated") == 1
     assert sorted(it.name for it in (night.archive / "seen").iterdir()) == ["calibration.json", "gains.npy"]
     assert night.filterbank("target/beams-0.fil")[3].mean() > 6.7
+
+
+def test_calibrate_works_with_separate_rights_to_control_and_to_read(bed):
+    member, sizes = bed.start(2, credentials=True), dict(channels=16, taps=4)
+    program = retune.Program.load(ROOT / "programs/kestrel.toml", antennas=ANTENNAS, beams=2, **sizes)
+    member.submit(program)
+    Reader(member, "beams")
+    control, reader = (retune.Cluster(bed.folder / f"{it}.toml") for it in ("control", "read"))
+    call = Call(retune.calibrate, control, program.inputs["antennas"], integrate=1024, reader=reader, **sizes)
+    noise = np.random.default_rng(0).normal(0, 10, (1 << 17, ANTENNAS + 1, 2)) @ [1, 1j]
+    samples = as_samples(noise[:, :1] * RECEIVERS[:, 0, 0] + noise[:, 1:])
+    with member.source("antennas") as source:
+        while not call.ends_within(0.1):
+            source.send(samples, timeout=120)
+            source.flush(timeout=120)
+    assert coherence(call.result()[0], RECEIVERS[:, 0, :1]).min() > 0.99

@@ -47,6 +47,7 @@ def test_each_mistake_is_named_with_its_place(tmp_path):
         "A is below the horizon": ({}, [good | dict(seconds=86000)]),
         "A is below `lowest_elevation`, 80 degrees": (dict(lowest_elevation=80), [good]),
         "its time has passed": ({}, [scan("a", -1, 10)]),
+        "orientation is known only until": ({}, [good | dict(at="2099-01-01T00:00:00")]),
         "unknown antenna `K3`": ({}, [good | dict(without=["K3"])]),
         "unknown key `second`; did you mean `seconds`": ({}, [good | dict(second=1)]),
         "`seconds` must be a plain number": ({}, [good | dict(seconds="5 min")]),
@@ -100,6 +101,9 @@ def test_a_live_schedule_with_an_old_date_or_too_few_rights_is_refused_before_an
     assert "the time of `a`, 2026-06-01T20:00:00.001Z, has passed" in refusal("-c", "cluster.toml")
     assert "needs the right `read`" in refusal("-c", "control.toml", "--playback")
     assert "needs the right `control`" in refusal("-c", "read.toml", "--playback")
+    np.save(bed.folder / "gains.npy", np.ones((6, 16), np.complex64))
+    write_array(bed.folder, dict(gains="gains.npy"))
+    assert "gains.npy" in refusal("-c", "cluster.toml", "--playback")
     assert cluster.status()["state"] == "idle" and not (bed.folder / "archive").exists()
 
 

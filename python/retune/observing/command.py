@@ -41,6 +41,7 @@ def main(clock: str, array: str, scans: str, archive: str | None = None, *cluste
         instrument = Instrument(Telescope.read(Path(array)), start)
         schedule, is_live = ScheduleReader(Path(scans), instrument), clock == "live"
         if folder is None:
+            instrument.check_gains()
             for scan in amended([], schedule.read(), present(instrument, is_live), instrument):
                 print(_listed(scan, instrument))
         else:

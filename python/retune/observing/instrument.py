@@ -88,6 +88,10 @@ class Instrument:
         """Those whose spectra all lie between two positions."""
         return range(math.ceil(start / self.steps[output]), math.floor(end / self.steps[output]))
 
+    def check_gains(self) -> None:
+        """Reads the file of first gains, if there is one. Only a program that has yet to be submitted needs it."""
+        self.program.table("gains")
+
     def check_recording(self, output: str, extension: str) -> None:
         """Raises `ValueError` unless files of this kind can hold an output, and say truly what it is of."""
         if extension == "uvh5":

@@ -10,6 +10,8 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+from astropy.time import Time
+from astropy.utils import iers
 
 from retune import _native
 from retune.observing.instrument import CORRELATOR, Instrument
@@ -177,6 +179,11 @@ class ScheduleReader:
 
     def _check_elevation(self, section: Section, scan: Scan) -> None:
         instrument, telescope = self._instrument, self._instrument.telescope
+        known = Time(iers.earth_orientation_table.get()["MJD"][-1].value, format="mjd", scale="tai").isot[:10]
+        if instrument.time(scan.end) >= np.datetime64(known):
+            raise section.error(
+                f"the Earth's orientation is known only until {known}; run `pip install --upgrade astropy-iers-data`"
+            )
         count = 2 + int((scan.end - scan.start) / telescope.sample_rate / _ELEVATION_STEP)
         positions, (ra, dec) = np.linspace(scan.start, scan.end, count), np.transpose(scan.beams)
         with section.blamed():

@@ -101,6 +101,8 @@ class Scheduler:
             )
         if run:
             self._check_program(status)
+        else:
+            instrument.check_gains()
         try:
             scans = self._admitted(self._schedule.read(), run)
         except ScheduleError as error:
@@ -171,7 +173,9 @@ class Scheduler:
         earliest = max(
             earliest, self._archive.progress.decided or 0, present(self._instrument, self._is_live)
         )
-        scans = amended(self._archive.scans, wanted, earliest, self._instrument)
+        # Scans that were accepted for a program which then failed to start bind nobody.
+        accepted = self._archive.scans if self._archive.progress.run else []
+        scans = amended(accepted, wanted, earliest, self._instrument)
         self._archive.check_room(scans)
         return scans
 
