@@ -164,7 +164,7 @@ def mutations(a):
             choices += [
                 [encode(OFFER), *label, b"\2", 0, 1, 1],
                 [encode(SURVEY), run, 0, 1, number, 0],
-                [encode(WRITE), *label, SECRET, b"\1", 0, bytes(16), b"\1", 0, 1, 1, bytes(16)],
+                [encode(WRITE), *label, SECRET, b"\1", 0, bytes(16), b"\1", 0, 1, 1, 1, bytes(16), b"\1", 1, 0],
                 [encode(rogue.BALLOT), *label, SECRET, b"\0"],
                 [encode(rogue.ACKNOWLEDGED), *label, *[0, 1, 1, 1, bytes(16), 1, 1, 1, 1, bytes(16)]],
             ]

@@ -82,7 +82,7 @@ def write(bed, link, label, body, *, given=None):
     """Shows the votes that are `given`, or else all that it can get.
     Returns the node's receipt, unless it refuses. That follows a label, which may be of another block."""
     given = votes(connect(bed), label) if given is None else given
-    link.send(rogue.frame(rogue.encode(rogue.WRITE, label, rogue.SECRET, len(given), *given, 0), body))
+    link.send(rogue.frame(rogue.encode(rogue.WRITE, label, rogue.SECRET, len(given), *given, 0, 0), body))
     answer = link.receive(rogue.STORED, rogue.REFUSED)
     return answer[1:].removeprefix(label) if answer and answer[0] == rogue.STORED else None
 

@@ -25,7 +25,7 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 22] = [
+const SUBJECTS: [Subject; 25] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
@@ -41,6 +41,9 @@ const SUBJECTS: [Subject; 22] = [
     blocks::KEPT,
     blocks::RELAY,
     blocks::RECEIPT,
+    blocks::HEAD_SYNC,
+    blocks::HEAD_SCAN,
+    blocks::HEAD_RULES,
     blocks::JURY,
     blocks::TWO_HOSTS,
     blocks::ROOM_BY_HOST,
@@ -59,7 +62,7 @@ const SUBJECTS: [Subject; 22] = [
 
 struct Bug {
     name: &'static str,
-    /// The promise that the observer must find broken.
+    /// The promise that the observer must find broken, or the end of the name of a unit test that must fail.
     breaks: &'static str,
     /// Within the subject's source.
     file: &'static str,
@@ -291,8 +294,9 @@ fn plant_each(sh: &Shell, subject: &Subject, bugs: &[&Bug]) -> Result<Vec<&'stat
         sh.write_file(&path, sound)?;
 
         // A panic or a hang would be noticed anywhere, and says nothing of the checks.
+        let signs = [format!(": {} at", bug.breaks), format!("{} --- FAILED", bug.breaks)];
         let caught: Vec<_> =
-            failures.iter().filter(|line| line.contains(&format!(": {} at", bug.breaks))).collect();
+            failures.iter().filter(|line| signs.iter().any(|it| line.contains(it))).collect();
         let others = failures.len() - caught.len();
         println!(
             "{}: {} seeds break {}, and {others} more fail otherwise",
@@ -308,13 +312,17 @@ fn plant_each(sh: &Shell, subject: &Subject, bugs: &[&Bug]) -> Result<Vec<&'stat
 
 fn failing_seeds(sh: &Shell, subject: &Subject) -> Result<Vec<String>> {
     let Subject { package, test, summary, .. } = subject;
-    let test = cmd!(sh, "cargo test --quiet --package {package} --test main {test} -- --nocapture");
+    let target = if *package == "retune-protocol" { "--lib" } else { "--test=main" };
+    let test = cmd!(sh, "cargo test --quiet --package {package} {target} {test} -- --nocapture");
     let output = test.quiet().ignore_status().output()?;
     let report = String::from_utf8_lossy(&output.stdout);
     ensure!(report.contains(summary), "{}", String::from_utf8_lossy(&output.stderr));
     // The test harness prints a dot for each test that passes, and no line break.
     let lines = report.lines().map(|line| line.trim_start_matches('.'));
-    Ok(lines.filter(|line| line.starts_with("seed ")).map(String::from).collect())
+    Ok(lines
+        .filter(|line| line.starts_with("seed ") || line.ends_with(" --- FAILED"))
+        .map(String::from)
+        .collect())
 }
 
 #[test]

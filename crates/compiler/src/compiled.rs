@@ -25,6 +25,8 @@ pub struct Compiled {
     writers: Numbered<Option<usize>>,
     pieces: Vec<Facts>,
     order: Vec<usize>,
+    /// For [`Compiled::look_ahead`], which works it out for each input when it is first needed.
+    pub(crate) look_ahead: OnceLock<Vec<u64>>,
 }
 
 #[derive(Clone, Debug)]
@@ -86,7 +88,7 @@ impl Compiled {
             let mut makers = pieces[index].streams.iter().filter_map(|stream| writers[stream.0]);
             pieces[index].follows_state = makers.any(|it| pieces[it].sequential || pieces[it].follows_state);
         }
-        Ok(Compiled { writers, pieces, order, circuit, graph, plan })
+        Ok(Compiled { writers, pieces, order, circuit, graph, plan, look_ahead: OnceLock::new() })
     }
 
     /// Splits tokens that a stage writes among the tasks that make them, in order of unit.

@@ -139,6 +139,11 @@ pub fn is_whole(body: &[u8], len: usize) -> bool {
     body.len() == len || (is_sound(body, len) && Layout::take(&mut &*body, len).is_some_and(is_modest))
 }
 
+/// Whether `body` is a [`cut`] that is shorter than its `len` bytes, and has enough rows to take little more to unpack.
+pub fn is_short_cut(body: &[u8], len: usize) -> bool {
+    body.len() < len && strip_rows(body, len).is_some_and(|row| len / row >= GROUP) && is_sound(body, len)
+}
+
 /// The bytes in each row of a sound `body` for `len` bytes, if it is packed in strips.
 pub fn strip_rows(body: &[u8], len: usize) -> Option<usize> {
     Layout::take_strips(&mut &*body, len).map(Layout::row_bytes)

@@ -78,10 +78,78 @@ pub(super) const RECEIPT: Subject = staged_by(
         name: "count a receipt that rides on a block before that block is synced",
         breaks: "TwoCopies",
         file: "node/storage/writers.rs",
-        sound: "match self.block_index.held.get(&label.key).is_some_and(|held| held.item.label == label) {",
-        broken: "match is_taken {",
+        sound: "match self.block_index.holds(label) {",
+        broken: "match true {",
     }],
 );
+
+pub(super) const HEAD_SYNC: Subject = staged_by(
+    "a_head_waits_for_the_syncs",
+    &[Bug {
+        name: "vouch for a head before its block is synced",
+        breaks: "TwoCopies",
+        file: "node/storage/heads.rs",
+        sound: "if self.block_index.holds(label)",
+        broken: "if true",
+    }],
+);
+
+pub(super) const HEAD_SCAN: Subject = staged_by(
+    "a_successor_repeats_the_heads",
+    &[Bug {
+        name: "leave heads out of a recovery scan",
+        breaks: "OneContent",
+        file: "node/storage/ingress.rs",
+        sound: "found.map(|(_, held)| held.item)",
+        broken: "found.filter(|(_, held)| !held.is_head).map(|(_, held)| held.item)",
+    }],
+);
+
+/// Only a hostile source, or a race that takes three incarnations, meets these. So each breaks a unit test.
+pub(super) const HEAD_RULES: Subject = Subject {
+    package: "retune-protocol",
+    summary: "test result",
+    ..staged_by(
+        "storage::heads",
+        &[
+            Bug {
+                name: "vouch for a head that is shorter than what was found",
+                breaks: "has_all_that_was_found",
+                file: "node/storage/heads.rs",
+                sound: "found.max(1)..",
+                broken: "found.min(1)..",
+            },
+            Bug {
+                name: "vouch for the head of a body that was refused",
+                breaks: "that_it_has_refused",
+                file: "node/storage/writers.rs",
+                sound: "is_taken && self.block_index.record(label).is_some()",
+                broken: "self.block_index.record(label).is_some() || is_taken",
+            },
+            Bug {
+                name: "take a head with no receipt for its bytes",
+                breaks: "from_the_present_life_of_another_host",
+                file: "node/storage/heads.rs",
+                sound: "if !self.receipt_key.has_signed(label, partner) {",
+                broken: "if false {",
+            },
+            Bug {
+                name: "count a head's receipt from the same host",
+                breaks: "from_the_present_life_of_another_host",
+                file: "node/storage/writers.rs",
+                sound: "&& cx.agent.view().may_pair(holders[0].node, holders[1].node)",
+                broken: "",
+            },
+            Bug {
+                name: "count a head's receipt from an earlier life of its home",
+                breaks: "from_the_present_life_of_another_host",
+                file: "node/storage/writers.rs",
+                sound: "roster.vouches_for(it) && ",
+                broken: "",
+            },
+        ],
+    )
+};
 
 pub(super) const JURY: Subject = staged_by(
     "a_ballot_goes_to_the_other_jurors",

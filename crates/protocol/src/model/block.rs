@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use crc_fast::Digest;
 use retune_compiler::NodeId;
-use retune_packing::{is_whole, unpack};
+use retune_packing::{cut, is_short_cut, is_whole, unpack};
 use serde::{Deserialize, Serialize};
 
 pub use crate::model::content::FlagsForm;
-use crate::model::content::{BlockFlags, Content};
+use crate::model::content::{BlockFlags, Content, with_list};
+use crate::model::heads::HeadRequest;
 use crate::model::view::RunId;
 use crate::{Incarnation, ViewVersion};
 use retune_graph::Position;
@@ -118,16 +118,29 @@ impl Label {
         let Key::Input { .. } = self.key else {
             return body.len() == self.len && self.flags == FlagsForm::Absent;
         };
+        let is_sound = |samples| is_whole(samples, self.len) || is_short_cut(samples, self.len);
         self.flags.suits(self.len)
             && self.flags_in(body).is_some()
-            && is_whole(&body[..body.len() - self.flags.list_len()], self.len)
+            && is_sound(&body[..body.len() - self.flags.list_len()])
     }
 
     pub fn describes(&self, content: &Content) -> bool {
-        let ((form, list), mut sum) = (content.flags.encode(content.len()), Digest::new(CHECKSUM));
-        sum.update(&content.bytes);
-        sum.update(&list);
-        (self.len, self.flags, self.crc) == (content.len(), form, sum.finalize() as u32)
+        (self.len, (self.flags, self.crc)) == (content.len(), content.checksum())
+    }
+
+    /// The body of the [head](crate::model::heads) that has the first `len` bytes of a body that fits, and the form of
+    /// its flags. As a rule it is a slice of that body.
+    pub(crate) fn head_body(&self, body: &Bytes, len: usize) -> (FlagsForm, Bytes) {
+        let (form, list) = self.flags_in(body).expect("the body fits").slice(0..len).encode(len);
+        let packed = cut(&self.without_flags(body), self.len, len).filter(|it| is_short_cut(it, len));
+        (form, with_list(packed.unwrap_or_else(|| self.unpack(body, 0..len)), list))
+    }
+
+    /// The label of that head.
+    pub(crate) fn head(&self, body: &Bytes, HeadRequest { len, crc }: HeadRequest) -> Label {
+        let (flags, body) = self.head_body(body, len);
+        let head = Label { len, crc, body_crc: checksum(&body), flags, ..*self };
+        if self.digest.is_some() { head.with_digest(&body) } else { head }
     }
 
     /// Of two blocks with one key, the later begins with all of the earlier that was ever on two nodes.

@@ -8,10 +8,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use crc_fast::Digest;
 use retune_buffer::Buffer;
 use retune_graph::Graph;
 use serde::{Deserialize, Serialize};
 
+use crate::model::block::CHECKSUM;
 use crate::model::frames::input_shape;
 
 /// Tokens beyond so many runs of a block get no row. That bounds the memory which a node needs to read a list.
@@ -76,6 +78,14 @@ impl Content {
         first
     }
 
+    /// What a label says of it: the form of its flags, and its `crc`.
+    pub(crate) fn checksum(&self) -> (FlagsForm, u32) {
+        let ((form, list), mut sum) = (self.flags.encode(self.len()), Digest::new(CHECKSUM));
+        sum.update(&self.bytes);
+        sum.update(&list);
+        (form, sum.finalize() as u32)
+    }
+
     pub fn join(pieces: &[Content]) -> Content {
         let (mut buffer, mut flags) =
             (Buffer::new(pieces.iter().map(Content::len).sum()), BlockFlags::default());
@@ -86,6 +96,11 @@ impl Content {
         });
         Content { bytes: buffer.freeze(), flags }
     }
+}
+
+/// The body that has these samples, packed or not, and this list of flags.
+pub(crate) fn with_list(samples: Bytes, list: Vec<u8>) -> Bytes {
+    if list.is_empty() { samples } else { Content::join(&[samples, list.into()].map(Content::from)).bytes }
 }
 
 impl From<Bytes> for Content {

@@ -8,6 +8,7 @@ pub(crate) mod coverage;
 pub mod deals;
 pub(crate) mod footprint;
 pub mod frames;
+pub mod heads;
 pub(crate) mod homes;
 mod host_rooms;
 pub(crate) mod ids;

@@ -147,17 +147,31 @@ impl Router<'_> {
                 continue;
             }
             let runners = self.resolved.runners(frame);
-            let is_look_ahead = tokens.end < frame_tokens(graph, input, frame).end;
+            let all = frame_tokens(graph, input, frame);
+            let (needed, is_look_ahead) = (tokens.end - all.start, tokens.end < all.end);
             for (source, entry) in sources.clone() {
                 if let Some(region) = source_region(graph, entry).overlap(&name.region) {
                     let name = Name { stream: name.stream, tokens: tokens.clone(), region };
                     let via = Some(Via::Block(Key::Input { frame, source }));
-                    let (nodes, width) = self.block(&runners, frame, source, is_look_ahead);
+                    let (mut nodes, mut width) = self.block(&runners, frame, source, is_look_ahead);
+                    if let Some(me) =
+                        self.me.filter(|&me| is_look_ahead && self.takes_head(me, frame, source, needed))
+                    {
+                        nodes.retain(|node| *node != me);
+                        nodes.insert(0, me);
+                        width = 1;
+                    }
                     routes.push(Route { name, via, nodes, width, undealt, rival: None });
                 }
             }
         }
         Some(routes)
+    }
+
+    /// Whether the first `tokens` of a block are due at `node` as a head.
+    fn takes_head(&self, node: NodeId, frame: u64, source: SourceId, tokens: u64) -> bool {
+        self.resolved.head_tokens(frame, source) >= Some(tokens)
+            && self.resolved.head_taker(frame, source) == Some(node)
     }
 
     /// Whom to ask for a block of input, and how many of them at once.

@@ -80,6 +80,8 @@ impl Message {
             | WithdrawCopy { label }
             | Relay { label, .. }
             | Relayed { label, .. }
+            | Vouched { head: label, .. }
+            | Message::Head { label, .. }
             | Stored { label, .. }
             | Refused { label, .. }
             | Replicated { label, .. } => check_key(label.key),

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::model::block::{Holder, Item, Key, Label, Receipt, Refusal, SourceId};
 use crate::model::deals::{DealBatch, DealCursor};
+use crate::model::heads::HeadRequest;
 use crate::model::view::{Head, OtherVersion, Profile, RunId, Update};
 use crate::wire::inventory::Page;
 use crate::wire::inventory_poll;
@@ -269,6 +270,8 @@ pub enum Message {
         votes: Vec<Vote>,
         /// The other holder's receipt, if the source has it already. The node then needs no `Acknowledged`.
         partner: Option<SignedReceipt>,
+        /// Asks a home to vouch for the start of the block too.
+        head: Option<HeadRequest>,
     },
     Acknowledged {
         label: Label,
@@ -373,6 +376,18 @@ pub enum Message {
         label: Label,
         secret: Secret,
     },
+
+    /// A home's receipt for the [head](crate::model::heads) of a block. It comes before that for the block.
+    Vouched {
+        head: Label,
+        receipt: SignedReceipt,
+    },
+    /// The body is a head, for the previous frame's worker.
+    Head {
+        label: Label,
+        secret: Secret,
+        partner: SignedReceipt,
+    },
 }
 
 /// Why a node may not join, where the view would not show it.
@@ -409,6 +424,7 @@ impl Message {
                 Right::Feed
             }
             Handover { .. } => Right::Feed,
+            Message::Head { .. } => Right::Feed,
             _ => Right::Member,
         }
     }

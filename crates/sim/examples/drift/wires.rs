@@ -25,7 +25,7 @@ pub struct Letter {
 impl Letter {
     pub fn hand_to(self, now: Time, link: Link, machine: &mut impl StateMachine) {
         let sum = match &self.message {
-            Message::Write { label, .. } => label.body_crc,
+            Message::Write { label, .. } | Message::Head { label, .. } => label.body_crc,
             Message::Answer { crc, .. } => *crc,
             _ => checksum(&self.body),
         };

@@ -307,18 +307,20 @@ impl Observer {
 
     /// A new incarnation may skip what it is told exists, so the last of that too must have been on two nodes.
     pub fn found(&mut self, run: usize, feed: usize, extent: u64) {
-        let record = &self.runs[run];
-        let (Some(last), Some(source)) = (extent.checked_sub(1), record.feeds[feed].id) else { return };
-        let frame = record.frame_of(feed, last);
-        let len = (extent - record.frame_start(feed, frame)) as usize * record.token_bytes(feed);
-        let history = self.synced.get(&(record.id, Key::Input { frame, source })).into_iter().flatten();
-        let holders: BTreeSet<usize> =
-            history.filter(|(_, bytes)| bytes.len() >= len).map(|&(node, _)| node).collect();
-        if holders.len() < 2 {
+        if let Some(holders) = self.too_few_holders(&self.runs[run], feed, extent) {
             let what =
                 format!("source {feed} found {extent} tokens, but the last was synced only on {holders:?}");
             self.violate(Promise::TwoCopies, what);
         }
+    }
+
+    /// The nodes that have ever synced the token before `end`, if they are fewer than two.
+    fn too_few_holders(&self, record: &Record, feed: usize, end: u64) -> Option<BTreeSet<usize>> {
+        let (frame, source) = (record.frame_of(feed, end.checked_sub(1)?), record.feeds[feed].id?);
+        let len = (end - record.frame_start(feed, frame)) as usize * record.token_bytes(feed);
+        let history = self.synced.get(&(record.id, Key::Input { frame, source })).into_iter().flatten();
+        let holders = history.filter(|(_, bytes)| bytes.len() >= len).map(|&(node, _)| node);
+        Some(BTreeSet::from_iter(holders)).filter(|holders| holders.len() < 2)
     }
 
     /// Returns the nodes that have synced these tokens, for each frame.
@@ -375,14 +377,18 @@ impl Observer {
     }
 
     pub fn computed_from(&mut self, run: RunId, parts: &[Part]) {
-        let record = &mut self.runs[run.0 as usize - 1];
-        for (part, feed) in parts
-            .iter()
-            .flat_map(|part| (0..record.feeds.len()).map(move |feed| (part, feed)))
-            .collect::<Vec<_>>()
-        {
+        let feeds = self.run(run).feeds.len();
+        for (part, feed) in parts.iter().flat_map(|part| (0..feeds).map(move |feed| (part, feed))) {
+            let record = self.run(run);
+            let tokens = 0..record.workload.feeds[feed].tokens;
+            let Some(name) = record.name(feed, tokens).overlap(&part.name) else { continue };
+            if let Some(holders) = self.too_few_holders(record, feed, name.tokens.end) {
+                let what =
+                    format!("{:?} of source {feed} were used, but synced only on {holders:?}", name.tokens);
+                return self.violate(Promise::TwoCopies, what);
+            }
+            let record = &mut self.runs[run.0 as usize - 1];
             let plan = &record.workload.feeds[feed];
-            let Some(name) = record.name(feed, 0..plan.tokens).overlap(&part.name) else { continue };
             let (given, sent) = (part.extract(&name).bytes, record.inputs[plan.input].extract(&name).bytes);
             let size = given.len() / name.token_count() as usize;
             for (token, (given, sent)) in name.tokens.zip(given.chunks(size).zip(sent.chunks(size))) {

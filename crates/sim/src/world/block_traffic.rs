@@ -14,6 +14,7 @@ pub struct BlockTraffic {
     pub crossed: u64,
     /// Those of either kind that carried the other copy's receipt.
     pub with_receipt: u64,
+    pub heads: u64,
     /// Copies that repair sent, and those of them that were stored on a source's behalf.
     pub repaired: u64,
     pub relayed: u64,
@@ -26,6 +27,7 @@ impl BlockTraffic {
         self.at_home += other.at_home;
         self.crossed += other.crossed;
         self.with_receipt += other.with_receipt;
+        self.heads += other.heads;
         self.repaired += other.repaired;
         self.relayed += other.relayed;
         self.refused_for_room += other.refused_for_room;
@@ -48,6 +50,7 @@ pub(super) fn count_block(world: &mut World, pid: Pid, to: Host, message: &Messa
             world.tally.blocks.at_home += 1
         }
         Message::Write { .. } => world.tally.blocks.crossed += 1,
+        Message::Head { .. } => world.tally.blocks.heads += 1,
         Message::Put(item) if matches!(item.label.key, Key::Input { .. }) => world.tally.blocks.repaired += 1,
         _ => {}
     }

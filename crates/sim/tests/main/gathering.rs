@@ -69,7 +69,7 @@ fn a_plan_that_the_links_cannot_carry_does_not_hold_up_input() {
 }
 
 #[test]
-fn look_ahead_comes_from_the_homes_only_if_one_connection_is_too_slow_for_it() {
+fn look_ahead_comes_from_the_sources_so_that_no_slow_connection_carries_all_of_it() {
     let mut cluster = Cluster::start(Setup {
         layout: "dealt".into(),
         nodes: 130,
@@ -81,23 +81,23 @@ fn look_ahead_comes_from_the_homes_only_if_one_connection_is_too_slow_for_it() {
     cluster.run(2 * SECOND);
     // Look-ahead is 7 parts in 64 of a frame.
     let calm = cluster.run(4 * SECOND);
-    assert!(calm.fetched_per_byte < 0.13, "{calm:?}");
+    assert!(calm.fetched_per_byte < 0.01, "{calm:?}");
 
-    // A block now takes 0.5 s, and a frame's look-ahead would take 1.8 s more.
+    // A block now takes 0.5 s, and a frame's look-ahead would take one connection 1.8 s more.
     cluster.impose(Overload::Connections(1e6));
     let slow = cluster.run(8 * SECOND);
-    assert!(slow.fetched_per_byte > 0.15 && slow.worst_delay < 2 * SECOND, "{slow:?}");
+    assert!(slow.fetched_per_byte < 0.05 && slow.worst_delay < 2 * SECOND, "{slow:?}");
     assert!(slow.totals.opened < 32, "the links to the homes were not open: {slow:?}");
 }
 
 #[test]
-fn tasks_gather_the_other_sources_input_while_one_is_late_to_start() {
+fn tasks_have_the_other_sources_input_while_one_is_late_to_start() {
     let setup = Setup { layout: "dealt".into(), frames_per_second: 60.0, nodes: 66, sources: 8, ..setup() };
     let mut cluster = Cluster::start(Setup { has_homes: true, link_rate: 1e9, ..setup });
     cluster.impose(Overload::SourceOutage(2 * SECOND));
     let waiting = cluster.run(2 * SECOND);
-    // The others' look-ahead is 0.096 of the input.
-    assert!(waiting.frames == 0 && waiting.fetched_per_byte > 0.07, "{waiting:?}");
+    assert!(waiting.frames == 0, "{waiting:?}");
+    // The others' look-ahead is 0.096 of the input, and none of it is left to fetch.
     let after = cluster.run(2 * SECOND);
-    assert!(after.last_delay < SECOND / 2, "{after:?}");
+    assert!(after.last_delay < SECOND / 2 && after.fetched_per_byte < 0.01, "{after:?}");
 }

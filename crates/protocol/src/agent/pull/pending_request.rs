@@ -6,7 +6,6 @@ use retune_compiler::NodeId;
 use retune_graph::Position;
 use smallvec::SmallVec;
 
-use super::input_hedges::Input;
 use crate::agent::Agent;
 use crate::estimate::SLACK;
 use crate::limits::MAX_NODES_AHEAD;
@@ -31,15 +30,11 @@ pub(super) struct PendingRequest<T> {
     pub route: Route,
     /// The other request for the same name, if one is to its owner and one to a mirror. They end together.
     pub rival: Option<u64>,
-    /// Only if it is for input, and may be hedged.
-    pub input: Option<Input>,
     /// The route's nodes, and any stand-ins after them.
     nodes: Nodes,
     /// How many of them are no longer relied on. Their requests still stand: the first answer wins.
     given_up: usize,
     pub width: usize,
-    /// One that is to answer whatever those before it do.
-    hedged: Option<NodeId>,
     /// How many rounds of a search there have been.
     pub searches: u32,
     /// Who has the request, and how many nodes it named as being ahead.
@@ -64,10 +59,8 @@ impl<T> PendingRequest<T> {
             route,
             nodes,
             rival: None,
-            input: None,
             given_up: 0,
             width,
-            hedged: None,
             searches: 0,
             sent: SmallVec::new(),
             outdated: Nodes::new(),
@@ -132,12 +125,6 @@ impl<T> PendingRequest<T> {
 
     pub fn widen(&mut self, agent: &mut Agent) {
         self.width = self.width.max(CANDIDATES);
-        self.send(agent);
-    }
-
-    /// Has one of the route's nodes answer too. The others are still relied on.
-    pub fn hedge(&mut self, agent: &mut Agent, node: Option<NodeId>) {
-        self.hedged = node;
         self.send(agent);
     }
 
@@ -234,8 +221,7 @@ impl<T> PendingRequest<T> {
             self.nodes.iter().skip(self.given_up).copied().filter(|&node| !is_out(node)).collect();
         let is_repeat = self.nodes[..self.given_up].iter().any(|&node| !agent.peers.is_lost(node));
         for (rank, &node) in self.nodes.iter().enumerate() {
-            let is_hedged = self.hedged == Some(node);
-            if rank >= self.given_up + self.width && !is_hedged {
+            if rank >= self.given_up + self.width {
                 continue;
             }
             // A faulty deal can name a node twice. Told two things in turn, it would be sent requests without end.
@@ -246,7 +232,7 @@ impl<T> PendingRequest<T> {
             let ahead: Nodes = answering
                 .iter()
                 .copied()
-                .filter(|it| !is_hedged && self.nodes[..rank].contains(it))
+                .filter(|it| self.nodes[..rank].contains(it))
                 .take(MAX_NODES_AHEAD)
                 .collect();
             let told = (node, ahead.len());

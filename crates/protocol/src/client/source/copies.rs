@@ -5,6 +5,8 @@
 //! the source's link, and an offer that a spare has made needless costs no traffic. Only within the node's
 //! [credit](Credit) does a block go at once.
 
+mod head;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 use smallvec::SmallVec;
 
+use self::head::Head;
 use super::ballots::Ballots;
 use super::choice::{Chooser, STUCK_TIMEOUT, Vacancy, is_gone};
 use super::credit::Credit;
@@ -22,6 +25,7 @@ use crate::estimate::Lateness;
 use crate::machine::ms;
 use crate::model::block::{Key, Label, Receipt, Refusal};
 use crate::model::content::Content;
+use crate::model::heads::HeadRequest;
 use crate::model::view::{CANDIDATES, Dealing, Jury};
 use crate::rng::mix;
 use crate::settings::{MAX_OFFERS, TRANSFER_TIMEOUT};
@@ -69,6 +73,10 @@ struct Block {
     label: Label,
     body: Bytes,
     votes: Vec<Vote>,
+    /// Its own head, and whether the home has vouched for that. The next frame's waits here to go with this block.
+    head: Option<HeadRequest>,
+    is_vouched: bool,
+    next_head: Option<Box<Head>>,
     /// Since when nodes have said that they can get no copy of the earlier block, with none storing this one.
     no_copy_since: Option<Time>,
     /// The nodes that the recovery scan found an earlier block of the frame on.
@@ -183,8 +191,15 @@ impl Block {
         });
         if let Some(copy) = self.copy_on(node, State::Offered) {
             *copy = Copy { node, state, since: agent.now, partner: partner.map(|it| it.receipt) };
-            let message = Message::Write { label: self.label, secret, votes: self.votes.clone(), partner };
+            let Key::Input { frame, source } = self.label.key else { return };
+            let head = self.head.filter(|_| {
+                let resolved = &agent.resolved;
+                resolved.home(frame, source) == Some(node) && resolved.head_taker(frame, source).is_some()
+            });
+            let message =
+                Message::Write { label: self.label, secret, votes: self.votes.clone(), partner, head };
             agent.send_with(Link::Node(node), message, self.body.clone());
+            self.next_head.take_if(|it| it.taker == node).into_iter().for_each(|it| it.send(agent, secret));
             // A request that waited for the receipt would pass through the link's queue again.
             if let Some(second) = self.copies.iter().find(|copy| copy.state == State::ToRelay) {
                 agent.send(Link::Node(node), Message::Relay { label: self.label, secret, to: second.node });
@@ -239,7 +254,7 @@ impl Copies {
     }
 
     /// Replaces any shorter block of the frame.
-    pub fn add(&mut self, frame: u64, label: Label, body: Bytes, found_on: Nodes) {
+    pub fn add(&mut self, frame: u64, label: Label, body: Bytes, found_on: Nodes, head: Option<HeadRequest>) {
         self.remove(frame);
         self.bytes += label.len;
         self.unoffered.insert(frame);
@@ -249,6 +264,9 @@ impl Copies {
                 label,
                 body,
                 votes: Vec::new(),
+                head,
+                is_vouched: false,
+                next_head: None,
                 no_copy_since: None,
                 found_on,
                 copies: SmallVec::new(),
@@ -415,8 +433,9 @@ impl Copies {
             }
             match self.receipts(agent, frame) {
                 Some(receipts) => {
-                    let Block { label, copies, .. } = self.remove(frame).expect("it was just seen");
-                    self.acknowledge(agent, label, &copies, receipts);
+                    let block = self.remove(frame).expect("it was just seen");
+                    let label = block.label;
+                    self.acknowledge(agent, block, receipts);
                     self.newest_stored = self.newest_stored.max(frame);
                     replicated.push((frame, label));
                 }
@@ -442,17 +461,14 @@ impl Copies {
     }
 
     /// Shows the receipts to every node that has been offered the block, unless it has both already.
-    fn acknowledge(
-        &mut self,
-        agent: &mut Agent,
-        label: Label,
-        copies: &[Copy],
-        receipts: [SignedReceipt; 2],
-    ) {
+    fn acknowledge(&mut self, agent: &mut Agent, block: Block, receipts: [SignedReceipt; 2]) {
+        block.point_taker_to(agent, receipts);
+        let Block { label, copies, next_head, .. } = block;
         let Key::Input { frame, source } = label.key else { return };
+        next_head.into_iter().for_each(|head| head.send(agent, self.secret));
         let (home, counts) =
             (agent.resolved.home(frame, source), |it| receipts.iter().any(|one| one.receipt == it));
-        for &Copy { node, state, partner, .. } in copies {
+        for &Copy { node, state, partner, .. } in &copies {
             let message = Message::Acknowledged { label, receipts };
             match state {
                 State::Stored(own) if counts(own.receipt) && partner.is_some_and(counts) => {}

@@ -6,7 +6,8 @@ use retune_packing::Packing;
 
 use crate::Incarnation;
 use crate::model::block::{CHECKSUM, FlagsForm, Key, Label};
-use crate::model::content::Content;
+use crate::model::content::{Content, with_list};
+use crate::model::heads::HeadRequest;
 use crate::model::view::RunId;
 
 /// Tokens that have been summed and packed, but have no name yet.
@@ -28,11 +29,14 @@ impl Draft {
         plain_sum.update(&list);
         body_sum.update(&list);
         let crc = plain_sum.finalize() as u32;
-        let (mut body, body_crc) = packed.map_or((bytes.clone(), crc), |it| (it, body_sum.finalize() as u32));
-        if !list.is_empty() {
-            body = Content::join(&[body, list.into()].map(Content::from)).bytes;
-        }
+        let (samples, body_crc) = packed.map_or((bytes.clone(), crc), |it| (it, body_sum.finalize() as u32));
+        let body = with_list(samples, list);
         Draft { content, body, flags, crc, body_crc }
+    }
+
+    /// The request for a head that has its first `len` bytes.
+    pub(super) fn head(&self, len: usize) -> HeadRequest {
+        HeadRequest { len, crc: self.content.slice(0..len).checksum().1 }
     }
 
     pub(super) fn label(&self, run: RunId, key: Key, incarnation: Incarnation) -> Label {

@@ -424,6 +424,9 @@ impl Client for Source {
                     false => writer.copies.stored(&self.agent, node, label, receipt),
                 }
             }
+            (Message::Vouched { head, receipt }, Phase::Writing(writer)) => {
+                writer.copies.vouched(&mut self.agent, head, receipt)
+            }
             (Message::Voted { label, vote }, Phase::Writing(writer)) => {
                 writer.copies.ballots.count(self.agent.now, node, label, vote)
             }

@@ -62,7 +62,7 @@ impl Source {
             std::mem::replace(&mut self.phase, Phase::Opening(None))
         {
             if let Some(old) = self.predecessor.take() {
-                writer.resume_from(*old);
+                writer.resume_from(&self.agent, *old);
             }
             self.phase = Phase::Writing(writer);
         }

@@ -129,7 +129,7 @@ impl Writer {
     }
 
     /// Goes on where the same client's last incarnation was, with all that it had not had acknowledged.
-    pub fn resume_from(&mut self, old: Writer) {
+    pub fn resume_from(&mut self, agent: &Agent, old: Writer) {
         (self.begun, self.cursor, self.checked) = (old.begun, old.cursor, old.checked);
         (self.open, self.sealed, self.released) = (old.open, old.sealed, old.released);
         (self.replicated, self.has_adopted) = (self.replicated.max(old.replicated), true);
@@ -139,7 +139,7 @@ impl Writer {
             if frame < self.claim.from || bytes.len() < found_len {
                 continue;
             }
-            self.put(frame, self.id.draft(bytes));
+            self.put(&agent.resolved, frame, self.id.draft(bytes));
             self.adopting.remove(&frame);
             // The caller has been told of this stray, and must still repeat it.
             if let Some(stray) = old.found.get(&frame).filter(|it| it.len > found_len) {
@@ -230,7 +230,7 @@ impl Writer {
                     let Some(samples) = self.contents(agent, frame) else { break };
                     self.id.draft(Content::join(&[samples, zeros.content]))
                 };
-                self.put(frame, draft);
+                self.put(&agent.resolved, frame, draft);
                 has_written = true;
             }
             self.extent = tokens.end;
@@ -339,7 +339,7 @@ impl Writer {
                 if first > self.claim.extent {
                     self.released.keep_stray(first, bytes.bytes.clone());
                 }
-                self.put(frame, self.id.draft(bytes));
+                self.put(&agent.resolved, frame, self.id.draft(bytes));
                 self.adopting.remove(&frame);
                 self.adopted_last = Some(agent.now);
             }
@@ -379,7 +379,7 @@ impl Writer {
     /// Returns false if it must wait for a found block's bytes.
     fn write(&mut self, agent: &mut Agent, frame: u64, draft: &Draft) -> Result<bool, Failure> {
         if !self.found.contains_key(&frame) {
-            self.put(frame, draft.clone());
+            self.put(&agent.resolved, frame, draft.clone());
             return Ok(true);
         }
         // Checksums would not do, since other bytes with the same checksum are easy to make.
@@ -394,12 +394,12 @@ impl Writer {
         if ours.len() > shared {
             let is_same = skipped == 0 && ours.flags.slice(0..shared) == theirs.flags;
             let joined = || self.id.draft(Content::join(&[theirs, ours.slice(shared..ours.len())]));
-            self.put(frame, if is_same { draft.clone() } else { joined() });
+            self.put(&agent.resolved, frame, if is_same { draft.clone() } else { joined() });
         }
         Ok(true)
     }
 
-    fn put(&mut self, frame: u64, draft: Draft) {
+    fn put(&mut self, resolved: &ResolvedView, frame: u64, draft: Draft) {
         if self.copies.label(frame).is_none_or(|sent| sent.len < draft.content.len()) {
             let nodes = self.found.get(&frame).into_iter().flat_map(|finding| &finding.nodes);
             let found_on: Nodes = nodes.copied().take(CANDIDATES).collect();
@@ -410,7 +410,9 @@ impl Writer {
             if self.id.has_jury && self.claim.omits(start..end) {
                 self.copies.ballots.add(frame, label, &draft.body, end == frame_end);
             }
-            self.copies.add(frame, label, draft.body, found_on);
+            let head = resolved.head_tokens(frame, self.id.source).filter(|&tokens| start + tokens < end);
+            let head = head.map(|tokens| draft.head(tokens as usize * self.id.token_bytes));
+            self.copies.add(frame, label, draft.body, found_on, head);
         }
     }
 

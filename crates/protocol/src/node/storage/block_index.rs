@@ -45,6 +45,8 @@ pub(in crate::node) struct Held {
     pub arrived: ViewVersion,
     /// Of the form in which it rests, which may be packed.
     pub(super) body_len: usize,
+    /// Whether it came as a [head](crate::model::heads), and so says nothing of where its frame has gone.
+    pub(super) is_head: bool,
 }
 
 impl Held {
@@ -54,6 +56,7 @@ impl Held {
             partner: None,
             arrived: ViewVersion(0),
             body_len: body_len.min(item.label.plain_body_len()),
+            is_head: false,
         }
     }
 
@@ -124,6 +127,11 @@ impl BlockIndex {
     pub fn has(&self, label: Label) -> bool {
         let held = self.held.get(&label.key).map(|held| held.item);
         held.into_iter().chain(self.quarantine.under(label.key)).any(|item| item.label == label)
+    }
+
+    /// Whether exactly this block is synced and readable.
+    pub fn holds(&self, label: Label) -> bool {
+        self.held.get(&label.key).is_some_and(|held| held.item.label == label)
     }
 
     /// The latest block under `key`, synced or not.
@@ -434,8 +442,9 @@ impl BlockIndex {
         self.cached_bytes -= dropped.map(|(_, bytes)| self.footprint.in_memory(bytes.len())).sum::<usize>();
     }
 
+    /// Its blocks, without the heads.
     pub fn frame(&self, frame: u64) -> impl Iterator<Item = &Held> {
-        self.held.range(keys(frame..frame + 1)).map(|(_, held)| held)
+        self.held.range(keys(frame..frame + 1)).map(|(_, held)| held).filter(|held| !held.is_head)
     }
 
     pub fn newest_frame(&self) -> u64 {

@@ -124,6 +124,14 @@ impl DiskReserve {
             .is_none_or(|total| self.free_bytes(block_index, total) >= Some(spare_bytes))
     }
 
+    /// The same for a head, which nothing needs. All of them leave half of the disk, beside the [`Headroom`].
+    pub fn admits_head(&self, block_index: &BlockIndex, label: Label) -> bool {
+        let spare_bytes = self.headroom().near_input_bytes.saturating_add(self.disk_bytes / 2);
+        block_index
+            .bytes_with(label)
+            .is_none_or(|total| self.free_bytes(block_index, total) >= Some(spare_bytes))
+    }
+
     /// Whether there may be no room even for a block of the front.
     pub fn is_full(&self, block_index: &BlockIndex) -> bool {
         let total = block_index.disk_bytes().saturating_add(self.largest_block);

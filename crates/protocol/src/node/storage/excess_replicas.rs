@@ -1,5 +1,5 @@
 //! Frees copies of input beyond the second. Spares, repair and nodes that return all make such copies, and the limit
-//! of ingress has no room for them.
+//! of ingress has no room for them. It has for [heads](crate::model::heads), which stay.
 //!
 //! A holder that is not one of the two best candidates asks the others whether they have the block. If two better
 //! ones do, it asks those *keepers* to let it go, and frees its copy once both have agreed. A keeper agrees only if
@@ -117,7 +117,7 @@ impl ExcessReplicas {
             (suspect.answered, suspect.holders) = Default::default();
         }
         let mut holders_of = agent.resolved.holders_in_turn();
-        for &key in block_index.held.range(keys(frames)).map(|(key, _)| key) {
+        for (&key, _) in block_index.held.range(keys(frames)).filter(|(_, held)| !held.is_head) {
             if !is_preferred(agent, &holders_of(key)) {
                 self.check(agent.now, key);
             }

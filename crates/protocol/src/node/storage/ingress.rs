@@ -184,6 +184,7 @@ impl Storage {
         }
     }
 
+    /// Returns whether the block is taken, or a later one is here already.
     pub(super) fn put(
         &mut self,
         cx: &mut Context,
@@ -192,7 +193,7 @@ impl Storage {
         item: Item,
         is_intact: bool,
         body: Bytes,
-    ) {
+    ) -> bool {
         let is_sound = is_intact && item.label.fits(&body) && self.is_authentic(cx, item.label, &body);
         let outcome = self.admit(cx, room, item, body.len(), is_sound).and_then(|()| {
             self.block_index.put_over(item, body, from, |old| cx.agent.resolved.standing_bytes(old))
@@ -205,6 +206,7 @@ impl Storage {
             (Some(link), Err(why), _) => cx.agent.send(link, Message::Refused { label: item.label, why }),
             _ => {}
         }
+        outcome.is_ok()
     }
 
     pub fn written(&mut self, cx: &mut Context, label: Label, outcome: Result<(), WriteError>) {
@@ -234,6 +236,7 @@ impl Storage {
         let receipt = cx.receipt().filter(|_| is_synced && cx.is_current(label.run));
         let receipt = receipt.map(|receipt| self.receipt_key.sign(label, receipt));
         let early_receipt = self.early_receipts.remove(&label);
+        self.sign_head(cx, label);
         for link in owed {
             let refused = Message::Refused { label, why: Refusal::NotNow };
             cx.agent.send(link, receipt.map_or(refused, |receipt| Message::Stored { label, receipt }));
@@ -248,7 +251,9 @@ impl Storage {
         if let Some(to) = self.relays.destination(label.key) {
             self.repair.sender.queue(label.key, to, false);
         }
-        self.excess_replicas.suspect(&cx.agent, label.key);
+        if !held.is_head {
+            self.excess_replicas.suspect(&cx.agent, label.key);
+        }
         if let Some(partner) = held.partner {
             self.repair.partner(&cx.agent, &mut self.block_index, label, partner, false);
         }

@@ -21,6 +21,7 @@ mod excess_replicas;
 mod fetches;
 mod grant_queue;
 mod handovers;
+mod heads;
 mod hedged_reads;
 mod ingress;
 mod inventory_poll;
@@ -53,6 +54,7 @@ pub use self::excess_replicas::RELEASE_TIMEOUT;
 use self::excess_replicas::{ExcessReplicas, Keeper};
 use self::fetches::Fetches;
 use self::grant_queue::GrantQueue;
+use self::heads::Head;
 use self::hedged_reads::{HedgedReads, Purpose};
 use self::ingress::Scan;
 use self::inventory_poll::Respondent;
@@ -88,6 +90,8 @@ pub(super) struct Storage {
     deferred: DeferredOffers,
     /// For blocks that are being written: the other holder's receipt, if it came with the block, and from whom.
     early_receipts: BTreeMap<Label, (Link, SignedReceipt)>,
+    /// And the head for which their source wants a receipt.
+    unsigned_heads: BTreeMap<Label, (Link, Label)>,
     disk_reserve: DiskReserve,
     slow_start: SlowStart,
     largest_block_bytes: usize,
@@ -126,6 +130,7 @@ impl Storage {
             grant_queue: GrantQueue::new(profile.memory_bytes),
             credits: Credits::default(),
             early_receipts: BTreeMap::new(),
+            unsigned_heads: BTreeMap::new(),
             deferred: DeferredOffers::default(),
             disk_reserve: DiskReserve::default(),
             slow_start: SlowStart::default(),
@@ -164,7 +169,11 @@ impl Storage {
 
     /// The nodes that have said that they have a block that we lack.
     pub fn seen_on(&self, key: Key) -> &[NodeId] {
-        if self.block_index.held.contains_key(&key) { &[] } else { self.sightings.of(key) }
+        if self.block_index.held.get(&key).is_some_and(|held| !held.is_head) {
+            &[]
+        } else {
+            self.sightings.of(key)
+        }
     }
 
     pub fn disk(&self) -> &DiskHealth {
@@ -285,11 +294,15 @@ impl Storage {
             (Message::Ballot { label, secret, is_shown }, _) => {
                 self.vote(cx, link, label, secret, is_shown.then_some(body))
             }
-            (Message::Write { label, secret, votes, partner }, _) => self.write(
+            (Message::Write { label, secret, votes, partner, head }, _) => {
+                let is_intact = is_intact(label.body_crc);
+                self.write(cx, room, link, Write { label, secret, votes, partner, head, is_intact, body })
+            }
+            (Message::Head { label, secret, partner }, _) => self.take_head(
                 cx,
                 room,
                 link,
-                Write { label, secret, votes, partner, is_intact: is_intact(label.body_crc), body },
+                Head { label, secret, partner, is_intact: is_intact(label.body_crc), body },
             ),
             (Message::Acknowledged { label, receipts }, _) => self.acknowledged(cx, link, label, receipts),
             (Message::OfferCopy { item, is_calm }, Link::Caller(_)) => {
@@ -358,6 +371,7 @@ impl Storage {
         self.juror.forget_before(view.marks.first_frame);
         self.sightings.forget_before(view.marks.first_frame);
         self.early_receipts.retain(|label, _| self.block_index.record(*label).is_some());
+        self.unsigned_heads.retain(|label, _| self.block_index.record(*label).is_some());
         self.trim(cx, is_new_run);
         if is_new_run || view.sources.changed != old.sources.changed {
             let run = cx.agent.resolved.run.as_ref();

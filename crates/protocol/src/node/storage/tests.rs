@@ -202,7 +202,7 @@ fn a_receipt_that_comes_with_a_block_counts_only_if_it_is_genuine_and_once_the_b
         let receipt =
             Receipt { holder: Holder { node: NodeId(signer), since }, roster: since, needs_view: since };
         let partner = Some(ReceiptKey(key).sign(label, receipt));
-        let write = Message::Write { label, secret: SECRET, votes: Vec::new(), partner };
+        let write = Message::Write { label, secret: SECRET, votes: Vec::new(), partner, head: None };
         node.receive(Time::ZERO, MEMBER, write, "samples!".into());
         assert_eq!(node.storage.blocks().latest(label.key), Some(Item { label, replicated: 0 }));
         node.handle(Time::ZERO, Event::Written(label, Ok(())));

@@ -16,8 +16,9 @@ use bytes::Bytes;
 use retune_compiler::NodeId;
 
 use super::Storage;
-use crate::model::block::{Item, Key, Label, Refusal};
+use crate::model::block::{Holder, Item, Key, Label, Refusal};
 use crate::model::frames::{found_bytes, frame_tokens, source_token_bytes};
+use crate::model::heads::HeadRequest;
 use crate::model::view::SourceEntry;
 use crate::node::Context;
 use crate::settings::RETRY_INTERVAL;
@@ -44,6 +45,7 @@ pub(super) struct Write {
     pub secret: Secret,
     pub votes: Vec<Vote>,
     pub partner: Option<SignedReceipt>,
+    pub head: Option<HeadRequest>,
     /// Whether the body has the checksum that the label gives.
     pub is_intact: bool,
     pub body: Bytes,
@@ -115,7 +117,7 @@ impl Storage {
     }
 
     pub(super) fn write(&mut self, cx: &mut Context, room: usize, from: Link, write: Write) {
-        let Write { label, secret, votes, partner, is_intact, body } = write;
+        let Write { label, secret, votes, partner, head, is_intact, body } = write;
         self.received(cx, from, label);
         let outcome = match self.check_write(cx, from, label) {
             Ok(()) | Err(Refusal::NoCopy) if !self.is_opener(cx, label, secret) => Err(Refusal::NotNow),
@@ -126,11 +128,14 @@ impl Storage {
         if outcome == Err(Refusal::NoCopy) {
             self.fetch_to_compare(cx, label, &Nodes::new());
         }
-        match outcome {
-            Ok(()) => self.put(cx, room, Some(from), Item { label, replicated: 0 }, is_intact, body),
-            Err(why) => cx.agent.send(from, Message::Refused { label, why }),
-        }
-        let is_taken = self.block_index.record(label).is_some();
+        let is_taken = match outcome {
+            Ok(()) => self.put(cx, room, Some(from), Item { label, replicated: 0 }, is_intact, body.clone()),
+            Err(why) => {
+                cx.agent.send(from, Message::Refused { label, why });
+                false
+            }
+        };
+        let is_taken = is_taken && self.block_index.record(label).is_some();
         let credit = match is_taken {
             true => {
                 let is_local = self.grant_queue.locate(from, || cx.is_home_of(label.key));
@@ -139,11 +144,18 @@ impl Storage {
             false => self.credits.revoke(from).then_some(0),
         };
         credit.into_iter().for_each(|bytes| cx.agent.send(from, Message::Credit { bytes: bytes as u32 }));
-        if let Some((theirs, ours)) = partner.filter(|_| is_taken).zip(cx.receipt()) {
-            match self.block_index.held.get(&label.key).is_some_and(|held| held.item.label == label) {
-                true => self.acknowledged(cx, from, label, [self.receipt_key.sign(label, ours), theirs]),
-                false => _ = self.early_receipts.insert(label, (from, theirs)),
-            }
+        if is_taken {
+            head.into_iter().for_each(|head| self.vouch(cx, from, label, &body, head));
+            partner.into_iter().for_each(|theirs| self.pair_with(cx, from, label, theirs));
+        }
+    }
+
+    /// Another node's receipt has come with a block that we have taken. It counts once our copy is synced.
+    pub(super) fn pair_with(&mut self, cx: &mut Context, from: Link, label: Label, theirs: SignedReceipt) {
+        let Some(ours) = cx.receipt() else { return };
+        match self.block_index.holds(label) {
+            true => self.acknowledged(cx, from, label, [self.receipt_key.sign(label, ours), theirs]),
+            false => _ = self.early_receipts.insert(label, (from, theirs)),
         }
     }
 
@@ -169,18 +181,22 @@ impl Storage {
             && holders.iter().all(|&it| roster.vouches_for(it) && roster.serves(it.node))
         {
             self.replicated(cx, label, holders);
-            // It went to a spare in our place. Whoever waits for it here need not first find that it is overdue.
-            // Without a home that would be wasted, since another runner has the whole frame.
-            if self.is_wanted(cx, label)
-                && self.block_index.latest(label.key).is_none()
-                && cx.agent.resolved.home_of(label.key).is_some()
-            {
-                let news = holders.iter().filter(|it| self.sightings.note(label.key, it.node));
-                self.dirty.extend(news.map(|_| label.key));
-            }
+            self.note_sighting(cx, label, &holders);
         } else if self.block_index.has(label) {
             cx.agent.need_view(from, newest);
             self.repair.schedule(label.key, cx.agent.now);
+        }
+    }
+
+    /// Others have a block, or its head. If we lack it, whoever waits for it here need not first find that it is overdue.
+    /// Without a home that would be wasted, since another runner has the whole frame.
+    pub(super) fn note_sighting(&mut self, cx: &Context, label: Label, holders: &[Holder]) {
+        if self.block_index.latest(label.key).is_none_or(|ours| ours.label.len < label.len)
+            && self.is_wanted(cx, label)
+            && cx.agent.resolved.home_of(label.key).is_some()
+        {
+            let news = holders.iter().filter(|it| self.sightings.note(label.key, it.node));
+            self.dirty.extend(news.map(|_| label.key));
         }
     }
 
@@ -200,7 +216,7 @@ impl Storage {
         }
     }
 
-    fn is_true_label(&self, cx: &Context, from: Link, label: Label, body: &[u8]) -> bool {
+    pub(super) fn is_true_label(&self, cx: &Context, from: Link, label: Label, body: &[u8]) -> bool {
         match label.digest {
             Some(_) => label == label.with_digest(body),
             None => !cx.clients.contains(from),
@@ -219,7 +235,7 @@ impl Storage {
             || entry.jury.as_ref().is_some_and(|jury| jury.is_quorum(has_voted))
     }
 
-    fn is_opener(&self, cx: &Context, label: Label, secret: Secret) -> bool {
+    pub(super) fn is_opener(&self, cx: &Context, label: Label, secret: Secret) -> bool {
         let Key::Input { source, .. } = label.key else { return false };
         cx.agent.view().sources.get(source).is_some_and(|it| it.is_opened_by(label.incarnation, secret))
     }
