@@ -61,6 +61,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Granted answers](granted-answers.md): links get the same order as cores, so a bad plan cannot hold up input.
 - [Gathering a late frame](gathering.md): with homes a takeover costs a crossing, so it has a wider margin and a budget.
 - [Nothing acts on what is only queued](only-queued.md): what fed the collapse of full links, and what repeated work may now cost.
+- [Sending unasked](sending-unasked.md): look-ahead travels with the block, and a window of two frames was too small.
 - [Limits on callers](limits.md): each right has its own share of every process, and the view always fits the control store.
 - [Packing input](packing.md): fewer bits on links and disks, and what that depends on.
 - [A Rice code](rice.md): Gaussian noise within 4% of its entropy.

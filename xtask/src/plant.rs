@@ -25,7 +25,7 @@ struct Subject {
     bugs: &'static [Bug],
 }
 
-const SUBJECTS: [Subject; 25] = [
+const SUBJECTS: [Subject; 24] = [
     gateway::SUBJECT,
     builds::SUBJECT,
     guests::SLOW,
@@ -42,7 +42,6 @@ const SUBJECTS: [Subject; 25] = [
     blocks::RELAY,
     blocks::RECEIPT,
     blocks::HEAD_SYNC,
-    blocks::HEAD_SCAN,
     blocks::HEAD_RULES,
     blocks::JURY,
     blocks::TWO_HOSTS,
@@ -81,7 +80,7 @@ const BUGS: &[Bug] = &[
     Bug {
         name: "acknowledge on one copy",
         breaks: "TwoCopies",
-        file: "client/source/copies.rs",
+        file: "client/source/block.rs",
         sound: "agent.view().may_pair(a.receipt.holder.node, b.receipt.holder.node)",
 broken: "a == b",
     },

@@ -222,11 +222,6 @@ where
         connections.map(|it| (it.link, it.meter.traffic()))
     }
 
-    /// Of one link since it opened, or zero if it is not open.
-    pub fn received_bytes(&self, link: L) -> u64 {
-        self.open.get(&link).map_or(0, |open| open.connection.meter.traffic().received_bytes)
-    }
-
     /// All links that there have been.
     pub fn total(&self) -> Traffic {
         self.exchange.total.traffic()

@@ -206,11 +206,9 @@ impl Shell {
             }
             self.meter();
             self.links.deliver(from_network, &mut self.node);
-            self.meter_senders();
             while let Some(effect) = self.node.poll(self.links.now()) {
                 self.perform(effect);
             }
-            self.meter_senders();
             self.keep_headroom();
             self.writer.flush();
             // Once the node has joined, a refusal more likely comes from a stranger on a dead controller's port.
@@ -229,10 +227,6 @@ impl Shell {
                 _ => {}
             }
         }
-    }
-
-    fn meter_senders(&mut self) {
-        self.node.meter_senders(self.links.now(), |link| self.links.received_bytes(link));
     }
 
     fn handle(&mut self, event: Event) {

@@ -24,7 +24,7 @@ pub(super) const ROOM: Subject = staged_by(
             broken: "self.held_bytes + self.writing_bytes as u64",
         },
         Bug {
-            name: "keep offers out of the disk's reserve, but not blocks that come on credit or on a grant",
+            name: "keep offers out of the disk's reserve, but not blocks that come unasked or on a grant",
             breaks: "Progress",
             file: "node/storage/ingress.rs",
             sound: "if !self.disk_reserve.admits(",
@@ -94,18 +94,7 @@ pub(super) const HEAD_SYNC: Subject = staged_by(
     }],
 );
 
-pub(super) const HEAD_SCAN: Subject = staged_by(
-    "a_successor_repeats_the_heads",
-    &[Bug {
-        name: "leave heads out of a recovery scan",
-        breaks: "OneContent",
-        file: "node/storage/ingress.rs",
-        sound: "found.map(|(_, held)| held.item)",
-        broken: "found.filter(|(_, held)| !held.is_head).map(|(_, held)| held.item)",
-    }],
-);
-
-/// Only a hostile source, or a race that takes three incarnations, meets these. So each breaks a unit test.
+/// Only a hostile source, or a race that the seeds miss, meets these. So each breaks a unit test.
 pub(super) const HEAD_RULES: Subject = Subject {
     package: "retune-protocol",
     summary: "test result",
@@ -125,6 +114,13 @@ pub(super) const HEAD_RULES: Subject = Subject {
                 file: "node/storage/writers.rs",
                 sound: "is_taken && self.block_index.record(label).is_some()",
                 broken: "self.block_index.record(label).is_some() || is_taken",
+            },
+            Bug {
+                name: "leave heads out of a recovery scan",
+                breaks: "a_scan_finds_a_head",
+                file: "node/storage/ingress.rs",
+                sound: "found.map(|(_, held)| held.item)",
+                broken: "found.filter(|(_, held)| !held.is_head).map(|(_, held)| held.item)",
             },
             Bug {
                 name: "take a head with no receipt for its bytes",
@@ -157,8 +153,8 @@ pub(super) const JURY: Subject = staged_by(
         name: "ask only the jurors of the first round again",
         breaks: "Progress",
         file: "client/source/ballots.rs",
-        sound: "HEDGE_DELAY => jury.jurors().collect(),",
-        broken: "HEDGE_DELAY => ballot.next_ask.iter().map(|&(juror, _)| juror).collect(),",
+        sound: "hedge_delay => jury.jurors().collect(),",
+        broken: "hedge_delay => ballot.next_ask.iter().map(|&(juror, _)| juror).collect(),",
     }],
 );
 
@@ -220,8 +216,8 @@ pub(super) const OVERRULED_ZOMBIE: Subject = staged_by(
     &[Bug {
         name: "let a source count a receipt for a block that is overruled in part",
         breaks: "TwoCopies",
-        file: "client/source/copies.rs",
+        file: "client/source/block.rs",
         sound: "receipt.needs_view > agent.view().version()",
-        broken: "receipt.roster > roster.changed",
+        broken: "receipt.roster > agent.view().roster.changed",
     }],
 );

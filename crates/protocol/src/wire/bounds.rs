@@ -77,6 +77,7 @@ impl Message {
                 MAX_OFFERED_BYTES,
             )),
             Grant { label }
+            | Coming { label, .. }
             | WithdrawCopy { label }
             | Relay { label, .. }
             | Relayed { label, .. }
@@ -92,7 +93,7 @@ impl Message {
             Handover { label, .. } => check_key(label.key),
             Release(release) => check_key(release.label.key),
             Fetch { key, .. } | Missing { key } | Kept { key, .. } => check_key(*key),
-            RecoveryScan { .. } | Credit { .. } | Receiving | Elsewhere { .. } => Ok(()),
+            RecoveryScan { .. } | Receiving | Elsewhere { .. } => Ok(()),
             // Inventories come from members, and are not kept. The size of a message bounds their length.
             Compare { items, .. } | Compared { have: items, .. } => check_items(items),
             Scanned { page, .. } => page.items.iter().try_for_each(|(item, _)| check_key(item.label.key)),

@@ -321,9 +321,10 @@ pub enum Message {
         node: NodeId,
     },
 
-    /// From now on the source may send blocks without offering them, while no more than this of them lack a receipt.
-    Credit {
-        bytes: u32,
+    /// A source is about to send this block unasked.
+    Coming {
+        label: Label,
+        notice: Notice,
     },
 
     /// Ends a request [`Via::Cache`] for a value that the node lacks, or one for a job that its view does not have.
@@ -390,6 +391,16 @@ pub enum Message {
     },
 }
 
+/// When a block that is announced will come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    Soon,
+    /// It is the next message, so the node can time its link. It `is_behind` if an earlier block has long had no answer.
+    Next {
+        is_behind: bool,
+    },
+}
+
 /// Why a node may not join, where the view would not show it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum JoinRefusal {
@@ -419,7 +430,7 @@ impl Message {
             Watch { report: ClientReport::Consumer(_), .. } => Right::Read,
             Request { request, .. } => request.right(),
             Put(Item { label: Label { key: Key::Table { .. }, .. }, .. }) => Right::Control,
-            Offer { label: Label { key: Key::Input { .. }, .. }, .. } => Right::Feed,
+            Offer { label: Label { key: Key::Input { .. }, .. }, .. } | Coming { .. } => Right::Feed,
             RecoveryScan { .. } | Relay { .. } | Ballot { .. } | Write { .. } | Acknowledged { .. } => {
                 Right::Feed
             }

@@ -145,7 +145,6 @@ impl ModelNode {
             self.meters.workers.granted += Duration::from_secs_f64(seconds);
         }
         self.write(now, step, disk_bytes);
-        self.meter_senders(now, wires);
         if self.node.next_tick() <= now {
             self.meters.received_bytes = wires.inboxes[self.process].bytes.values().sum();
             self.node.meter(self.meters.clone());
@@ -154,12 +153,6 @@ impl ModelNode {
         while let Some(effect) = self.node.poll(now) {
             self.perform(now, effect, wires);
         }
-        self.meter_senders(now, wires);
-    }
-
-    fn meter_senders(&mut self, now: Time, wires: &Wires) {
-        let bytes = &wires.inboxes[self.process].bytes;
-        self.node.meter_senders(now, |link| bytes.get(&link).copied().unwrap_or(0));
     }
 
     /// Links take turns, so each gets an equal part.

@@ -36,8 +36,6 @@ struct Socket {
     last_arrival: Time,
     /// When the connection can begin to carry another message here.
     free_at: Time,
-    /// Of all that has been sent here.
-    bytes: u64,
 }
 
 struct Interface {
@@ -104,11 +102,6 @@ impl Network {
         ends
     }
 
-    /// How many bytes a link of a process has received. Whatever has been sent is taken to have begun to arrive.
-    pub fn received_bytes(&self, pid: Pid, link: Link) -> u64 {
-        self.end(pid, link).map_or(0, |end| self.sockets[end.0].bytes)
-    }
-
     pub fn owner(&self, end: End) -> (Pid, Link) {
         (self.sockets[end.0].owner, self.sockets[end.0].link)
     }
@@ -123,14 +116,7 @@ impl Network {
         let free_at = now + 2 * HANDSHAKE_ROUND_TRIPS * self.impairments.latency;
         for (owner, link) in [(from, link), (to, Link::Caller(first as u64))] {
             self.interfaces[owner].ends.insert(link, End(self.sockets.len()));
-            self.sockets.push(Socket {
-                owner,
-                link,
-                is_open: true,
-                last_arrival: Time::ZERO,
-                free_at,
-                bytes: 0,
-            });
+            self.sockets.push(Socket { owner, link, is_open: true, last_arrival: Time::ZERO, free_at });
         }
         End(first)
     }
@@ -157,7 +143,6 @@ impl Network {
             *free_at = now.max(*free_at) + impairments.transfer_time(now, from, to, bytes);
             arrival = arrival.max(*free_at) + impairments.latency + impairments.draw_retransmissions();
         }
-        self.sockets[end.peer().0].bytes += bytes as u64;
         let last = &mut self.sockets[end.peer().0].last_arrival;
         *last = (arrival + LATENCY).max(*last);
         *last

@@ -97,7 +97,7 @@ fn tasks_have_the_other_sources_input_while_one_is_late_to_start() {
     cluster.impose(Overload::SourceOutage(2 * SECOND));
     let waiting = cluster.run(2 * SECOND);
     assert!(waiting.frames == 0, "{waiting:?}");
-    // The others' look-ahead is 0.096 of the input, and none of it is left to fetch.
+    // The others' look-ahead is 0.096 of the input, and none of it is left to fetch. The late source's is 0.014.
     let after = cluster.run(2 * SECOND);
-    assert!(after.last_delay < SECOND / 2 && after.fetched_per_byte < 0.01, "{after:?}");
+    assert!(after.last_delay < SECOND / 2 && after.fetched_per_byte < 0.02, "{after:?}");
 }

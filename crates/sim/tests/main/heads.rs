@@ -65,15 +65,15 @@ fn a_head_waits_for_the_syncs_of_its_home_and_its_taker() {
     }));
 }
 
-/// `cargo xtask plant` runs this one.
 #[test]
 fn a_successor_repeats_the_heads_of_blocks_that_were_lost_with_their_home() {
     with_heads_sent(holds(0..16, |index| {
         let outage = if index % 4 < 2 { Outage::CutOff } else { Outage::PowerLoss };
         let lost = Fault::LoseMachine { of: Target::Source(0), outage, duration: Some(ms(3000)) };
-        // Only its home and the taker of its head get a block whose worker is paused.
-        let paused = Fault::Pause(Target::Node(index as usize), ms(400));
-        script(index, &[(1000, paused), (1200 + 10 * index, lost)])
+        // Only its home and the taker of its head get a block whose worker is out of reach.
+        let (at, node) = (1200 + 10 * index, index as usize);
+        let cut = |node| (at - 140, Fault::CutLink(Target::Source(0), Target::Node(node), ms(200)));
+        script(index, &[cut(node), cut(node + 2), (at, lost)])
     }));
 }
 

@@ -66,7 +66,7 @@ fn sources_that_wait_for_a_processor_do_not_hold_each_other_up() {
     cluster.impose(Overload::Sources(SECOND / 5));
     cluster.run(3 * SECOND);
     let starved = cluster.run(5 * SECOND);
-    assert!(starved.worst_delay > SECOND / 2, "the sources never waited: {starved:?}");
+    assert!(starved.worst_acknowledgement > SECOND / 5, "the sources never waited: {starved:?}");
     assert!(starved.frames as f64 >= 0.9 * 5.0 * FRAMES_PER_SECOND, "{starved:?}");
 }
 

@@ -11,6 +11,7 @@ use retune_compiler::NodeId;
 use smallvec::SmallVec;
 
 use crate::agent::Agent;
+use crate::estimate::Average;
 use crate::machine::ms;
 use crate::model::block::{Key, Label};
 use crate::model::view::{Jury, MAX_JURORS};
@@ -24,8 +25,10 @@ const RETRY_DELAY: Duration = ms(20);
 const ROUND_INTERVAL: Duration = ms(20);
 const ROUND_BLOCKS: usize = 32;
 const ROUND_BYTES: usize = 8 << 20;
-/// A ballot that has no quorum after this long goes to all jurors.
-const HEDGE_DELAY: Duration = ms(40);
+/// A ballot goes to all jurors once it has had no quorum for twice the usual time, within these bounds.
+const HEDGE_DELAYS: (Duration, Duration) = (ms(40), ms(300));
+/// In ballots.
+const MEMORY: f64 = 64.0;
 
 type Jurors = SmallVec<[NodeId; MAX_JURORS]>;
 
@@ -38,6 +41,8 @@ pub(super) struct Ballots {
     last_round: Time,
     /// The jurors whose votes made the last quorum. They are asked first.
     prompt: Jurors,
+    /// The seconds until a ballot has its quorum.
+    vote_time: Average,
 }
 
 struct Ballot {
@@ -101,6 +106,12 @@ impl Ballots {
         };
         let decided =
             self.open.extract_if(window(&self.open), |_, it| jury.is_quorum(|node| it.has_vote(node)));
+        let usual = Duration::from_secs_f64(self.vote_time.get().unwrap_or(0.0));
+        let hedge_delay = (2 * usual).clamp(HEDGE_DELAYS.0, HEDGE_DELAYS.1);
+        let decided = decided.inspect(|(_, ballot)| {
+            let waited = agent.now - ballot.opened.unwrap_or(agent.now);
+            self.vote_time.record(waited.min(hedge_delay).as_secs_f64(), 1.0, MEMORY)
+        });
         let decided: Vec<_> = decided.map(|(frame, ballot)| (frame, ballot.votes)).collect();
         if let Some((_, votes)) = decided.last() {
             self.prompt = votes.iter().map(|vote| vote.node).collect();
@@ -118,7 +129,7 @@ impl Ballots {
         for (_, ballot) in self.open.range_mut(window) {
             let jurors = match ballot.opened {
                 None if is_round => first_asked.clone(),
-                Some(opened) if now >= opened + HEDGE_DELAY => jury.jurors().collect(),
+                Some(opened) if now >= opened + hedge_delay => jury.jurors().collect(),
                 _ => continue,
             };
             let opened = *ballot.opened.get_or_insert(now);

@@ -1,8 +1,8 @@
 //! Decides whether a block's first copy goes to the source's [home](crate::model::homes).
 //!
 //! The dealer cannot steer input away from a home, so the source itself passes over one that is slow or has its share
-//! of the backlog. Such blocks go to the frame's first two runners, as they would with no home. If the source then falls
-//! behind, it sends them only once, and has the first runner relay them to the second.
+//! of the backlog. Such blocks go to the frame's first two runners, as they would with no home. The source still sends
+//! them only once, and has the first runner relay them to the second.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

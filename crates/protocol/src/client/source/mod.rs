@@ -4,19 +4,19 @@
 //! A new incarnation fences the old, scans the nodes and adopts what it finds before it writes anything.
 
 mod ballots;
+mod block;
 mod choice;
 mod copies;
-mod credit;
 mod draft;
 mod filling;
 mod handover;
 mod home_use;
+mod lanes;
 mod mark;
 mod opening;
 mod recovery_scan;
 mod released;
 mod renewal;
-mod uplink;
 mod writer;
 
 use std::ops::Range;
@@ -400,8 +400,10 @@ impl Client for Source {
     fn apply_events(&mut self) {
         self.dirty = true;
         while let Some(news) = self.agent.news.pop_front() {
-            if let (News::Lost(node), Phase::Writing(writer)) = (news, &mut self.phase) {
-                writer.copies.lost(node);
+            match (news, &mut self.phase) {
+                (News::Lost(node), Phase::Writing(writer)) => writer.copies.lost(node),
+                (News::Silent(node), Phase::Writing(writer)) => writer.copies.fell_silent(node),
+                _ => {}
             }
         }
     }
@@ -435,9 +437,6 @@ impl Client for Source {
             }
             (Message::Grant { label }, Phase::Writing(writer)) => {
                 writer.copies.granted(&mut self.agent, node, label)
-            }
-            (Message::Credit { bytes }, Phase::Writing(writer)) => {
-                writer.copies.credit.set(node, bytes as usize)
             }
             (Message::Refused { label, why }, Phase::Writing(writer)) => match (why, label.key) {
                 _ if label.incarnation != writer.id.incarnation => {}

@@ -356,11 +356,11 @@ impl Writer {
             self.copies.consult(agent, &jury, limit.min(last_frame + 1));
         }
         let follows_a_gap = |frame: u64| frame > 0 && self.id.tokens(frame - 1).is_empty();
-        for (frame, label) in self.copies.advance(agent, limit, follows_a_gap) {
+        self.copies.advance(agent, limit, follows_a_gap, |frame, label| {
             self.replicated_beyond.insert(frame, label.len);
             // One node may have had no copy to compare it with, while two others took it.
             self.adopting.remove(&frame);
-        }
+        });
         if self.adopted_last.is_none() || agent.peers.is_any_transferring(agent.now) {
             self.adopted_last = Some(agent.now);
         }

@@ -54,15 +54,14 @@ pub struct Run<P = PackedProgram> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Dealing {
-    /// Each frame goes to the nodes that would finish it first, and they grant its blocks.
+    /// The dealer chooses each frame's runners.
     #[default]
     Queue,
-    /// The same, but sources send without waiting for a grant.
-    // Neither this nor `Ring` gains anything, so both are off. On 16 machines at 3.24 GB/s, p99 delay was
-    // 0.64 to 0.75 s by queue; 4.2 and 7.0 s with `Push`, which had input refused; and 2.4 s with `Ring`, and
-    // growing. Turn one on only to repeat that comparison. See journal/dealing.md.
+    /// The same. Runs that earlier releases stored may have it.
     Push,
     /// Frames go round the nodes in a fixed order.
+    // It gains nothing, so it is off. On 16 machines at 3.24 GB/s, p99 delay was 0.64 to 0.75 s with the dealer, and
+    // 2.4 s and growing with this. Turn it on only to repeat that comparison. See journal/dealing.md.
     Ring,
 }
 

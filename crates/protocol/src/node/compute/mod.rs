@@ -62,8 +62,8 @@ use crate::settings::ANSWER_PART_BYTES;
 use crate::wire::report::{Meters, NodeReport, Station};
 use crate::{Bid, Link, Message, Net, Time};
 
-/// Input is behind once more than a frame waits for the link, and more than this.
-const MIN_INPUT_BACKLOG: usize = 8 << 20;
+/// Input is behind once more than half a frame is known to wait for the link, and more than this.
+const MIN_INPUT_BACKLOG: usize = 4 << 20;
 
 pub(super) struct Compute {
     demand: Demand,
@@ -413,7 +413,7 @@ impl Compute {
 
     /// `incoming_bytes` is the input that is still on its way to our disk.
     pub fn tick(&mut self, cx: &mut Context, storage: &Storage, incoming_bytes: usize) {
-        let is_input_behind = storage.waiting_bytes(u64::MAX) > cx.frame_bytes().max(MIN_INPUT_BACKLOG);
+        let is_input_behind = storage.waiting_bytes() > (cx.frame_bytes() / 2).max(MIN_INPUT_BACKLOG);
         self.work.puller.yield_to_input(is_input_behind);
         let input = Input { block_index: storage.blocks(), link: cx.load.link(), incoming_bytes };
         self.work.tick(&mut cx.agent, &self.demand, &input);

@@ -1,11 +1,9 @@
-//! Receiver-driven flow control for input: sources offer blocks, and the node grants them, oldest frame first.
+//! Receiver-driven flow control for the blocks that are offered: the node grants them, oldest frame first.
 //!
-//! A frame comes from all sources at once. Sent unasked, its blocks would share the link with those of younger
-//! frames, and overflow the switch's buffers. So only a few senders have a grant at any time. All else waits at its
-//! source, from where it can still go to another node.
+//! Input comes unasked as a rule. A source offers a block if this node is behind, has refused one, or has little memory.
+//! Repair offers every copy. Such blocks wait at their senders, from where they can still go to another node.
 //!
-//! The window protects the link, so only senders that use the link count against it. One that waits for a processor
-//! keeps its grants, but gives its place to the next, and gets no more until its bytes move again.
+//! Each sender has a window of its own, so one that is slow or paused holds up no other.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,32 +14,22 @@ use crate::model::block::{Key, Label};
 use crate::settings::MAX_OFFERS;
 use crate::{Link, Time};
 
-/// The bytes that may be in flight, from all senders and from one. A longer block counts as `SENDER_WINDOW`,
-/// since TCP keeps no more than about that of it in flight.
-const WINDOW: usize = 16 << 20;
-pub(super) const SENDER_WINDOW: usize = 1 << 20;
-/// A sender is idle if its block has not begun to arrive so long after the grant, or has got no further for so long
-/// for each `SENDER_WINDOW` of it. A socket hands over the middle of a long message only in large stretches.
-const START_TIMEOUT: Duration = ms(10);
-const STALL_TIMEOUT: Duration = ms(150);
-/// Fewer bytes than this between two meterings may be only offers and pings.
-const MIN_PROGRESS_BYTES: u64 = 2 << 10;
-/// A grant that has not been used by then leaves the window and gives up its memory, even if its block trickles in.
+/// The senders that have made offers share what the link carries in this long, and at most so many bytes.
+const WINDOW_TIME: Duration = ms(200);
+const MAX_WINDOW: usize = 16 << 20;
+/// Each may have so many grants, however long its blocks are. With one, it would never catch up with those that send unasked.
+const MIN_GRANTS: usize = 2;
+/// A grant that has not been used by then gives up its memory, even if its block trickles in.
 const GRANT_TIMEOUT: Duration = ms(1000);
-/// A sender's pings queue behind its block, so while that arrives it is told now and then that we are there. Among
-/// many senders that is rarer, or it would take several packets for each block. A sender waits for over twice the longest.
-const KEEP_ALIVE_INTERVAL_PER_SENDER: Duration = ms(2);
-const KEEP_ALIVE_INTERVALS: (Duration, Duration) = (ms(40), ms(300));
 
 pub(super) struct GrantQueue {
     senders: BTreeMap<Link, Sender>,
-    /// The oldest offer of each sender that may have another grant, after whether it needs room in the window.
-    next: BTreeSet<((bool, Key), Link)>,
-    /// The senders that have grants, and those of them whose next block has become awaited since the last metering.
+    /// The oldest offer of each sender that may have another grant.
+    next: BTreeSet<(Key, Link)>,
+    /// The senders that have grants.
     sending: BTreeSet<Link>,
-    unmetered: BTreeSet<Link>,
-    next_metering: Time,
     total: Usage,
+    window: usize,
     /// How many offers and grants the node's memory allows.
     max_blocks: usize,
 }
@@ -50,20 +38,21 @@ pub(super) struct GrantQueue {
 #[derive(Clone, Copy, Default)]
 struct Usage {
     blocks: usize,
-    offered_bytes: usize,
+    /// Of the offers, and of the grants of senders for which the node is behind.
+    waiting_bytes: usize,
+    waiting_senders: usize,
     granted_bytes: usize,
-    /// What the grants to other machines would take of the window if no sender were idle, and what they do take.
+    /// Those of the last that cross the link.
     remote_bytes: usize,
-    window_bytes: usize,
 }
 
 impl Usage {
     fn replace(&mut self, old: Usage, new: Usage) {
         self.blocks = self.blocks + new.blocks - old.blocks;
-        self.offered_bytes = self.offered_bytes + new.offered_bytes - old.offered_bytes;
+        self.waiting_bytes = self.waiting_bytes + new.waiting_bytes - old.waiting_bytes;
+        self.waiting_senders = self.waiting_senders + new.waiting_senders - old.waiting_senders;
         self.granted_bytes = self.granted_bytes + new.granted_bytes - old.granted_bytes;
         self.remote_bytes = self.remote_bytes + new.remote_bytes - old.remote_bytes;
-        self.window_bytes = self.window_bytes + new.window_bytes - old.window_bytes;
     }
 }
 
@@ -76,36 +65,40 @@ struct Sender {
     grants: VecDeque<(Label, Time)>,
     /// How many of the first have timed out. On a very slow link their blocks still come, and are all that it is timed by.
     lapsed: usize,
-    /// Of the others: their length, and what they take of the sender's window.
+    /// The length of the others.
     granted_bytes: usize,
-    in_flight: usize,
-    /// All that its link had carried when it was last metered, if it has been since its next block became awaited.
-    received_bytes: Option<u64>,
-    /// When the block that it is sending last got further, if that has begun.
-    progressed: Option<Time>,
-    /// Since when its next block has been awaited.
-    awaited: Time,
-    is_idle: bool,
+    /// Whether any of them was for an offer, or for a block that was announced as late.
+    is_behind: bool,
+    /// Its window, as of its last grant.
+    window: usize,
     /// Whether it runs beside the node, and so does not use the link.
     is_local: bool,
-    last_told: Time,
 }
 
 impl Sender {
     fn usage(&self) -> Usage {
-        let remote_bytes = if self.is_local { 0 } else { self.in_flight };
+        let waiting_bytes = self.offered_bytes + if self.is_behind { self.granted_bytes } else { 0 };
         Usage {
             blocks: self.offers.len() + self.grants.len(),
-            offered_bytes: self.offered_bytes,
+            waiting_bytes,
+            waiting_senders: usize::from(waiting_bytes > 0),
             granted_bytes: self.granted_bytes,
-            remote_bytes,
-            window_bytes: if self.is_idle { 0 } else { remote_bytes },
+            remote_bytes: if self.is_local { 0 } else { self.granted_bytes },
         }
     }
 
-    fn next(&self) -> Option<(bool, Key)> {
-        let label = self.offers.front().filter(|_| !self.is_idle && self.in_flight < SENDER_WINDOW)?;
-        Some((!self.is_local, label.key))
+    fn next(&self) -> Option<Key> {
+        let window = if self.is_local { MAX_WINDOW } else { self.window };
+        let has_room = |label: &&Label| {
+            self.grants.len() - self.lapsed < MIN_GRANTS || self.granted_bytes + label.len <= window
+        };
+        self.offers.front().filter(has_room).map(|label| label.key)
+    }
+
+    fn grant(&mut self, now: Time, label: Label, window: usize, is_behind: bool) {
+        self.is_behind = is_behind || (self.is_behind && self.granted_bytes > 0);
+        self.grants.push_back((label, now));
+        (self.granted_bytes, self.window) = (self.granted_bytes + label.len, window);
     }
 
     /// Removes the offer or the grant under `key`, if it `is_meant`. Returns when it was granted, if it was.
@@ -119,59 +112,23 @@ impl Sender {
         let (label, granted) = self.grants.remove(index)?;
         match index < self.lapsed {
             true => self.lapsed -= 1,
-            false => self.release(label),
+            false => self.granted_bytes -= label.len,
         }
         Some(granted)
     }
 
-    fn release(&mut self, label: Label) {
-        self.granted_bytes -= label.len;
-        self.in_flight -= label.len.min(SENDER_WINDOW);
-        self.is_idle &= self.in_flight > 0;
-    }
-
-    /// Returns whether it is idle.
-    fn meter(&mut self, now: Time, received_bytes: u64) -> bool {
-        if self
-            .received_bytes
-            .replace(received_bytes)
-            .is_some_and(|old| received_bytes >= old + MIN_PROGRESS_BYTES)
+    fn lapse_grants(&mut self, now: Time) {
+        while let Some((label, _)) = self.grants.get(self.lapsed).filter(|(_, at)| now >= *at + GRANT_TIMEOUT)
         {
-            self.progressed = Some(now);
+            (self.granted_bytes, self.lapsed) = (self.granted_bytes - label.len, self.lapsed + 1);
         }
-        let windows = (self.granted_bytes / SENDER_WINDOW).max(1) as u32;
-        now >= self.progressed.map_or(self.awaited + START_TIMEOUT, |at| at + STALL_TIMEOUT * windows)
-    }
-
-    /// Lets old grants lapse. Returns whether it is to be told that we are still there.
-    fn tick(&mut self, now: Time, interval: Duration) -> bool {
-        while let Some(&(label, _)) =
-            self.grants.get(self.lapsed).filter(|(_, at)| now >= *at + GRANT_TIMEOUT)
-        {
-            self.lapsed += 1;
-            self.release(label);
-        }
-        let may_be_sending = self.in_flight > 0 && (!self.is_idle || self.progressed.is_some());
-        let is_due = may_be_sending && now >= self.last_told + interval;
-        if is_due {
-            self.last_told = now;
-        }
-        is_due
     }
 }
 
 impl GrantQueue {
     pub fn new(memory_bytes: u64) -> GrantQueue {
-        let (senders, next, sending, unmetered, next_metering, total) = Default::default();
-        GrantQueue {
-            senders,
-            next,
-            sending,
-            unmetered,
-            next_metering,
-            total,
-            max_blocks: max_standing_requests(memory_bytes),
-        }
+        let (senders, next, sending, total, window) = Default::default();
+        GrantQueue { senders, next, sending, total, window, max_blocks: max_standing_requests(memory_bytes) }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -183,34 +140,35 @@ impl GrantQueue {
         self.total.granted_bytes > 0
     }
 
-    /// Whether any is on its way from another machine.
-    pub fn is_link_busy(&self) -> bool {
-        self.total.remote_bytes > 0
-    }
-
-    /// What the senders that use the link take of the window.
+    /// The bytes that are known to be on their way from other machines.
     pub fn moving_bytes(&self) -> usize {
-        self.total.window_bytes
+        self.total.remote_bytes
     }
 
-    /// Whether a sender runs beside the node. Until that is known, `is_home_copy` is asked about its latest block.
-    pub fn locate(&mut self, link: Link, is_home_copy: impl FnOnce() -> bool) -> bool {
-        let is_known = self.senders.get(&link).is_some_and(|sender| sender.is_local);
-        let is_found = !is_known && is_home_copy();
-        if is_found {
+    /// The bytes that are on offer, or on their way and late.
+    pub fn waiting_bytes(&self) -> usize {
+        self.total.waiting_bytes
+    }
+
+    fn sender_window(&self) -> usize {
+        self.window / self.total.waiting_senders.max(1)
+    }
+
+    /// Notes whether a sender runs beside the node. Until that is known, `is_home_copy` is asked about its latest block.
+    pub fn locate(&mut self, link: Link, is_home_copy: impl FnOnce() -> bool) {
+        if self.senders.get(&link).is_some_and(|sender| !sender.is_local) && is_home_copy() {
             self.edit(link, |sender| sender.is_local = true);
         }
-        is_known || is_found
     }
 
     /// Every change to a sender's blocks goes through here, which keeps the sums and the index true.
     fn edit<T>(&mut self, link: Link, change: impl FnOnce(&mut Sender) -> T) -> T {
         let sender = self.senders.entry(link).or_default();
-        let (old_usage, old_next, was_sending) = (sender.usage(), sender.next(), sender.in_flight > 0);
+        let (old_usage, old_next) = (sender.usage(), sender.next());
         let result = change(sender);
-        match (was_sending, sender.in_flight > 0) {
-            (false, true) => _ = (self.sending.insert(link), self.unmetered.insert(link)),
-            (true, false) => _ = (self.sending.remove(&link), self.unmetered.remove(&link)),
+        match (old_usage.granted_bytes > 0, sender.granted_bytes > 0) {
+            (false, true) => _ = self.sending.insert(link),
+            (true, false) => _ = self.sending.remove(&link),
             _ => {}
         }
         self.total.replace(old_usage, sender.usage());
@@ -223,31 +181,29 @@ impl GrantQueue {
         result
     }
 
-    /// Replaces any earlier offer under the same key. Returns false if the sender has too many.
+    /// Drops what a sender has under `key`, and then has `add` add a block, unless it has too many.
     ///
     /// Once all senders together have used up the node's allowance, each may still have one.
-    pub fn offer(&mut self, link: Link, label: Label) -> bool {
+    fn replace(&mut self, link: Link, key: Key, add: impl FnOnce(&mut Sender)) -> bool {
         let max_blocks = if self.total.blocks < self.max_blocks { MAX_OFFERS } else { 1 };
         self.edit(link, |sender| {
-            sender.remove(label.key, |_| true);
-            let has_room = sender.usage().blocks < max_blocks;
-            if has_room {
-                sender.offers.insert(sender.offers.partition_point(|it| it.key < label.key), label);
-                sender.offered_bytes += label.len;
-            }
-            has_room
+            sender.remove(key, |_| true);
+            (sender.usage().blocks < max_blocks).then(|| add(sender)).is_some()
         })
     }
 
-    /// A block has come whole, so the bytes so far do not show that the sender has begun another.
-    pub fn note_arrival(&mut self, now: Time, link: Link) {
-        if self.sending.contains(&link) {
-            self.edit(link, |sender| {
-                (sender.awaited, sender.progressed, sender.received_bytes) = (now, None, None);
-                sender.is_idle = false;
-            });
-            self.unmetered.insert(link);
-        }
+    /// Returns false if the sender has too many.
+    pub fn offer(&mut self, link: Link, label: Label) -> bool {
+        self.replace(link, label.key, |sender| {
+            sender.offers.insert(sender.offers.partition_point(|it| it.key < label.key), label);
+            sender.offered_bytes += label.len;
+        })
+    }
+
+    /// A block is on its way unasked. It counts as if it had just been granted.
+    pub fn expect(&mut self, now: Time, link: Link, label: Label, is_behind: bool) {
+        let window = self.sender_window();
+        self.replace(link, label.key, |sender| sender.grant(now, label, window, is_behind));
     }
 
     /// The block has come, or will not. Returns when it was granted, if it was.
@@ -263,60 +219,27 @@ impl GrantQueue {
 
     /// The next block to grant. `room` is how many bytes the disk's queue can still take, or `None` if it is empty.
     pub fn grant(&mut self, now: Time, room: Option<usize>) -> Option<(Link, Label)> {
-        let &(_, link) =
-            self.next.first().filter(|((is_remote, _), _)| !is_remote || self.total.window_bytes < WINDOW)?;
+        let (&(_, link), window) = (self.next.first()?, self.sender_window());
         let label = self.senders[&link].offers[0];
         if room.is_some_and(|room| self.total.granted_bytes + label.len > room) {
             return None;
         }
         self.edit(link, |sender| {
-            if sender.in_flight == 0 {
-                (sender.awaited, sender.progressed) = (now, sender.progressed.filter(|_| sender.lapsed > 0));
-                sender.received_bytes = None;
-            }
             sender.offers.pop_front();
-            sender.grants.push_back((label, now));
             sender.offered_bytes -= label.len;
-            sender.granted_bytes += label.len;
-            sender.in_flight += label.len.min(SENDER_WINDOW);
-            sender.last_told = now;
+            sender.grant(now, label, window, true);
         });
         Some((link, label))
     }
 
-    /// Finds the senders that are idle, from the bytes that each link has carried so far.
-    pub fn meter(&mut self, now: Time, received_bytes: impl Fn(Link) -> u64) {
-        let is_due = now >= self.next_metering;
-        if is_due {
-            self.next_metering = now + START_TIMEOUT;
+    /// Lets old grants lapse. `link_rate` is in bytes a second.
+    pub fn tick(&mut self, now: Time, link_rate: impl FnOnce() -> Option<f64>) {
+        let rate = (self.total.waiting_bytes > 0).then(link_rate).flatten();
+        let window = rate.map_or(MAX_WINDOW, |rate| (rate * WINDOW_TIME.as_secs_f64()) as usize);
+        self.window = window.min(MAX_WINDOW);
+        for link in Vec::from_iter(self.sending.iter().copied()) {
+            self.edit(link, |sender| sender.lapse_grants(now));
         }
-        let mut changed = Vec::new();
-        for &link in if is_due { &self.sending } else { &self.unmetered } {
-            let sender = self.senders.get_mut(&link).expect("it has a grant");
-            changed.extend((sender.meter(now, received_bytes(link)) != sender.is_idle).then_some(link));
-        }
-        while self.unmetered.pop_last().is_some() {}
-        changed.into_iter().for_each(|link| self.edit(link, |sender| sender.is_idle = !sender.is_idle));
-    }
-
-    /// Lets old grants lapse. Returns the senders that are to be told that we are still there.
-    pub fn tick(&mut self, now: Time) -> Vec<Link> {
-        let mut due = Vec::from_iter(self.sending.iter().copied());
-        let (shortest, longest) = KEEP_ALIVE_INTERVALS;
-        let interval = (KEEP_ALIVE_INTERVAL_PER_SENDER * self.senders.len() as u32).clamp(shortest, longest);
-        due.retain(|&link| self.edit(link, |sender| sender.tick(now, interval)));
-        due
-    }
-
-    /// The bytes of frames before `end` that are on offer or on their way.
-    pub fn waiting_bytes(&self, end: u64) -> usize {
-        if end == u64::MAX || self.total.offered_bytes == 0 {
-            return self.total.granted_bytes + self.total.offered_bytes;
-        }
-        let end = Key::Input { frame: end, source: 0 };
-        let offers =
-            self.senders.values().flat_map(|sender| sender.offers.iter().take_while(|label| label.key < end));
-        self.total.granted_bytes + offers.map(|label| label.len).sum::<usize>()
     }
 }
 
@@ -351,51 +274,28 @@ mod tests {
     }
 
     #[test]
-    fn sixteen_senders_go_at_once_and_the_oldest_frame_first() {
-        let frame = |frame| (0..20).map(move |source| block(frame, source, 4 << 20));
-        let mut grant_queue = offered(frame(6).chain(frame(5)));
-        assert_eq!(grants(&mut grant_queue, ms(0)), Vec::from_iter(frame(5).take(16)));
-        let (link, label) = block(5, 0, 4 << 20);
-        assert_eq!(grant_queue.close(link, label), Some(ms(0)));
-        assert_eq!(grants(&mut grant_queue, ms(0)), [block(5, 16, 4 << 20)]);
+    fn each_sender_has_its_share_of_what_the_link_carries_and_the_oldest_frame_goes_first() {
+        let frame = |frame| (0..20).map(move |source| block(frame, source, 100_000));
+        for (rate, frames) in [(1e6, 2), (31e6, 3), (1e12, 8)] {
+            let mut grant_queue = offered((0..10).rev().flat_map(frame));
+            grant_queue.tick(ms(0), || Some(rate));
+            assert_eq!(grants(&mut grant_queue, ms(0)), Vec::from_iter((0..frames).flat_map(frame)));
+            let (link, label) = block(0, 7, 100_000);
+            assert_eq!(grant_queue.close(link, label), Some(ms(0)));
+            assert_eq!(grants(&mut grant_queue, ms(0)), [block(frames, 7, 100_000)]);
+        }
     }
 
     #[test]
-    fn senders_that_trickle_hold_the_window_for_a_second() {
-        let mut grant_queue = offered((0..17).map(|source| block(0, source, 1 << 20)));
-        assert_eq!(grants(&mut grant_queue, ms(0)).len(), 16);
-        assert_eq!((grant_queue.tick(ms(900)).len(), grants(&mut grant_queue, ms(900)).len()), (16, 0));
-        assert_eq!((grant_queue.tick(ms(1000)).len(), grants(&mut grant_queue, ms(1000)).len()), (0, 1));
-    }
-
-    #[test]
-    fn keep_alives_are_rarer_among_many_senders() {
-        let sent = [8, 171].map(|senders| {
-            let mut grant_queue = offered((0..senders).map(|source| block(0, source, 1000)));
-            grants(&mut grant_queue, ms(0));
-            (0..1000).map(|now| grant_queue.tick(ms(now)).len()).sum::<usize>() / senders
+    fn senders_that_use_no_grants_hold_up_only_their_own_blocks_and_only_for_a_second() {
+        let mut grant_queue =
+            offered((0..64).flat_map(|source| [0, 1, 2].map(|frame| block(frame, source, 1 << 20))));
+        assert_eq!(grants(&mut grant_queue, ms(0)).len(), 128);
+        let counts = [900, 1000].map(|now| {
+            grant_queue.tick(ms(now), || None);
+            grants(&mut grant_queue, ms(now)).len()
         });
-        assert_eq!(sent, [24, 3]);
-    }
-
-    #[test]
-    fn only_senders_whose_bytes_move_count_against_the_window() {
-        let mut grant_queue = offered((0..64).map(|source| block(0, source, 1 << 20)));
-        let mut grants_after = |now, senders, bytes| {
-            let received_bytes = |link| if link < Link::Caller(senders) { bytes } else { 0 };
-            grant_queue.meter(ms(now), received_bytes);
-            let count = grants(&mut grant_queue, ms(now)).len();
-            grant_queue.meter(ms(now), received_bytes);
-            count
-        };
-        assert_eq!([grants_after(0, 0, 0), grants_after(5, 0, 0)], [16, 0]);
-        assert_eq!(grants_after(20, 10, 10_000), 6, "six have not begun");
-        assert_eq!(grants_after(40, 22, 20_000), 0, "those count again");
-        assert_eq!(
-            [grants_after(100, 22, 20_000), grants_after(200, 22, 20_000)],
-            [0, 16],
-            "all have stalled"
-        );
+        assert_eq!(counts, [0, 64]);
     }
 
     #[test]
@@ -403,7 +303,7 @@ mod tests {
         let (link, label) = block(0, 0, 1 << 20);
         let mut grant_queue = offered([(link, label)]);
         grants(&mut grant_queue, ms(5));
-        grant_queue.tick(ms(2000));
+        grant_queue.tick(ms(2000), || None);
         assert!(!grant_queue.is_receiving());
         assert_eq!((grant_queue.close(link, label), grant_queue.is_idle()), (Some(ms(5)), true));
     }
@@ -425,6 +325,6 @@ mod tests {
         let mut grant_queue = offered([block(0, 0, 600), block(0, 1, 600)]);
         assert_eq!(std::iter::from_fn(|| grant_queue.grant(ms(0), Some(1000))).count(), 1);
         grant_queue.lost(Link::Caller(0));
-        assert_eq!((grant_queue.waiting_bytes(1), grant_queue.is_receiving()), (600, false));
+        assert_eq!((grant_queue.waiting_bytes(), grant_queue.is_receiving()), (600, false));
     }
 }

@@ -157,7 +157,7 @@ mod tests {
     }
 
     /// How many bytes of a head are final once its taker has synced it, if it takes it.
-    fn taken(mut taker: Node, body: &'static str) -> Option<usize> {
+    fn taken(taker: &mut Node, body: &'static str) -> Option<usize> {
         let (label, partner) = (label(body.as_bytes()), receipt_of_a_home(0).unwrap().1);
         taker.dispatch(SOURCE, Message::Head { label, secret: SECRET, partner }, body.into(), None);
         assert_eq!(taker.storage.blocks().latest(KEY)?.replicated, 0, "it has not synced the head");
@@ -172,18 +172,32 @@ mod tests {
 
     #[test]
     fn a_head_is_final_only_with_a_receipt_for_its_bytes_from_the_present_life_of_another_host() {
-        assert_eq!(taken(node(1, "ab", 0), "sam"), Some(3));
-        assert_eq!(taken(node(1, "ab", 0), "sim"), None);
-        assert_eq!(taken(node(1, "aab", 0), "sam"), Some(0));
+        assert_eq!(taken(&mut node(1, "ab", 0), "sam"), Some(3));
+        assert_eq!(taken(&mut node(1, "ab", 0), "sim"), None);
+        assert_eq!(taken(&mut node(1, "aab", 0), "sam"), Some(0));
         let mut taker = node(1, "ab", 0);
         taker.cx.agent.resolved.view.roster.edit(ViewVersion(2))[NodeId(0)].since = ViewVersion(2);
-        assert_eq!(taken(taker, "sam"), Some(0));
+        assert_eq!(taken(&mut taker, "sam"), Some(0));
     }
 
     #[test]
     fn no_head_is_taken_from_a_source_that_has_been_replaced() {
         let mut taker = node(1, "ab", 0);
         taker.cx.agent.resolved.view.sources.edit(ViewVersion(2))[0].incarnation = Incarnation(3);
-        assert_eq!(taken(taker, "sam"), None);
+        assert_eq!(taken(&mut taker, "sam"), None);
+    }
+
+    #[test]
+    fn a_scan_finds_a_head() {
+        let mut taker = node(1, "ab", 0);
+        taken(&mut taker, "sam");
+        let (incarnation, roster) = (Incarnation(2), ViewVersion(1));
+        let scan = Message::RecoveryScan { run: RUN, source: 0, incarnation, from_frame: 0, roster };
+        taker.dispatch(SOURCE, scan, Bytes::new(), None);
+        let Some(Net::Send { message: Message::Scanned { page, .. }, .. }) = taker.cx.agent.out.pop_back()
+        else {
+            panic!("it did not answer")
+        };
+        assert!(page.items.iter().map(|(item, _)| item.label).eq([label(b"sam")]));
     }
 }

@@ -11,6 +11,7 @@ use crate::model::view::{RunId, SourceEntry, TableEntry};
 use crate::node::{Context, WriteError};
 use crate::settings::MAX_UNSEEN_FRAMES;
 use crate::wire::inventory::{Condition, Page};
+use crate::wire::message::Notice;
 use crate::{Incarnation, Link, Message, ViewVersion, timeline};
 
 /// How many restarts a source may be ahead of all that a node has heard of.
@@ -153,7 +154,7 @@ impl Storage {
     pub fn grant(&mut self, cx: &mut Context, room: usize) {
         let free = match self.block_index.writing_bytes {
             MAX_WRITE_QUEUE.. => 0,
-            writing_bytes => (room / 2).saturating_sub(writing_bytes + self.credits.bytes()),
+            writing_bytes => (room / 2).saturating_sub(writing_bytes),
         };
         loop {
             let is_empty = self.block_index.writing_bytes == 0 && !self.grant_queue.is_receiving();
@@ -165,20 +166,33 @@ impl Storage {
             cx.meter_start(label);
             cx.agent.send(link, Message::Grant { label });
         }
-        cx.load.set_busy(cx.agent.now, self.grant_queue.is_link_busy(), self.block_index.writing_bytes > 0);
+        cx.load.set_busy(
+            cx.agent.now,
+            self.grant_queue.moving_bytes() > 0,
+            self.block_index.writing_bytes > 0,
+        );
+    }
+
+    pub(super) fn announced(&mut self, cx: &mut Context, from: Link, label: Label, notice: Notice) {
+        if cx.is_current(label.run) && label.len <= self.largest_block_bytes && self.is_within_run(cx, label)
+        {
+            cx.meter_start(label);
+            if let Notice::Next { is_behind } = notice {
+                self.grant_queue.expect(cx.agent.now, from, label, is_behind);
+            }
+        }
     }
 
     pub(super) fn received(&mut self, cx: &mut Context, from: Link, label: Label) {
         timeline::block(label, "received");
         let granted = self.grant_queue.close(from, label);
-        self.grant_queue.note_arrival(cx.agent.now, from);
         if let Some(granted) = granted {
             cx.meter_arrival(label, granted, self.grant_queue.moving_bytes());
         } else if cx.is_current(label.run) {
             cx.meter_start(label);
             // Nothing says when it was sent, but it has shared the link with the blocks that are being timed.
             // No offer has had its length checked.
-            if self.grant_queue.is_link_busy() && label.len <= self.largest_block_bytes {
+            if self.grant_queue.moving_bytes() > 0 && label.len <= self.largest_block_bytes {
                 cx.meter_arrival(label, cx.agent.now, self.grant_queue.moving_bytes());
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! A block of input goes through these steps:
 //!
-//! 1. A source offers it. `writers` checks the offer, and `grant_queue` decides when the source may send it.
+//! 1. A source sends it, and `writers` checks its proofs. If it is offered first, `grant_queue` decides when it may come.
 //! 2. `ingress` admits it, `block_index` has it written, and after the sync the source gets a receipt.
 //! 3. `repair` makes another copy if one is lost, and `excess_replicas` frees any beyond the second.
 //! 4. It is freed once the floor has passed it.
@@ -14,7 +14,6 @@
 
 mod block_index;
 mod copying;
-mod credits;
 mod disk_health;
 mod disk_reserve;
 mod excess_replicas;
@@ -46,7 +45,6 @@ use retune_compiler::NodeId;
 
 pub(super) use self::block_index::BlockIndex;
 use self::copying::CalmOffers;
-use self::credits::Credits;
 use self::disk_health::DiskHealth;
 use self::disk_reserve::DiskReserve;
 pub use self::disk_reserve::Headroom;
@@ -73,7 +71,7 @@ use crate::model::block::{Item, Key, Label, Refusal, SourceId};
 use crate::model::frames::largest_block_bytes;
 use crate::model::view::{Profile, RunId, View};
 use crate::wire::report::{ClientReport, NodeReport};
-use crate::{Footprint, Incarnation, Link, Message, ReceiptKey, SignedReceipt, Time};
+use crate::{Footprint, Incarnation, Link, Message, ReceiptKey, SignedReceipt};
 
 pub(super) struct Storage {
     block_index: BlockIndex,
@@ -86,7 +84,6 @@ pub(super) struct Storage {
 
     // Taking blocks in.
     grant_queue: GrantQueue,
-    credits: Credits,
     deferred: DeferredOffers,
     /// For blocks that are being written: the other holder's receipt, if it came with the block, and from whom.
     early_receipts: BTreeMap<Label, (Link, SignedReceipt)>,
@@ -128,7 +125,6 @@ impl Storage {
             recovered,
             unreadable: Vec::new(),
             grant_queue: GrantQueue::new(profile.memory_bytes),
-            credits: Credits::default(),
             early_receipts: BTreeMap::new(),
             unsigned_heads: BTreeMap::new(),
             deferred: DeferredOffers::default(),
@@ -192,14 +188,9 @@ impl Storage {
         agent.resolved.run.as_ref().map_or(0, |run| self.disk_reserve.near_end(agent.view(), run))
     }
 
-    /// The bytes that senders have offered and have yet to deliver, of the frames before `frame`.
-    pub fn waiting_bytes(&self, frame: u64) -> usize {
-        self.grant_queue.waiting_bytes(frame)
-    }
-
-    /// See [`GrantQueue::meter`].
-    pub fn meter_senders(&mut self, now: Time, received_bytes: impl Fn(Link) -> u64) {
-        self.grant_queue.meter(now, received_bytes);
+    /// The bytes that senders have yet to deliver, and for which this node is behind: they are offered, or announced as late.
+    pub fn waiting_bytes(&self) -> usize {
+        self.grant_queue.waiting_bytes()
     }
 
     /// The memory that reads under way will take, apart from those for fetches, which have limits of their own.
@@ -291,6 +282,7 @@ impl Storage {
             (Message::Offer { label, found_on, version }, _) => {
                 self.offered(cx, room, link, label, found_on, version)
             }
+            (Message::Coming { label, notice }, _) => self.announced(cx, link, label, notice),
             (Message::Ballot { label, secret, is_shown }, _) => {
                 self.vote(cx, link, label, secret, is_shown.then_some(body))
             }
@@ -403,7 +395,6 @@ impl Storage {
     /// Forgets what a caller has offered and asked for.
     pub fn lost_caller(&mut self, link: Link) {
         self.grant_queue.lost(link);
-        self.credits.revoke(link);
         self.deferred.lost(link);
         self.calm_offers.lost(link);
         self.early_scans.remove(&link);
@@ -420,10 +411,7 @@ impl Storage {
 
     /// Takes up the grants, offers and failed reads whose time has come.
     pub fn tick(&mut self, cx: &mut Context, room: usize) {
-        for sender in self.grant_queue.tick(cx.agent.now) {
-            cx.agent.send(sender, Message::Pong { version: cx.agent.view().version() });
-        }
-        self.credits.set_budgets(room, cx.load.link().rate());
+        self.grant_queue.tick(cx.agent.now, || cx.load.link().rate());
         self.resume_offers(cx, room);
         self.queue_calm_copies(cx);
         self.retry_reads(cx);

@@ -136,15 +136,8 @@ impl Storage {
             }
         };
         let is_taken = is_taken && self.block_index.record(label).is_some();
-        let credit = match is_taken {
-            true => {
-                let is_local = self.grant_queue.locate(from, || cx.is_home_of(label.key));
-                self.credits.review(from, label, is_local, cx.agent.view().sources.len())
-            }
-            false => self.credits.revoke(from).then_some(0),
-        };
-        credit.into_iter().for_each(|bytes| cx.agent.send(from, Message::Credit { bytes: bytes as u32 }));
         if is_taken {
+            self.grant_queue.locate(from, || cx.is_home_of(label.key));
             head.into_iter().for_each(|head| self.vouch(cx, from, label, &body, head));
             partner.into_iter().for_each(|theirs| self.pair_with(cx, from, label, theirs));
         }

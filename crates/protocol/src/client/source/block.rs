@@ -1,0 +1,265 @@
+//! One block that is not yet on two nodes, and how far each of its copies has got.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use retune_compiler::NodeId;
+use smallvec::SmallVec;
+
+use super::choice::is_gone;
+use super::lanes::{Lanes, window};
+use crate::agent::Agent;
+use crate::model::block::{Key, Label, Receipt, SourceId};
+use crate::model::heads::HeadRequest;
+use crate::model::view::CANDIDATES;
+use crate::rng::mix;
+use crate::wire::message::Notice;
+use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote};
+
+/// The blocks of one frame in so many are [announced](Message::Coming), so that its worker can time its link.
+const FRAMES_PER_TIMING: u64 = 8;
+/// About so many sources announce each other frame. The dealer keeps only just ahead of what workers know to be coming.
+const ANNOUNCERS: usize = 3;
+/// A node that takes a block more slowly than this, in bytes a second, is not waited for although its bytes move.
+const MIN_RATE: f64 = 1e6;
+
+pub(super) struct Block {
+    pub label: Label,
+    pub body: Bytes,
+    pub votes: Vec<Vote>,
+    /// Its own head, and whether the home has vouched for that. The next frame's waits here to go with this block.
+    pub head: Option<HeadRequest>,
+    pub is_vouched: bool,
+    pub next_head: Option<Head>,
+    /// Since when nodes have said that they can get no copy of the earlier block, with none storing this one.
+    pub no_copy_since: Option<Time>,
+    /// The nodes that the recovery scan found an earlier block of the frame on.
+    pub found_on: Nodes,
+    pub copies: SmallVec<[Copy; CANDIDATES]>,
+    /// They are asked again only after the others. Full nodes that are slow to refuse would otherwise take turns at it.
+    pub refusers: Vec<NodeId>,
+    /// When a node was last asked to store it, and when it is to be reviewed next.
+    pub asked: Time,
+    pub next_review: Option<Time>,
+    secret: Secret,
+}
+
+/// A [head](crate::model::heads) for which the home has signed.
+pub(super) struct Head {
+    pub taker: NodeId,
+    pub label: Label,
+    pub body: Bytes,
+    pub partner: SignedReceipt,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Copy {
+    pub node: NodeId,
+    /// Whether that runs beside the source.
+    pub is_local: bool,
+    pub state: State,
+    /// When it was first offered or sent.
+    pub asked: Time,
+    /// Whether it is no longer counted on.
+    pub is_late: bool,
+    /// The receipt that went with the block. Once the node has synced its copy, it knows of two.
+    pub partner: Option<Receipt>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum State {
+    /// It waits at the source, to take the local copy's receipt along.
+    Held,
+    Offered,
+    Granted,
+    Unasked,
+    /// The first node to store the block is to pass it on, or has been asked to.
+    ToRelay,
+    Relayed,
+    Stored(SignedReceipt),
+}
+
+fn is_timed(frame: u64) -> bool {
+    mix(frame).is_multiple_of(FRAMES_PER_TIMING)
+}
+
+impl Head {
+    /// Nothing is queued for a node that is silent. It fetches the look-ahead if it still has a use for it.
+    pub fn send(self, agent: &mut Agent, secret: Secret) {
+        let Head { taker, label, body, partner } = self;
+        if !agent.peers.is_silent(taker) {
+            agent.send_with(Link::Node(taker), Message::Head { label, secret, partner }, body);
+        }
+    }
+}
+
+impl Copy {
+    pub fn is_stored(&self) -> bool {
+        matches!(self.state, State::Stored(_))
+    }
+
+    /// Whether its receipt is due.
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self.state, State::Held | State::ToRelay | State::Stored(_))
+    }
+
+    /// Whether its node says that a long message is arriving, and a block of `len` bytes may well take this long.
+    pub fn is_crossing(&self, agent: &Agent, len: usize) -> bool {
+        agent.now < self.asked + Duration::from_secs_f64(len as f64 / MIN_RATE)
+            && agent.peers.is_transferring(agent.now, self.node)
+    }
+}
+
+impl Block {
+    pub fn new(
+        label: Label,
+        body: Bytes,
+        found_on: Nodes,
+        head: Option<HeadRequest>,
+        secret: Secret,
+    ) -> Block {
+        let (votes, is_vouched, next_head, no_copy_since, copies, refusers, asked, next_review) =
+            Default::default();
+        Block {
+            label,
+            body,
+            votes,
+            head,
+            is_vouched,
+            next_head,
+            no_copy_since,
+            found_on,
+            copies,
+            refusers,
+            asked,
+            next_review,
+            secret,
+        }
+    }
+
+    pub fn place(&self) -> (u64, SourceId) {
+        let Key::Input { frame, source } = self.label.key else { unreachable!("a source writes only input") };
+        (frame, source)
+    }
+
+    pub fn index_of(&self, is_meant: impl Fn(&Copy) -> bool) -> Option<usize> {
+        self.copies.iter().position(is_meant)
+    }
+
+    pub fn nodes(&self, is_meant: impl Fn(&Copy) -> bool) -> Nodes {
+        self.copies.iter().filter(|it| is_meant(it)).map(|copy| copy.node).collect()
+    }
+
+    /// Adds a copy that is held, and returns its index.
+    pub fn add_copy(&mut self, agent: &Agent, node: NodeId) -> usize {
+        let (frame, source) = self.place();
+        let is_local = agent.resolved.homes.beside(agent.view(), frame, source).contains(&node);
+        let (state, asked) = (State::Held, agent.now);
+        self.copies.push(Copy { node, is_local, state, asked, is_late: false, partner: None });
+        self.asked = asked;
+        self.copies.len() - 1
+    }
+
+    /// Sends or holds a copy if its node's window has room for it, and otherwise offers it.
+    pub fn dispatch(&mut self, agent: &mut Agent, lanes: &mut Lanes, index: usize, may_hold: bool) {
+        let (Copy { node, is_local, .. }, (frame, source)) = (self.copies[index], self.place());
+        (self.copies[index].asked, self.asked) = (agent.now, agent.now);
+        let has_room =
+            lanes.ask(agent.now, node, frame, self.label.len, window(agent, frame, node, is_local));
+        // Only an offer says where to find the copy to compare with.
+        if !has_room || !self.found_on.is_empty() || agent.peers.is_silent(node) {
+            return self.offer(agent, index);
+        }
+        let turns = agent.view().sources.len().div_ceil(ANNOUNCERS) as u64;
+        if !is_local
+            && (frame + source as u64).is_multiple_of(turns)
+            && (may_hold || !is_timed(frame))
+            && agent.resolved.runners(frame).first() == Some(&node)
+        {
+            agent.send(Link::Node(node), Message::Coming { label: self.label, notice: Notice::Soon });
+        }
+        if !may_hold {
+            self.send_unasked(agent, lanes, index);
+        }
+    }
+
+    pub fn send_unasked(&mut self, agent: &mut Agent, lanes: &Lanes, index: usize) {
+        let (Copy { node, is_local, .. }, label) = (self.copies[index], self.label);
+        let is_behind = lanes.is_behind(agent.now, node);
+        if !is_local && (is_behind || is_timed(self.place().0)) {
+            agent.send(Link::Node(node), Message::Coming { label, notice: Notice::Next { is_behind } });
+        }
+        self.send(agent, index, State::Unasked);
+    }
+
+    fn offer(&mut self, agent: &mut Agent, index: usize) {
+        let (copy, found_on, version) =
+            (&mut self.copies[index], self.found_on.clone(), agent.view().version());
+        copy.state = State::Offered;
+        agent.send(Link::Node(copy.node), Message::Offer { label: self.label, found_on, version });
+    }
+
+    pub fn send(&mut self, agent: &mut Agent, index: usize, state: State) {
+        let (Copy { node, is_local, .. }, (frame, source)) = (self.copies[index], self.place());
+        let (label, secret) = (self.label, self.secret);
+        let partner = self.copies.iter().find_map(|copy| match copy.state {
+            State::Stored(receipt) if agent.view().may_pair(copy.node, node) => Some(receipt),
+            _ => None,
+        });
+        (self.copies[index].state, self.copies[index].partner) = (state, partner.map(|it| it.receipt));
+        let head = self.head.filter(|_| is_local && agent.resolved.head_taker(frame, source).is_some());
+        let message = Message::Write { label, secret, votes: self.votes.clone(), partner, head };
+        agent.send_with(Link::Node(node), message, self.body.clone());
+        self.next_head.take_if(|it| it.taker == node).into_iter().for_each(|it| it.send(agent, secret));
+        // A request that waited for the receipt would pass through the link's queue again.
+        if let Some(second) = self.copies.iter().find(|copy| copy.state == State::ToRelay) {
+            agent.send(Link::Node(node), Message::Relay { label, secret, to: second.node });
+        }
+    }
+
+    /// Asks for a relay again once the block is stored, since a node that held the block back has ignored the first
+    /// request. If there can be no relay, or it is late, the source sends the copy after all.
+    pub fn advance_relay(&mut self, agent: &mut Agent, lanes: &mut Lanes) {
+        let Some(index) = self.index_of(|it| matches!(it.state, State::ToRelay | State::Relayed)) else {
+            return;
+        };
+        let Copy { node: to, state, is_late, .. } = self.copies[index];
+        let can_relay = |copy: &Copy| {
+            copy.node != to
+                && !copy.is_late
+                && !is_gone(agent, copy.node)
+                && !agent.peers.is_silent(copy.node)
+        };
+        if is_late || !self.copies.iter().any(can_relay) {
+            self.copies[index].is_late = false;
+            self.dispatch(agent, lanes, index, false);
+        } else if let Some(holder) = self.index_of(Copy::is_stored).filter(|_| state == State::ToRelay) {
+            self.copies[index].state = State::Relayed;
+            let message = Message::Relay { label: self.label, secret: self.secret, to };
+            agent.send(Link::Node(self.copies[holder].node), message);
+        }
+    }
+
+    /// Two receipts that still stand and that count as two copies, if it has them.
+    pub fn receipts(&mut self, agent: &mut Agent) -> Option<[SignedReceipt; 2]> {
+        let mut holders: SmallVec<[SignedReceipt; CANDIDATES]> = SmallVec::new();
+        self.copies.retain(|copy| match copy.state {
+            State::Stored(SignedReceipt { receipt, .. }) if receipt.needs_view > agent.view().version() => {
+                agent.need_view(Link::Node(copy.node), receipt.needs_view);
+                true
+            }
+            State::Stored(signed @ SignedReceipt { receipt, .. }) => {
+                let roster = &agent.view().roster;
+                // A drain does not wait for blocks that come after it began, so they must not rest on its node.
+                let counts = roster.vouches_for(receipt.holder) && roster.serves(receipt.holder.node);
+                // An old address may lead to a node that has another number now, and must not count twice.
+                let counts = counts && receipt.holder.node == copy.node;
+                holders.extend(counts.then_some(signed));
+                counts
+            }
+            _ => true,
+        });
+        let mut pairs = holders.iter().flat_map(|&first| holders.iter().map(move |&second| [first, second]));
+        pairs.find(|[a, b]| agent.view().may_pair(a.receipt.holder.node, b.receipt.holder.node))
+    }
+}
