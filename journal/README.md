@@ -108,6 +108,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Where late outputs lost their time](late-outputs.md): a tool that traces them, four faults that it found, and why frames are no shorter.
 - [Home copies](home-copies.md): a block's first copy stays on its source's machine, so it crosses the network once.
 - [Dealing by measured queues](measured-queues.md): nodes get frames in turn, by weights that follow their queues.
+- [A run that starts sooner](quick-start.md): tables go down two trees, and all cores touch the memory.
 - [Dealing late](dealing.md): each frame went to the node that would finish it first, and receivers grant its blocks. It replaced the remedies of the next entries.
 - [Drift](drift.md): holders take late frames from each other, because the slowest frame sets the delay of all.
 - [The tuner](tuner.md): it chooses structure only, by the nodes' own rates, and switches once staying has lost what a switch costs.

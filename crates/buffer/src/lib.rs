@@ -24,7 +24,7 @@ use std::ptr::NonNull;
 use bytes::Bytes;
 
 pub use code::Code;
-pub use pool::{Usage, limit, reserve, usage};
+pub use pool::{Usage, limit, reserve, reserve_in_parallel, usage};
 
 /// The alignment of every buffer, and the unit of its capacity. It suits direct disk I/O and any SIMD load.
 pub const PAGE: usize = 4096;

@@ -40,8 +40,25 @@ pub fn usage() -> Usage {
 /// A first touch costs far more than filling the page, above all in a virtual machine. Paid under load, it
 /// builds a backlog, which needs more memory still. Other threads keep the use of the idle pages meanwhile.
 pub fn reserve(bytes: usize) {
+    reserve_in_parallel(bytes, 1);
+}
+
+/// The same with so many threads. It returns once one thread's part is resident, and the others go on with the rest.
+pub fn reserve_in_parallel(bytes: usize, threads: usize) {
     lock().reserved = bytes;
-    while let Some(start) = { lock().take_untouched() } {
+    if lock().resident() + CHUNK <= bytes {
+        // Without a thread, its pages are touched when they are first used.
+        let helper = || thread::Builder::new().name("buffer-touch".into()).spawn(|| touch(usize::MAX));
+        (1..threads).for_each(|_| drop(helper()));
+    }
+    touch(bytes / threads);
+}
+
+/// Until `enough` is resident, or all that is reserved.
+fn touch(enough: usize) {
+    while let Some(start) =
+        { Some(lock()).filter(|pool| pool.resident() < enough).and_then(|mut it| it.take_untouched()) }
+    {
         crate::Buffer { start, len: CHUNK, pages: CHUNK / PAGE }.fill(0);
     }
     keep_swept(&mut lock());

@@ -272,7 +272,7 @@ impl Shell {
         let graph = self.node.resolved().run.as_ref().map(|run| &run.graph);
         let (memory, disk) =
             graph.map_or((0, 0), |it| self.settings.working_set(it, self.node.shard_bytes()));
-        self.workers.reserve(memory);
+        self.workers.reserve(memory, self.settings.cores);
         if std::mem::replace(&mut self.run, run) != run {
             self.keep_headroom();
             self.writer.send(Change::Reserve(disk));
