@@ -47,7 +47,7 @@ blocks come in one burst over loopback, so there is nothing for naps to gather, 
 | c374c22e | 1.80, 1.93, 1.72 |
 | 1111d045, which still has offers and fetched look-ahead | 2.01, 2.19, 1.86 |
 
-That is a tenth more, and we did not find why. Naps by themselves made no difference in this setting: the loop took 1.59 and 1.59 with them, and 1.53 and 1.61 without, with four beams.
+That is a tenth more, and we did not find why. A fourth pair, under the profiler, took 2,681 and 2,628 samples, and no part stood out. Naps by themselves made no difference in this setting: the loop took 1.59 and 1.59 with them, and 1.53 and 1.61 without, with four beams.
 
 ## What stands in the way
 
@@ -66,6 +66,9 @@ A profile of the loop at c374c22e, with 171 encrypted sources and two nodes, on 
 
 We looked for scans, and found none that matters. With 130 nodes and about 370 frames a second, an idle node's loop took 0.004 cores, and reading `/proc/self/statm` was its largest single item. That file is now kept open.
 With a reader 22 s behind and blocks of 48 KiB, so that each node held thousands, no function that visits held blocks reached 2%. The rest is spread over the dozen maps that a block passes through, with cold caches.
+
+On 200 real machines (Zen 4) at 20 GB/s, a node's loop and its source together took 0.48 cores. `memmove` was 0.094 of that, and wake-ups and interrupts 0.06. The buffer pool's search for
+the lowest gap was 0.006. So there a copy to cold memory costs far more than here, and the three options below that concern copies should be timed on those machines first.
 
 | option | verdict |
 |---|---|
