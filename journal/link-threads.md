@@ -28,3 +28,11 @@ Two nodes of eight cores, `main-sky.toml` with one beam, encrypted and flat out 
 | both folders on one virtual disk | 1,649, 1,572, 1,630 | 2,349, 2,426, 2,243 |
 
 In memory a node then used 6.6 of its 8 cores: 2.0 for links, 0.7 for the writer, 0.24 for the state machine, and the rest for kernels.
+
+The two changes were not timed apart here. The aim of 4 GB/s was missed, and on disk so was that of twice the rate. There the two nodes wrote 3.8 GB/s to the one disk, while each writer used 0.08 cores.
+An earlier probe took 3.9 to 5.3 GB/s from a virtual disk with one writer, and no more with four. So the disk is the likely limit.
+
+## Not built
+
+A store still has one write in flight, in one file. No disk at hand could show a gain from more. Several drives for a node would need either a store on each, whose memos, headroom and witnesses must agree,
+or stripes with a record of which drive is which. The second is what the system's own RAID does.
