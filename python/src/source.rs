@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use rayon::prelude::*;
 use retune_buffer::Buffer;
 use retune_client::{Receipts, Result};
 use tokio::sync::{Mutex, watch};
@@ -21,9 +20,6 @@ use crate::waiting::{spawn, wait};
 const MAX_LINGER: Duration = Duration::from_secs(1);
 /// For no longer than this does a wait for the controller keep out a caller, who has a timeout to obey.
 const MAX_LOCKED_WAIT: Duration = Duration::from_millis(50);
-/// One core copies about 3 GB/s beside busy ones, so up to this many share a copy, if each gets so many bytes.
-const COPIERS: usize = 4;
-const MIN_SHARE: usize = 2 << 20;
 
 #[pyclass(frozen)]
 pub struct Source {
@@ -61,7 +57,7 @@ impl Frames {
             (Buffer::new(self.source.frame_rest() as usize * token_bytes), 0)
         });
         let piece = tokens.split_off(..tokens.len().min(buffer.len() - *filled)).expect("within it");
-        copy(piece, &mut buffer[*filled..][..piece.len()]);
+        buffer[*filled..][..piece.len()].copy_from_slice(piece);
         *filled += piece.len();
         (piece.len() / token_bytes) as u64
     }
@@ -103,14 +99,6 @@ impl Source {
         room?;
         frames.hand_over().await.map(|()| true)
     }
-}
-
-fn copy(from: &[u8], to: &mut [u8]) {
-    if from.len() < 2 * MIN_SHARE {
-        return to.copy_from_slice(from);
-    }
-    let share = from.len().div_ceil(COPIERS.min(from.len() / MIN_SHARE));
-    to.par_chunks_mut(share).zip(from.par_chunks(share)).for_each(|(to, from)| to.copy_from_slice(from));
 }
 
 /// Sends the tokens that have waited too long for the rest of their frame. A failure lasts, so the caller's next
