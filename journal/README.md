@@ -65,6 +65,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [Limits on callers](limits.md): each right has its own share of every process, and the view always fits the control store.
 - [Packing input](packing.md): fewer bits on links and disks, and what that depends on.
 - [A Rice code](rice.md): Gaussian noise within 4% of its entropy.
+- [A source on many threads](source-threads.md): packers, a window that follows the rate, and cheaper samples for the benchmark.
 - [What a source costs](source-cost.md): Gaussian load, cheaper encryption, and threads.
 - [Who sends the second copy](forwarding.md): the source does, since forwarding lost on real links.
 - [The gateway](gateway.md): one process decides once what arrived, and its decision is input.

@@ -26,12 +26,26 @@ So both inner loops are bare, and the chunks, the search for the largest voltage
 
 ## Figures
 
+Old and new took turns. Each figure is the median round of a turn.
+
 | Zen 3 | c374c22e | now |
-|---|--:|--:|
-| the standard frame | 5.38 | 4.84 |
-| default weights | 5.27 | 4.97 |
-| rms 30 | 6.01 | 4.83 |
-| on 32 threads at once | 8.73 | 8.05 |
+|---|---|---|
+| the standard frame | 5.25, 5.39, 5.53, 5.34, 5.48 | 4.93, 4.59, 4.96, 4.68, 5.08 |
+| default weights | 5.13, 5.00 | 4.77, 4.62 |
+| rms 10 | 5.12, 5.00 | 4.62, 4.61 |
+| rms 30 | 5.90, 5.97 | 4.67, 4.68 |
+| rms 40 | 6.34, 6.18 | 5.39, 5.64 |
+| rms 45 | 6.08, 6.47, 6.62 | 5.85, 5.70, 6.24 |
+| rms 50 | 6.13, 6.42, 6.31 | 6.43, 6.09, 8.20 |
+| rms 80, all by halves | 6.60, 6.58, 6.61 | 6.40, 6.13, 6.97 |
+| 64 antennas and 32 beams | 2.23, 2.15 | 1.95, 1.87 |
+| 37 antennas | 8.84, 8.63 | 7.68, 7.62 |
+| one beam, which takes another path | 1.40, 1.38 | 1.45, 1.81 |
+| the first version on 32 threads at once | 8.73 | 8.05 |
+
+From rms 50 on there is no gain. The first version took out up to one word in five before it gave up, and lost 11% at rms 57. It now stops at one in eight, and early.
+
+Twelve one-core nodes ran `main-sky.toml` flat out, in memory and undisturbed. They delivered 1,393, 1,577 and 1,309 MB/s at c374c22e, and 1,552, 1,619 and 1,812 now, with other changes too.
 
 ## What is left
 
@@ -57,7 +71,7 @@ bare loop in the same profile, their operations would take 0.21, 0.31 and 0.07. 
 |---|--:|--:|---|
 | residues in place of trimming, on Zen 3 | 5.38 | 4.84 | yes |
 | the same on the Xeon | 10.08 | 8.80 | yes |
-| transposing rows of two or three antennas from whole vectors, on the Xeon: that part alone | 0.14 | under 0.07 | yes |
+| transposing rows of two or three antennas from whole vectors, on the Xeon: that part alone | 0.14 | about 0.07 | yes |
 | mixing the weights in place, after the bytes have used them, on the Xeon: that part alone | 0.35 | 0.32 | yes, for half the room |
 | prefetching weights two panels ahead, not a channel, on Zen 3 | 4.84 | 4.88 | no |
 | no prefetch of weights or voltages, on Zen 3 | 4.84 | 5.05 | no |
@@ -76,4 +90,4 @@ Bare loops run nearer to the processor's limit than short chunks do.
 ## How we know that the bits are right
 
 A unit test recovers the ends and the middle of every multiple of 2¹⁶ within the limits, in all combinations. `limits.rs` puts voltages in proportion to a beam's weights, so that they reach
-the bound, at and just beyond the limit for four lengths of chunk. `shapes` prints the same digests as c374c22e for every case above.
+the bound, at and just beyond the limit for four lengths of chunk. Raising either limit by 0.2%, or the limit on pairs by one, fails a test. `shapes` prints the same digests as c374c22e for every case above.
