@@ -64,6 +64,8 @@ No kernel stands out in the first row's profile. A guest for just those scans th
 
 With 512 antennas and 256 beams, `--check` of 200 scans took 7.3 s, a table of delays 0.02 s, and one of weights 11 s. No cluster has run a night of that size.
 
+The test of the manual's night takes 74 core-seconds. Twice, a night of 24 scans with every format and six calibrations had its scheduler killed at random, 14 and 15 times. Every file was whole, and began and ended at its scan's times.
+
 ## What went wrong
 
 - The check that no token mixes two scans compared the outputs' times exactly, and refused night.toml's own visibilities. Their flags reach to the end of a stretch, so they are up to half a spectrum later.
