@@ -160,6 +160,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [One slow source](slow-source.md): its home was left with all the room, and so got the frames.
 - [One crossing on 24 machines](trial-on-24-machines.md): home copies against two dealt holders, on real links.
 - [One crossing on 200 machines](two-hundred-machines.md): 14 GB/s sustained under drift on the third set of machines, and where the delay goes.
+- [Where the time goes on 200 machines](where-the-time-goes.md): a few sources on weak machines set the rate and the delay.
 - [The tail of delay on 200 machines](tail-delay.md): lost packets and slow paths, and the hedges, windows and socket options that answer them.
 - [Switches on 1,000 machines](thousand-machines.md): a run that failed, then 2 GB/s through ten switches, moves of state and three faults.
 - [The order of reads](order-of-reads.md): why a backlog had gaps and its blocks were read twice, and how much of the disks it may fill.

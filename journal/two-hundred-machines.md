@@ -191,3 +191,9 @@ The fifth is 200 machines, once the dealer steers by queues and sources send the
 
 3. What rate holds under drift, beside raw TCP, c374c22e and the probe on the same set?
 4. Where does the time go at that rate, and why are the last frames last?
+
+The sixth is 200 machines again, with the build that has the mends from the fifth. Its questions are the same, and also:
+
+5. Do guarded switches stall at that size?
+
+[Where the time goes](where-the-time-goes.md) has the answers.
