@@ -36,3 +36,8 @@ An earlier probe took 3.9 to 5.3 GB/s from a virtual disk with one writer, and n
 
 A store still has one write in flight, in one file. No disk at hand could show a gain from more. Several drives for a node would need either a store on each, whose memos, headroom and witnesses must agree,
 or stripes with a record of which drive is which. The second is what the system's own RAID does.
+
+## Not measured
+
+A node of 16 cores was not compared with 16 nodes of one. The benchmark needs two nodes, so that takes two of 16 against 32 of one, and cores for the sources besides.
+Sixteen nodes of one core delivered 2,030, 1,946 and 2,122 MB/s with the standard chain, encrypted and in memory, on the same kind of machine.
