@@ -112,3 +112,27 @@ impl Agent {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use retune_compiler::NodeId;
+
+    use super::*;
+    use crate::fixture::{build, view};
+    use crate::model::resolved_view::ResolvedView;
+
+    #[test]
+    fn late_answers_make_the_dealer_silent_unless_nodes_say_that_it_is_prompt() {
+        for (link, is_silent) in [(Link::Controller, true), (Link::Node(NodeId(1)), false)] {
+            let mut agent = Agent::new(build, 1);
+            agent.resolved = ResolvedView::new(view(), build);
+            let (run, cursor) = (agent.view().run_id().unwrap(), agent.resolved.deals.cursor());
+            for now in (700..3000).step_by(50) {
+                agent.advance(ms(now));
+                agent.take_deals(link, agent.resolved.deals.batch_for(run, cursor), Some(ms(now - 700)));
+                agent.watch_dealer(Duration::ZERO);
+                assert_eq!(agent.resolved.is_dealer_silent, is_silent);
+            }
+        }
+    }
+}

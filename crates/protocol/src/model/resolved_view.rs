@@ -11,8 +11,8 @@ use crate::limits::MAX_TOKEN;
 use crate::model::block::{Item, Key, SourceId};
 use crate::model::deals::DealLog;
 use crate::model::frames::{
-    frame_tokens, least_lead, position_bytes, snapshot_interval, snapshot_names, source_token_bytes,
-    span_to_hold, standing_bytes,
+    frame_tokens, least_lead, snapshot_interval, snapshot_names, source_token_bytes, span_to_hold,
+    standing_bytes,
 };
 use crate::model::homes::Homes;
 use crate::model::revisions::{ProgramError, Revisions, amended};
@@ -20,9 +20,6 @@ use crate::model::succession::Succession;
 use crate::model::view::{Amendment, Fingerprint, GuestEntry, OPEN_END, PlanEntry, Run, RunId, View};
 use crate::wire::status::{Filled, OtherAxes};
 use crate::{Epoch, Nodes};
-
-/// A frame of this size takes a link a good part of a second to carry, and its look-ahead takes a connection as long.
-const LARGE_FRAME_BYTES: usize = 16 << 20;
 
 /// Makes a program's graph. It is handed in so that protocols need not know the stage library.
 pub type Build = fn(&Program) -> Result<Arc<Graph>, String>;
@@ -223,11 +220,9 @@ impl ResolvedView {
         (placements.takes_input(roster, frame, home) && !roster.share_a_host(home, worker)).then_some(home)
     }
 
-    /// Whether runners turn to the homes for late input, and so keep links to them. For small frames that gains too little.
+    /// Whether runners turn to the homes for late input, and so keep links to them.
     pub(crate) fn gathers_from_homes(&self) -> bool {
-        let is_large = |graph: &Graph| position_bytes(graph) * graph.frame as f64 >= LARGE_FRAME_BYTES as f64;
-        self.homes.nodes().next().is_some()
-            && self.run.as_ref().is_some_and(|run| run.hedging && is_large(&run.graph))
+        self.homes.nodes().next().is_some() && self.run.as_ref().is_some_and(|run| run.hedging)
     }
 
     /// The home of a block, if it is input.

@@ -174,13 +174,13 @@ impl Repair {
         self.repair_tasks.entry(key).and_modify(|repair_task| repair_task.awaited_since = since);
     }
 
-    /// Whether a block is still its source's to settle. After a loss, only its own age counts, since it may have been
+    /// Whether a block of a frame that is arriving is its source's to settle. After a loss, only its own age counts, since it may have been
     /// acknowledged with a copy on the lost node.
     fn is_awaited(&self, agent: &Agent, held: &Held) -> bool {
-        let key @ Key::Input { frame, source } = held.item.label.key else { return false };
+        let key @ Key::Input { source, .. } = held.item.label.key else { return false };
         let active = self.last_progress.get(&source).filter(|_| held.arrived == agent.view().roster.changed);
         let since = self.repair_tasks[&key].awaited_since.map(|own| *active.unwrap_or(&own));
-        agent.is_arriving(frame) && since.is_some_and(|since| agent.now < since + BUSY_SETTLE_TIMEOUT)
+        since.is_some_and(|since| agent.now < since + BUSY_SETTLE_TIMEOUT)
     }
 
     /// Whether tasks are about to use a frame up. They fetch what they lack, so to move a block would send it twice.
@@ -349,7 +349,8 @@ impl Repair {
             let frame = frame(key).expect("only input is repaired");
             // Without the deal log, as after a restart, every block would seem to be in the wrong place.
             let is_unplaced = !agent.resolved.is_routable(frame) || agent.resolved.deals.cursor().term == 0;
-            if is_unplaced || block_index.held.get(&key).is_some_and(|held| self.is_awaited(agent, held)) {
+            let is_awaited = |held| agent.is_arriving(frame) && self.is_awaited(agent, held);
+            if is_unplaced || block_index.held.get(&key).is_some_and(is_awaited) {
                 self.await_source(key, agent.now + RETRY_INTERVAL, self.repair_tasks[&key].awaited_since);
                 continue;
             }

@@ -183,3 +183,19 @@ fn a_block_on_one_host_goes_beyond_its_candidates_and_past_full_nodes_to_an_empt
     [5, 1].into_iter().for_each(|holder| _ = node.hear_of_copy(holder, label));
     assert_eq!(node.report().1, 0);
 }
+
+#[test]
+fn a_block_is_left_to_a_source_that_gets_further_unless_a_node_has_been_lost() {
+    let mut node = Holder0::new(&["a", "b", "c"]);
+    node.store(b"samples");
+    let is_awaited = |node: &mut Holder0, now| {
+        node.agent.now = ms(now);
+        node.repair.is_awaited(&node.agent, &node.block_index.held[&KEY])
+    };
+    assert_eq!([7000, 9000].map(|now| is_awaited(&mut node, now)), [true, false]);
+    node.repair.expect(ms(20_000), Key::Input { frame: 5, source: 0 });
+    node.repair.expect(ms(26_000), Key::Input { frame: 5, source: 1 });
+    assert_eq!([27_000, 29_000].map(|now| is_awaited(&mut node, now)), [true, false]);
+    node.set_state(1, State::Down);
+    assert!(!is_awaited(&mut node, 21_000));
+}
