@@ -2,7 +2,7 @@
 
 ## Status
 
-Open. Copies that only move a block are now paced by their answers, one at a time at least. That alone gave stalls of 0.57 to 0.76 s in three runs of four.
+Open. Copies that only move a block are now paced by their answers, one at a time at least. Stalls were then still 0.58, 0.66 and 0.79 s, in three runs at once on a crowded machine. Why was not traced. One block takes such a link 0.14 s, so copies may have to go in parts.
 
 ## Who found it
 

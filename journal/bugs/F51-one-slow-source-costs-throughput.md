@@ -11,6 +11,7 @@ Open. It breaks P118, which allows a tenth.
 ## How it showed
 
 Four hosts had a node and a source each, and one link carried 6.25 MB/s. When each source offered 5 MB/s, all of that came through. When each offered 16, four runs delivered 3.5, 4.2, 5.1 and 5.4, so it shows only in some runs. In one run with no slow link, all 16 came through.
+With dealing by turns and unasked sending, three runs on a crowded machine delivered 4.8, 3.1 and 5.8.
 
 ## Cause
 
