@@ -24,7 +24,7 @@ We could not make it catch a scan that leaves heads out, in two staged scenarios
 
 ## What each change gained
 
-Single runs in [the lab](../bench/lab), with debug builds on four cores of a machine whose load was about 100. Each figure is the p99 delay in seconds.
+Single runs in [the lab](../bench/lab), with debug builds (but for the first row) on four cores of a machine whose load was about 100. Each figure is the p99 delay in seconds.
 
 | | 87% full | three slow links |
 |---|--:|--:|
@@ -35,7 +35,10 @@ Single runs in [the lab](../bench/lab), with debug builds on four cores of a mac
 | the same without heads | 3.3 | |
 | twenty frames | 0.61 | 0.91 |
 | four frames, without heads | 0.57 | |
-| **four frames** | 0.63 | |
+| four frames | 0.63 | |
+| **four frames and two grants, as it is now** | 0.58 | 0.89 |
+
+Outputs were checked in the first three rows and the last, and all matched. As it is now, twice the capacity delivered 208 MB/s, and a pause of one node for 3 s gave a p99 of 2.0 s.
 
 **A window of two frames was our worst guess.** A block that overflowed was offered, and each sender had one grant at a time. Such a source got one block through for every two of the others, so it never caught up.
 A third of all blocks were offered, and waited 0.5 s for their grants. Senders now have at least two grants, and the window is four frames.

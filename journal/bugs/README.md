@@ -51,6 +51,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happened | main commits | main test | cost |
 |---|---|---|---|---|
+| [A150](A150-removal-before-an-initial-token.md) | A plain `remove` could end an output before an initial token that its reader had | with its test | [endings.rs](../../crates/sim/tests/main/endings.rs) | Two like cases are untested. |
 | [A135](A135-bursts-beside-spikes-and-new-gains.md) | `bursts` gave wrong numbers or false candidates beside spikes, new gains, uneven pulses and few powers | with its tests | [test_bursts_beside_trouble.py](../../tests/programs/test_bursts_beside_trouble.py) | One more fit of the levels for each burst |
 | [A130](A130-a-refusal-while-no-controller-runs.md) | A successor with another folder misread a sender that was refused while no controller ran | with its tests | [test_refusal_in_an_outage.py](../../tests/gateway/test_refusal_in_an_outage.py) | Protocol and format. A page of each node's disk for a slice that has refused a sender |
 | [A131](A131-ones-that-no-source-has-checked.md) | A user's 1 was taken for some samples that a feed had stored as missing | with its tests | [test_flags_taken_over.py](../../tests/ingest/test_flags_taken_over.py) | Some true ones are refused |

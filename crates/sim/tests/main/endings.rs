@@ -84,6 +84,18 @@ fn a_plain_removal_lies_beyond_input_that_the_leader_has_not_heard_of() {
 }
 
 #[test]
+fn a_plain_removal_lies_beyond_the_tokens_that_need_no_input() {
+    // No source can open. The first token of this seed's guest is a loop's initial one.
+    let tally = holds(20..21, |seed| {
+        let mut scenario = steady(seed, &unheard_sources(0));
+        let removal = Change::Remove { discard_unread: false };
+        scenario.programs[0].changes = vec![(ms(0), Change::Add), (ms(4000), removal)];
+        scenario
+    });
+    assert!(tally.removals > 0 && tally.guest_outputs > 0, "{tally:?}");
+}
+
+#[test]
 fn a_rogue_cannot_end_a_stream_before_its_last_acknowledged_token() {
     let rogue = (1500, Fault::Rogue(Abuse::OwnEarlyEnd));
     let lost_disk =

@@ -162,12 +162,18 @@ impl Ingest {
     }
 }
 
+/// The position that the quickest input has reached, with so many tokens of each.
+fn furthest(seen: Observed, stored: &[u64]) -> Position {
+    let graph = &seen.running().graph;
+    let reached = stored.iter().enumerate().map(|(input, &tokens)| input_position(graph, input, tokens));
+    reached.fold(seen.view().marks.ingested, Position::max)
+}
+
 /// For each output, the tokens that can be computed from so many tokens of each input. One that needs only some of
 /// the inputs may be finished far beyond the slowest.
 fn finished_tokens<'a>(seen: Observed<'a>, stored: &[u64]) -> impl Fn(usize) -> u64 + use<'a> {
     let (marks, graph) = (&seen.view().marks, &seen.running().graph);
-    let reached = stored.iter().enumerate().map(|(input, &tokens)| input_position(graph, input, tokens));
-    let furthest = reached.fold(marks.ingested, Position::max);
+    let furthest = furthest(seen, stored);
     let whole = graph.front(furthest, stored);
     let halted = marks.fault.as_ref().map(|fault| graph.front(fault.position.min(furthest), stored));
     move |output| {
@@ -185,6 +191,15 @@ pub fn end_of_finished(seen: Observed, outputs: &[usize], stored: &[u64]) -> Pos
         Some(Position(graph.position_of(graph.outputs[output].stream, last).0 + 1))
     });
     ends.max().unwrap_or_default()
+}
+
+/// The same for the tokens that need no input. A reader may have those once the input has reached their program's start.
+pub fn end_of_initial(seen: Observed, outputs: &[usize], stored: &[u64]) -> Position {
+    let graph = &seen.running().graph;
+    let (unfed, furthest) = (graph.front_given(vec![0; stored.len()]), furthest(seen, stored));
+    let starts = outputs.iter().filter(|&&output| graph.output_before(&unfed, output) > 0);
+    let starts = starts.map(|&output| graph.outputs[output].life.from).filter(|&start| start <= furthest);
+    starts.map(|start| Position(start.0 + 1)).max().unwrap_or_default()
 }
 
 /// Refuses if output that `stored` finishes has yet to be confirmed, however long its reader has waited for it.

@@ -9,7 +9,7 @@ use crate::controller::callers::admission::check_room_to_subscribe;
 use crate::controller::compaction::{Compaction, due_compaction};
 use crate::controller::deadlines::Cause;
 use crate::controller::end_checks::{Ends, Verdict};
-use crate::controller::ingest::endings::end_of_finished;
+use crate::controller::ingest::endings::{end_of_finished, end_of_initial};
 use crate::controller::log::edit;
 use crate::controller::observed::observed;
 use crate::controller::plans::amending::{
@@ -128,7 +128,8 @@ impl Controller {
         let Some(stored) = self.ingest.stored_since(observed!(self), since) else {
             return self.ingest.await_inventory_poll(self.observed(), since);
         };
-        Ok(*pending.finished.insert(end_of_finished(self.observed(), outputs, &stored)))
+        let end = end_of_finished(self.observed(), outputs, &stored);
+        Ok(*pending.finished.insert(end.max(end_of_initial(self.observed(), outputs, &stored))))
     }
 
     /// Whether the proposed plan may be committed now, as far as the outputs go that it ends and the sources that it

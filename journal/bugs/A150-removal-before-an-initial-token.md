@@ -1,0 +1,24 @@
+# A150: A plain removal could end an output before a token that its reader had
+
+## Who found it
+
+The simulator, once sending unasked had changed the timing of one seed. It was not seen on real processes.
+
+## How it showed, and its cause
+
+An output's first tokens may need no input, as when a loop begins with an initial token. A node serves those as soon as they are asked for.
+But they lie just after their program's start, so the leader took none to be finished while the input stood exactly there. A plain `remove` then ended the output with no tokens, although its reader had one.
+
+## Fix
+
+Once the input has reached a program's start, a plain `remove` ends such an output no earlier than the next frame.
+
+Two like cases are not covered, and we have not shown either: a `replace` at that very position, and a removal while the input is a few frames short of the guest's start.
+
+## Tests
+
+`a_plain_removal_lies_beyond_the_tokens_that_need_no_input` in [endings.rs](../../crates/sim/tests/main/endings.rs)
+
+## Cost
+
+None.
