@@ -16,7 +16,6 @@
 
 mod bits;
 mod groups;
-mod hint;
 mod page;
 mod rice;
 mod strips;
@@ -26,7 +25,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use groups::GROUP;
 use page::{PAGE, Page};
-use retune_buffer::Buffer;
+use retune_buffer::{Buffer, hint};
 use strips::{BAND, BAND_PITCH, Cell, Layout, copy_band, copy_rows};
 pub use strips::{Strip, Strips};
 
