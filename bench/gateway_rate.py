@@ -13,6 +13,7 @@ import multiprocessing
 import os
 import socket
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -92,6 +93,10 @@ def seconds_by_thread(pid: int) -> collections.Counter[str]:
     return seconds
 
 
+def note_counts(gateway: Gateway, reports: list[tuple[float, dict[str, int]]]) -> None:
+    reports.extend((time.monotonic(), json.loads(line)) for line in gateway.process.stdout)
+
+
 def check(site: Site, options: argparse.Namespace) -> None:
     """Every sample that the program has passed on as real must be the one that was sent."""
     first, real = site.load("first.npy"), site.load("real.npy").astype(bool)
@@ -105,6 +110,7 @@ def measure(options: argparse.Namespace, megabytes: float, site: Site) -> dict[s
     cores, round_bytes = sorted(os.sched_getaffinity(0)), options.antennas * options.payload
     interval = round_bytes / megabytes / 1e6
     rounds = int(options.seconds / interval)
+    reports: list[tuple[float, dict[str, int]]] = []
     shape = dict(antennas=options.antennas, frame=FRAME, every=CHECKED_EVERY, flags=CHECKED_EVERY // 512)
     (site.folder / "light.toml").write_text(
         PROGRAM.format(sample_rate=options.payload / 2 / interval, **shape)
@@ -115,9 +121,10 @@ def measure(options: argparse.Namespace, megabytes: float, site: Site) -> dict[s
         site.retune("submit light.toml")
         readers = [site.start(f"read {name} --to {name}.npy") for name in ("first", "real")]
         os.sched_setaffinity(0, cores[-options.cores :])
-        gateway = Gateway(site, f"--origin 0 --close --report 1000 --salvage-limit 1GB {options.gateway}")
+        gateway = Gateway(site, f"--origin 0 --close --report 0.2 --salvage-limit 1GB {options.gateway}")
         os.sched_setaffinity(0, cores[: -options.cores])
         with multiprocessing.Pool(options.senders) as pool:
+            (listener := threading.Thread(target=note_counts, args=(gateway, reports), daemon=True)).start()
             time.sleep(options.warm_up)
             before, began = seconds_by_thread(gateway.process.pid), time.monotonic() + 0.2
             jobs = [(options, gateway.address, it, began, interval, rounds) for it in range(options.senders)]
@@ -127,15 +134,17 @@ def measure(options: argparse.Namespace, megabytes: float, site: Site) -> dict[s
             seconds = max(sending.get())
     finally:
         os.sched_setaffinity(0, cores)
-    # It ends with an error if its salvage file could not take all.
-    counts = json.loads(gateway.process.communicate(timeout=120)[0].splitlines()[-1])
+    listener.join()
+    counts = reports[-1][1]
+    # At first the buffer hides an overload, and at the end it is emptied.
+    (start, early), *_, (end, late) = [it for it in reports if 0.4 < (it[0] - began) / seconds < 1]
     for reader in readers:
         site.finish(reader)
     check(site, options)
     ticks = os.sysconf("SC_CLK_TCK") * options.seconds
     return {
         "sent": round(rounds * round_bytes / seconds / 1e6),
-        "passed": round(2 * counts["real_samples"] / seconds / 1e6),
+        "passed": round(2 * (late["real_samples"] - early["real_samples"]) / (end - start) / 1e6),
         "missing": f"{1 - 2 * counts['real_samples'] / (rounds * round_bytes):.4%}",
         "dropped by the kernel": dropped,
         **{name: counts[name] for name in ("late", "early", "overflowed", "unsaved") if counts[name]},
