@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use foldhash::fast::RandomState;
+
 /// If most senders have not said stop, a silence may be a break in the network. It must then last this long.
 pub(crate) const MINORITY_SILENCE: Duration = Duration::from_secs(5);
 const MAX_SENDERS: usize = 1 << 16;
@@ -11,7 +13,7 @@ const MAX_SENDERS: usize = 1 << 16;
 pub(crate) struct Stops {
     wait: Duration,
     /// Those that have sent samples, each with when it said stop. Nobody else has a say.
-    senders: HashMap<SocketAddr, Option<Duration>>,
+    senders: HashMap<SocketAddr, Option<Duration>, RandomState>,
     /// How many of them have said stop.
     stopped: usize,
     /// When one last did, unless samples have gone on since.
@@ -21,7 +23,7 @@ pub(crate) struct Stops {
 impl Stops {
     /// Samples may trail a stop by `wait`.
     pub fn new(wait: Duration) -> Stops {
-        Stops { wait, senders: HashMap::new(), stopped: 0, stopped_at: None }
+        Stops { wait, senders: HashMap::default(), stopped: 0, stopped_at: None }
     }
 
     pub fn hear_samples(&mut self, now: Duration, sender: SocketAddr) {

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use foldhash::fast::RandomState;
 use serde::{Deserialize, Serialize};
 
 use super::descriptor::{Description, Fault, Item};
@@ -24,7 +25,7 @@ pub struct SocketCode([u8; 6]);
 
 pub(super) struct Senders {
     options: DecoderOptions,
-    table: HashMap<SocketAddr, Sender>,
+    table: HashMap<SocketAddr, Sender, RandomState>,
     /// The sockets whose descriptors other decoders have found to fit, newest first.
     recorded: Vec<SocketCode>,
     swept_at: Duration,
@@ -78,7 +79,13 @@ impl Sender {
 impl Senders {
     pub fn new(options: DecoderOptions, epoch: Duration) -> Senders {
         let verdicts = Verdicts::new(epoch);
-        Senders { options, table: HashMap::new(), recorded: Vec::new(), swept_at: Duration::ZERO, verdicts }
+        Senders {
+            options,
+            table: HashMap::default(),
+            recorded: Vec::new(),
+            swept_at: Duration::ZERO,
+            verdicts,
+        }
     }
 
     /// Notes that a sender was heard. It is `None` if the table has no room for it.

@@ -348,6 +348,25 @@ fn a_full_buffer_salvages_the_furthest_samples() {
 }
 
 #[test]
+fn an_overloaded_gateway_passes_on_runs_of_whole_frames() {
+    let mut world =
+        World::new(Setup { buffer_packets: 64 * 5 * HEAP as usize, frame: 5 * HEAP, ..Setup::of(&[1]) });
+    // Once the buffer is full, the cluster takes one frame for every two that come.
+    world.around.full_until = FOR_EVER;
+    world.run(20 * SECOND + HEAP);
+    let mut acknowledged = 0;
+    for _ in 0..50 {
+        acknowledged += 5 * HEAP;
+        world.processes[0].gateway.handle_acknowledged(position(acknowledged));
+        world.run(10 * HEAP);
+    }
+    let counts = world.processes[0].gateway.counts();
+    let taken = ticks(counts.real_samples + counts.held_samples) - 64 * 5 * HEAP;
+    // Each freed frame would otherwise be taken just after its first heap.
+    assert!(counts.overflowed > 0 && taken >= 50 * 5 * HEAP - 25 * HEAP, "{taken}");
+}
+
+#[test]
 fn whole_frames_close_at_once_and_zeros_soon_after_the_wait() {
     for (loss, dead) in [(0.0, 0), (0.01, 0), (0.0, 4), (0.0, 11)] {
         let mut world = World::new(Setup { frame: STRETCH, ..Setup::of(&[4, 4, 4]) });
