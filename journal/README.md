@@ -78,6 +78,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The layout is stated](stated-layout.md): a sender is believed for its own descriptors or the operator's word, and never for a wait.
 - [Handover notes](handover-notes.md): how a gateway's refusals reach its successors with no controller, and why they are not in the blocks.
 - [Dropped packets](gateway-reading.md): a thread that only reads the socket, and why 2 GB/s is not reached yet.
+- [A faster gateway](a-faster-gateway.md): several packers, cheaper overload, and the one thread that stops it at 2 GB/s.
 - [Released input](released-input.md): bytes that can no longer be compared are never acknowledged.
 - [Filterbanks of eight bits](filterbank-bits.md): how the levels are fixed without holding output back.
 - [Files and labels](files-and-labels.md): which DADA keys are heeded or refused, a guest's labels, and reading transposed arrays.
