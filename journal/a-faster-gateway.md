@@ -13,7 +13,7 @@ One gateway took 0.8 GB/s of 8 KiB packets, where spead2 receives 6. Offered mor
 | The socket's buffer must hold 50 ms. The gateway forces that if it may, and otherwise warns | Not timed apart |
 | Salvage is encoded on the thread that writes it, and not at all if the file is full | Not timed apart |
 | A full buffer takes frames again only once a 32nd of it is free | In a staged overload, 50 freed frames of 20 packets took 800 packets before, and now at least 900. The others had lacked their first heap |
-| The transposition fetches the next rows and tokens ahead | 0.34 to 0.26 core-seconds a GB in a copy of its loop, with 64 antennas. `memcpy` took 0.11. Going through a warm tile gained nothing more |
+| The transposition fetches the next rows and tokens ahead | 0.34 to 0.26 core-seconds a GB in a copy of its loop, with 64 antennas. `memcpy` took 0.11. Going through a warm tile gained nothing more. Built as 7989ddd8 and taken out, since `strided` may depend on no other crate of ours, and so needs a prefetch of its own. The figures below include it |
 | A frame of zeros is packed once | See the next table |
 | Senders are looked up by foldhash | SipHash was about 7% of the decoder's profile. Not timed after |
 

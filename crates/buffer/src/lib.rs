@@ -14,7 +14,6 @@
 #![allow(unsafe_code)] // This crate hands out raw memory.
 
 mod code;
-pub mod hint;
 mod pool;
 mod region;
 

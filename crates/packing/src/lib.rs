@@ -16,6 +16,7 @@
 
 mod bits;
 mod groups;
+mod hint;
 mod page;
 mod rice;
 mod strips;
@@ -25,7 +26,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use groups::GROUP;
 use page::{PAGE, Page};
-use retune_buffer::{Buffer, hint};
+use retune_buffer::Buffer;
 use strips::{BAND, BAND_PITCH, Cell, Layout, copy_band, copy_rows};
 pub use strips::{Strip, Strips};
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 pub const CACHE_LINE: usize = 64;
 
 /// `offsets` count from the start of `bytes`, and may lie beyond its end.
+#[allow(unsafe_code)]
 #[inline(always)]
 pub fn draw_near(bytes: &[u8], offsets: Range<usize>) {
     for _address in offsets.step_by(CACHE_LINE).map(|offset| bytes.as_ptr().wrapping_add(offset)) {
