@@ -185,16 +185,37 @@ fn what_delays_every_frame_alike_changes_no_share() {
     assert!(counts.iter().all(|count| (92..108).contains(count)), "{counts:?}");
 }
 
-#[test]
-fn a_source_that_runs_far_ahead_of_the_others_overloads_no_link() {
-    let mut cluster = with_links(|_| 200);
-    cluster.run(200);
-    for ahead in 0..1000 {
-        cluster.ahead = ahead;
+/// One source gets ten seconds ahead of the others, while the first three links take so long for a frame.
+fn with_a_source_ahead(weak: u64) -> Cluster {
+    let mut cluster = with_links(|node| if node < 3 { weak } else { 150 });
+    settled(&mut cluster);
+    for _ in 0..125 {
+        cluster.ahead += 4;
         cluster.run(1);
     }
-    cluster.run(6000);
-    assert!(cluster.delay < ms(500), "{:?}", cluster.delay);
+    cluster
+}
+
+#[test]
+fn a_source_that_runs_far_ahead_of_the_others_leaves_the_shares_as_they_were() {
+    for (weak, worst) in [(150, ms(300)), (400, ms(1000))] {
+        let mut cluster = with_a_source_ahead(weak);
+        cluster.run(2000);
+        assert!(cluster.delay < worst, "{:?}", cluster.delay);
+    }
+}
+
+/// As in the simulator, which this crate cannot use.
+fn open_bug(number: &str, holds: bool) {
+    assert!(!holds, "this test no longer shows the open bug {number}, so take its mark off");
+}
+
+#[test]
+fn links_that_weaken_are_relieved_although_a_source_runs_far_ahead() {
+    let mut cluster = with_a_source_ahead(150);
+    cluster.links.extend((0..3).map(|node| (NodeId(node), ms(400))));
+    cluster.run(2000);
+    open_bug("F68", cluster.delay < ms(2000));
 }
 
 #[test]
