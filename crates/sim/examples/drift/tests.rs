@@ -9,10 +9,14 @@ use crate::cluster::{Cluster, Figures};
 
 /// `rate` is in MB/s, and is `None` flat out.
 fn run(scenario: &str, rate: Option<f64>) -> Figures {
+    run_seed(scenario, rate, 1)
+}
+
+fn run_seed(scenario: &str, rate: Option<f64>, seed: u64) -> Figures {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/tuner");
     let scenario = Scenario::parse(scenario, folder.as_ref()).unwrap();
     let (job, options) = (Job::new(&scenario).unwrap(), Options::parse_from(["drift", "-"]));
-    Cluster::new(&scenario, &job, &options, 1).run(rate.map(|rate| rate * 1e6))
+    Cluster::new(&scenario, &job, &options, seed).run(rate.map(|rate| rate * 1e6))
 }
 
 /// A death shows at once. Slowness has to be told from a pause, for which it gets so many seconds.
@@ -133,8 +137,11 @@ fn a_program_that_is_all_state_leaves_slow_nodes_in_time() {
 
 #[test]
 fn output_soon_recovers_when_nodes_with_heavy_state_slow_down() {
-    let figures = run("extends = 'slow-pairs.toml'", Some(66.0));
-    assert!(figures.switches.len() >= 3, "the state did not move\n{}", figures.decisions);
-    let slump = figures.course.longest_slump(5.0..65.0, 66e6);
-    retune_sim::open_bug("F54", || assert!(slump <= SECONDS_TO_NOTICE, "output was slow for {slump:.2} s"));
+    let slumps = (1..=8).map(|seed| {
+        let figures = run_seed("extends = 'slow-pairs.toml'", Some(66.0), seed);
+        assert!(figures.switches.len() >= 3, "the state did not move\n{}", figures.decisions);
+        figures.course.longest_slump(5.0..65.0, 66e6)
+    });
+    let slump = { slumps }.find(|&slump| slump > SECONDS_TO_NOTICE);
+    retune_sim::open_bug("F54", || assert_eq!(slump, None, "output was slow for so many seconds"));
 }

@@ -12,7 +12,7 @@ use crate::wire::report::Load;
 /// Only the oldest of them matters, until the node answers.
 const MAX_UNANSWERED: usize = 64;
 /// A transit is forgotten after so many times its length, so that a link which has recovered is tried again.
-const TRANSIT_MEMORY: u32 = 20;
+const TRANSIT_MEMORY: u32 = 40;
 
 pub(super) struct Gauge {
     load: Option<Load>,

@@ -36,9 +36,7 @@ const LEAD: Duration = ms(50);
 const MAX_DEAL_RATE: f64 = 25.0;
 /// In a large cluster a frame goes to one of so many neighbours, which bounds the peers of each node.
 const NEIGHBOURHOOD: usize = 24;
-/// A source may trail the others by this long only because its report is older.
-const REPORT_AGE: Duration = ms(250);
-/// In place of the nodes beside a source that trails by more, the others take up to so many times their quota, in the
+/// In place of the nodes beside a source that trails, the others take up to so many times their quota, in the
 /// room that is kept for a lost node.
 const MAX_LEEWAY: f64 = 1.2;
 /// The share of a node that `status` shows is taken over about this long.
@@ -90,7 +88,7 @@ pub(in crate::controller) struct Dealer {
     awoke: Time,
     is_listening: bool,
     last_round: Time,
-    /// [`REPORT_AGE`] in frames, at the present rate.
+    /// The frames by which a source may trail the others only because its report is older.
     max_trail: u64,
     /// The frames that each node holds as either of their first two runners, and those that it holds as the first.
     held: Tally,
@@ -255,7 +253,7 @@ impl Dealer {
         let (before, nodes) = (self.log.cursor(), table.shares.len().max(1) as u64);
         let lead = LEAD + 2 * deal_interval(table.roster.0.len()) + self.lag();
         let frames_in = |time: Duration| (rate * time.as_secs_f64()).ceil() as u64;
-        self.max_trail = frames_in(REPORT_AGE).max(1);
+        self.max_trail = frames_in(heartbeat_interval(table.roster.0.len()) + LEAD).max(1);
         // A stream at rest may start again at any rate, so every node then gets a frame in advance.
         let is_idle = self.frontier.moved().is_none_or(|moved| now > moved + IDLE_TIMEOUT);
         let ahead = frames_in(lead).max(if is_idle { nodes } else { 1 }) + table.span;

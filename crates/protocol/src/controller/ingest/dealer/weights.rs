@@ -128,7 +128,8 @@ pub(super) fn weigh(nodes: &mut [(Reading, &mut Weight)], pace: Pace) -> f64 {
         let cores = falloff(work * loop_time / (loop_time - usual_transit / 2.0)).max(MIN_CORES_FACTOR);
         let is_probed = reading.probed_speed.is_some_and(|speed| speed < SLOW_PROCESSOR * usual_speed);
         let (tried, probed) = if is_probed { (1.0, cores) } else { (cores, 1.0) };
-        weight.tried = falloff(transit) * tried;
+        // The second factor spaces out the trials of a link that crawls, each of which makes some output late.
+        weight.tried = falloff(transit) * falloff(transit / 2.0) * tried;
         weight.observed = Some(falloff(trail) * falloff(reading.silence) * probed).filter(|&it| it < 1.0);
         weight.is_hopeless = transit + trail + reading.silence > HOPELESS_EXCESS;
     }
