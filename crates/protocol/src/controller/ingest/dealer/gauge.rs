@@ -50,7 +50,8 @@ impl Gauge {
         (self.load, self.heard) = (Some(load), now);
     }
 
-    /// Frames before `ingested` are stored. If this node has not said so, then its sources may have turned to a spare.
+    /// Gives up on the frames before `ingested`, which were acknowledged some time ago. Their sources have turned to a
+    /// spare. That can be quick, so the time until they were acknowledged would hide how slow this node is.
     pub fn pass(&mut self, ingested: u64, frontier: &Frontier) {
         let overdue = self.wait(frontier);
         if self.settle(ingested).is_some() && overdue > Some(self.transits[1]) {

@@ -234,8 +234,9 @@ impl Dealer {
         if self.frontier.frame().is_some() {
             self.frontier.advance(now, table.ingested);
         }
-        self.nodes.values_mut().for_each(|seat| seat.gauge.pass(table.ingested, &self.frontier));
-        self.frontier.trim(now, table.ingested);
+        let long_ingested = self.frontier.long_ingested(now, table.ingested);
+        self.nodes.values_mut().for_each(|seat| seat.gauge.pass(long_ingested, &self.frontier));
+        self.frontier.trim(now, long_ingested);
         let frontier = self.frontier.frame().unwrap_or(0).min(table.limit).max(table.ingested);
         let rate = self.frontier.rate(now, self.awoke);
         if self.is_listening {

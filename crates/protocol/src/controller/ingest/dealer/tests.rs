@@ -26,6 +26,7 @@ struct Cluster {
     ahead: u64,
     homeless: f64,
     next_frame: u64,
+    ingested: u64,
     limit: u64,
     /// The worst time from a frame's arrival to its result.
     delay: Duration,
@@ -51,6 +52,7 @@ impl Cluster {
             ahead: 0,
             homeless: 1.0,
             next_frame: 0,
+            ingested: 0,
             limit: 1 << 20,
             delay: Duration::ZERO,
         }
@@ -104,7 +106,7 @@ impl Cluster {
             trailing: &self.trailing,
             circuit: None,
             first_frame: 0,
-            ingested: 0,
+            ingested: self.ingested,
             asked: u64::MAX,
             limit: self.limit,
             span: 1,
@@ -174,6 +176,18 @@ fn a_node_whose_link_is_slow_shares_a_backlog_unless_it_would_store_far_too_late
     cluster.run(100);
     let counts = cluster.run(600);
     assert!(counts[0] >= 5 && counts[1] <= 1, "{counts:?}");
+}
+
+#[test]
+fn a_node_that_gets_none_of_its_frames_is_only_tried_although_spares_store_them_at_once() {
+    let mut cluster = with_links(|node| if node == 0 { 1_000_000 } else { 10 });
+    let mut step = || {
+        cluster.ingested = cluster.next_frame;
+        cluster.run(1)[0]
+    };
+    // That is under a tenth of an even share.
+    let frames: u64 = (0..2000).map(|_| step()).sum();
+    assert!((2..17).contains(&frames), "it was dealt {frames}");
 }
 
 #[test]

@@ -124,12 +124,13 @@ pub(super) fn weigh(nodes: &mut [(Reading, &mut Weight)], pace: Pace) -> f64 {
         weight.share = weight.trust.min(MAX_BUSY * interval / reading.per_frame);
 
         // Slow cores are worth using once the others' links have queues. Their measure is exact, and counts for more.
-        let work = reading.queued + reading.per_frame - usual_work + transit.min(0.0);
-        let cores = falloff(work * loop_time / (loop_time - usual_transit / 2.0)).max(MIN_CORES_FACTOR);
+        let work = reading.queued + reading.per_frame - usual_work;
+        let sharpness = loop_time / (loop_time - usual_transit / 2.0);
+        let cores = falloff((work + transit.min(0.0)) * sharpness).max(MIN_CORES_FACTOR);
         let is_probed = reading.probed_speed.is_some_and(|speed| speed < SLOW_PROCESSOR * usual_speed);
         let (tried, probed) = if is_probed { (1.0, cores) } else { (cores, 1.0) };
-        // The second factor spaces out the trials of a link that crawls, each of which makes some output late.
-        weight.tried = falloff(transit) * falloff(transit / 2.0) * tried;
+        // The second factor spaces out the trials of a link that crawls, while they would make some output late.
+        weight.tried = falloff(transit) * falloff((transit + work.min(0.0)) / 2.0) * tried;
         weight.observed = Some(falloff(trail) * falloff(reading.silence) * probed).filter(|&it| it < 1.0);
         weight.is_hopeless = transit + trail + reading.silence > HOPELESS_EXCESS;
     }
