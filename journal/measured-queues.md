@@ -26,7 +26,18 @@ A slow node is tried again because waiting makes up for any weight in the end. Q
 
 ## What it gained
 
-In the lab, single runs had a p99 delay of 0.89 s on equal links that are 87% full, against 8.8 s, and 1.3 and 1.4 s on three slow links, against 1.4.
+These are p99 delays in the lab, on four cores of a busy machine. Every output was exact.
+
+| | c374c22e | this dealer, with [its neighbours' changes](only-queued.md) | and with blocks sent unasked |
+|---|--:|--:|--:|
+| equal links, 87% full | 8.8 s | 0.89, 0.91, 0.92 | 0.91 |
+| three slow links of twelve | 1.4 | 1.26, 1.38, 1.45, 1.60, 1.67 | 0.93 |
+| one node awake for 3% of the time | 1.2, 1.2, 1.7 | 1.4 | |
+
+An early version had 0.96 s on equal links with nothing else changed. On slow links the shares were steady, and the late frames that we traced had waited for look-ahead.
+
+In the model, 100 nodes of which a quarter receive at 0.4 had a p99 of 0.58 s once trust had settled, which took 4 s. With lost packets and pauses it was 2.1 s under either dealer,
+and 1.65 s with blocks sent unasked. With those, 200 nodes had 2.3 s against the old dealer's 2.1, in their second four seconds.
 
 ## What failed
 
@@ -38,6 +49,9 @@ In the lab, single runs had a p99 delay of 0.89 s on equal links that are 87% fu
 | Twice the gain | 5.7 and 5.4 s in the model, against 1.5 and 1.8. |
 | Counting tasks that wait for input as work for the cores | While a weak machine's source was late, the sound nodes seemed busy, and more frames went to the weak ones. |
 | Timing half of a frame | A link at 0.4 showed only 0.07 s more than the others. With three quarters, and the row above mended, three slow links went from 2.2 s to 1.3 and 1.4 (lab). |
+| Cores measured against the whole loop time | A node that was awake for 3% of the time was still tried: 1.8 to 2.2 s (lab, five runs). Their excess now counts for up to twice as much. |
+| Forgetting a transit after 20 times its length, with one factor for it | A disk that crawled was tried every few seconds, and made over a tenth of the outputs late (`examples/drift`). Now it is 40 times, and a second factor applies unless the others have a backlog. |
+| Ending a frame's transit when it is acknowledged | Sources turn from a slow worker at once, so a link at 1 MB/s seemed prompt and kept its share. A frame that its worker lacks now counts for 0.5 to 1 s more. |
 
 The model is `examples/scale.rs` with `--nodes 12 --sources 12 --homes --consumers 1 -D antennas=36 -D beams=4 --link 0.018 --frames 33 --from-start latency=0.02,weak-links=0.4,losses=0.001`, with seeds 1 and 2.
 Under the main job's drift, in `examples/drift`, no constant mattered: every variant gave a mean p99 of 1.14 to 1.33 s at 1.35 GB/s, and the old dealer 1.11.
@@ -46,4 +60,6 @@ Under the main job's drift, in `examples/drift`, no constant mattered: every var
 
 ## What is left
 
-A source that runs far ahead of the others has its frames dealt that far ahead, since it cannot be told from the only one that is on time. The loop time is then long, and dealing is hardly better than the ring.
+A source that runs far ahead of the others has its frames dealt that far ahead, since it cannot be told from the only one that is on time. The loop time is then long, and shares hardly change ([F68](bugs/F68-a-source-far-ahead.md)).
+
+Clusters of over 64 nodes still differ in two ways: a frame goes to one of 24 neighbours, and a round is told only to the nodes that it concerns.
