@@ -201,6 +201,10 @@ impl NodeModel {
         }
         // Before any input has come, the disk has been timed only on tables.
         let is_sound = now >= self.throttled_until && self.relative_speed(norms) >= SLOW_PROCESSOR;
+        // A node drops its timings once a test shows that its link has recovered, and new ones may be long in coming.
+        if link_rate.is_none() && self.latest.service.link_rate.is_some() {
+            self.link = Level::new(TRAFFIC_QUANTILE);
+        }
         if let Some(link_rate) = link_rate.filter(|_| is_sound) {
             // The node times only its input, which shares the link with the answers of other nodes.
             let received = usage.meters.received_bytes.saturating_sub(self.latest.meters.received_bytes);

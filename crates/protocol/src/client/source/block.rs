@@ -18,6 +18,8 @@ use crate::{Link, Message, Nodes, Secret, SignedReceipt, Time, Vote};
 
 /// The blocks of one frame in so many are [announced](Message::Coming), so that its worker can time its link.
 const FRAMES_PER_TIMING: u64 = 8;
+/// So are about the first so many of each node. No link is found to be slow until the usual one is known.
+const FIRST_TIMINGS: u64 = 10;
 /// About so many sources announce each other frame. The dealer keeps only just ahead of what workers know to be coming.
 const ANNOUNCERS: usize = 3;
 /// A node that takes a block more slowly than this, in bytes a second, is not waited for although its bytes move.
@@ -79,8 +81,8 @@ pub(super) enum State {
     Stored(SignedReceipt),
 }
 
-fn is_timed(frame: u64) -> bool {
-    mix(frame).is_multiple_of(FRAMES_PER_TIMING)
+fn is_timed(agent: &Agent, frame: u64) -> bool {
+    frame < FIRST_TIMINGS * agent.view().roster.0.len() as u64 || mix(frame).is_multiple_of(FRAMES_PER_TIMING)
 }
 
 impl Head {
@@ -173,7 +175,7 @@ impl Block {
         let turns = agent.view().sources.len().div_ceil(ANNOUNCERS) as u64;
         if !is_local
             && (frame + source as u64).is_multiple_of(turns)
-            && (may_hold || !is_timed(frame))
+            && (may_hold || !is_timed(agent, frame))
             && agent.resolved.runners(frame).first() == Some(&node)
         {
             agent.send(Link::Node(node), Message::Coming { label: self.label, notice: Notice::Soon });
@@ -186,7 +188,7 @@ impl Block {
     pub fn send_unasked(&mut self, agent: &mut Agent, lanes: &Lanes, index: usize) {
         let (Copy { node, is_local, .. }, label) = (self.copies[index], self.label);
         let is_behind = lanes.is_behind(agent.now, node);
-        if !is_local && (is_behind || is_timed(self.place().0)) {
+        if !is_local && (is_behind || is_timed(agent, self.place().0)) {
             agent.send(Link::Node(node), Message::Coming { label, notice: Notice::Next { is_behind } });
         }
         self.send(agent, index, State::Unasked);

@@ -24,12 +24,14 @@ pub(super) struct Gauge {
     /// Its last two transits, and when the newer ended.
     transits: [Duration; 2],
     timed: Time,
+    /// The part of the newer that it did not spend behind the frame before.
+    unqueued: Duration,
 }
 
 impl Gauge {
     pub fn new(now: Time) -> Gauge {
-        let (load, unanswered, incoming, transits) = Default::default();
-        Gauge { load, heard: now, unanswered, incoming, transits, timed: now }
+        let (load, unanswered, incoming, transits, unqueued) = Default::default();
+        Gauge { load, heard: now, unanswered, incoming, transits, timed: now, unqueued }
     }
 
     pub fn load(&self) -> Option<&Load> {
@@ -45,7 +47,9 @@ impl Gauge {
         if self.settle(load.stored).is_some()
             && let Some(began) = frontier.passed(load.stored - 1)
         {
-            self.record(now, now.saturating_sub(began + load.stored_ago));
+            let (previous, stored) = (self.timed, now.saturating_sub(load.stored_ago));
+            self.record(stored, stored.saturating_sub(began));
+            self.unqueued = self.unqueued.min(stored.saturating_sub(previous));
         }
         (self.load, self.heard) = (Some(load), now);
     }
@@ -68,7 +72,7 @@ impl Gauge {
     }
 
     fn record(&mut self, now: Time, transit: Duration) {
-        (self.transits, self.timed) = ([self.transits[1], transit], now);
+        (self.transits, self.timed, self.unqueued) = ([self.transits[1], transit], now, transit);
     }
 
     /// How long its oldest frame had been on its way when it last spoke. `None` if none has set out.
@@ -81,7 +85,9 @@ impl Gauge {
     /// It is the lesser of the last two, since one pause says nothing of the next frame. A frame that is on its way
     /// counts as soon as it has taken longer than that.
     pub fn transit(&self, now: Time, frontier: &Frontier) -> Duration {
-        let last = self.transits[0].min(self.transits[1]).saturating_sub((now - self.timed) / TRANSIT_MEMORY);
+        let queue_gone = if self.incoming.is_empty() { self.unqueued } else { Duration::MAX };
+        let last = self.transits[0].min(self.transits[1]).min(queue_gone);
+        let last = last.saturating_sub((now - self.timed) / TRANSIT_MEMORY);
         last.max(self.wait(frontier).unwrap_or_default())
     }
 

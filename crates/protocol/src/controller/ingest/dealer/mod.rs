@@ -404,7 +404,10 @@ impl Dealer {
         };
         let previous = from.checked_sub(1).and_then(|frame| self.log.holders(frame)?.first().copied());
         let previous = previous.filter(|&node| {
-            table.share(node).is_some() && table.roster.serves(node) && self.silence(now, node, table) < SLACK
+            table.share(node).is_some()
+                && table.roster.serves(node)
+                && self.silence(now, node, table) < SLACK
+                && !self.nodes[&node].weight.is_crawling
         });
         holders::choose(pool.into_iter().map(claimant).collect(), previous, table.roster)
     }

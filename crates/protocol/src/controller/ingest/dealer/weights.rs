@@ -16,7 +16,8 @@
 const TRAIL_FACTOR: f64 = 2.0;
 /// Trust falls while the excess is over this part of the loop time, and rises while it is under.
 const TOLERANCE: f64 = 0.25;
-/// By what part trust changes in a second, for each loop time of the difference. Without news it rises by `RECOVERY`.
+/// By what part trust changes in a second, for each loop time of the difference. Without news it rises by `RECOVERY`,
+/// once the last excess has faded.
 /// If the loop time is over a second, these are for each loop time, since a change shows no sooner.
 const GAIN: f64 = 0.5;
 const RECOVERY: f64 = 0.08;
@@ -59,11 +60,13 @@ pub(super) struct Weight {
     observed: Option<f64>,
     /// It would store a frame so late that a node whose disk has its share is the better choice.
     pub is_hopeless: bool,
+    /// Its link or disk is so slow that it should not also hold the frame after each of its own.
+    pub is_crawling: bool,
 }
 
 impl Default for Weight {
     fn default() -> Weight {
-        Weight { trust: 1.0, share: 1.0, tried: 1.0, observed: None, is_hopeless: false }
+        Weight { trust: 1.0, share: 1.0, tried: 1.0, observed: None, is_hopeless: false, is_crawling: false }
     }
 }
 
@@ -118,7 +121,7 @@ pub(super) fn weigh(nodes: &mut [(Reading, &mut Weight)], pace: Pace) -> f64 {
             (reading.transit - usual_transit, TRAIL_FACTOR * (reading.trail - usual_trail));
         // Noise must raise trust as readily as it lowers it, or equal nodes would drift apart.
         let error = (TOLERANCE - (transit + trail) / loop_time).clamp(-1.0, 0.5);
-        let slope = if reading.is_news { GAIN * error } else { RECOVERY };
+        let slope = if reading.is_news { GAIN * error } else { RECOVERY * f64::from(error > 0.0) };
         weight.trust =
             (weight.trust * (1.0 + slope * pace.elapsed / loop_time.max(1.0))).clamp(MIN_TRUST, 1.0);
         weight.share = weight.trust.min(MAX_BUSY * interval / reading.per_frame);
@@ -129,10 +132,13 @@ pub(super) fn weigh(nodes: &mut [(Reading, &mut Weight)], pace: Pace) -> f64 {
         let cores = falloff((work + transit.min(0.0)) * sharpness).max(MIN_CORES_FACTOR);
         let is_probed = reading.probed_speed.is_some_and(|speed| speed < SLOW_PROCESSOR * usual_speed);
         let (tried, probed) = if is_probed { (1.0, cores) } else { (cores, 1.0) };
-        // The second factor spaces out the trials of a link that crawls, while they would make some output late.
-        weight.tried = falloff(transit) * falloff((transit + work.min(0.0)) / 2.0) * tried;
-        weight.observed = Some(falloff(trail) * falloff(reading.silence) * probed).filter(|&it| it < 1.0);
         weight.is_hopeless = transit + trail + reading.silence > HOPELESS_EXCESS;
+        weight.is_crawling = transit > loop_time;
+        // A slow link is worth using once the others' cores have a backlog. Until then each trial makes some output
+        // late, so a second factor spaces them out.
+        let late = transit + if weight.is_hopeless { 0.0 } else { (work + loop_time).min(0.0) };
+        weight.tried = falloff(late) * falloff(late / 2.0) * tried;
+        weight.observed = Some(falloff(trail) * falloff(reading.silence) * probed).filter(|&it| it < 1.0);
     }
     total(nodes)
 }
