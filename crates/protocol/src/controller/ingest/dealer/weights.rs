@@ -17,7 +17,7 @@ const TRAIL_FACTOR: f64 = 2.0;
 /// Trust falls while the excess is over this part of the loop time, and rises while it is under.
 const TOLERANCE: f64 = 0.25;
 /// By what part trust changes in a second, for each loop time of the difference. Without news it rises by `RECOVERY`,
-/// once the last excess has faded.
+/// unless a moderate excess is still remembered, against which only trust spaces out the trials.
 /// If the loop time is over a second, these are for each loop time, since a change shows no sooner.
 const GAIN: f64 = 0.5;
 const RECOVERY: f64 = 0.08;
@@ -121,7 +121,11 @@ pub(super) fn weigh(nodes: &mut [(Reading, &mut Weight)], pace: Pace) -> f64 {
             (reading.transit - usual_transit, TRAIL_FACTOR * (reading.trail - usual_trail));
         // Noise must raise trust as readily as it lowers it, or equal nodes would drift apart.
         let error = (TOLERANCE - (transit + trail) / loop_time).clamp(-1.0, 0.5);
-        let slope = if reading.is_news { GAIN * error } else { RECOVERY * f64::from(error > 0.0) };
+        let slope = if reading.is_news {
+            GAIN * error
+        } else {
+            RECOVERY * f64::from(error > 0.0 || weight.is_hopeless)
+        };
         weight.trust =
             (weight.trust * (1.0 + slope * pace.elapsed / loop_time.max(1.0))).clamp(MIN_TRUST, 1.0);
         weight.share = weight.trust.min(MAX_BUSY * interval / reading.per_frame);
