@@ -38,15 +38,16 @@ def feed_after_any_gaps(shell, line, token):
 
 def leave_strays(bed):
     """Returns a shell, and the first gap."""
-    make_nodes_distant(bed, 0.05)
+    make_nodes_distant(bed, 0.3)
     shell = Shell.of_cluster(bed)
     (bed.folder / "p.toml").write_text(PROGRAM % 'bits = 2, coding = "odd"')
     frames = vdif_frames(voltages(2000 * FRAME, 1), samples=FRAME).values()
     shell.write("x.vdif", (frame[:15] + bytes([1 << 2]) + frame[16:] for frame in frames))
     for _ in range(20):
         shell.does("submit p.toml")
-        feed = bed.processes["feed"] = shell.start("feed x --from x.vdif --rate 1MB/s")
-        require(eventually(lambda: acknowledged(bed) > 100 * FRAME, 60), "input")
+        feed = bed.processes["feed"] = shell.start("feed x --from x.vdif --rate 500kB/s")
+        # After its first receipts it sends unasked, while earlier blocks still wait for their grants.
+        require(eventually(lambda: acknowledged(bed) > 0, 60), "input")
         feed.kill()
         source = bed.cluster.source("x")
         if source.strays:
