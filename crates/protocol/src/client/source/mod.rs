@@ -451,6 +451,9 @@ impl Client for Source {
                 }
                 _ => writer.copies.refused(&mut self.agent, node, label, why),
             },
+            (Message::Missing { key: Key::Input { frame, .. } }, Phase::Writing(writer)) => {
+                writer.missing(self.agent.now, frame)
+            }
             (Message::Fetched(item), Phase::Writing(writer)) => {
                 if let Key::Input { frame, .. } = item.label.key {
                     writer.fetched(&self.agent.resolved, frame, item, body);

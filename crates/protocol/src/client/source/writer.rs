@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use retune_buffer::{Buffer, PAGE};
@@ -14,6 +15,7 @@ use super::recovery_scan::Finding;
 use super::released::ReleasedTokens;
 use crate::agent::Agent;
 use crate::failure::Failure;
+use crate::machine::ms;
 use crate::model::block::{Item, Key, Label, SourceId, checksum};
 use crate::model::content::Content;
 use crate::model::frames::{frame_of, frame_tokens};
@@ -24,6 +26,7 @@ use crate::{Incarnation, Link, Message, Nodes, Packing, Secret, Time};
 
 /// Even a small buffer takes this many tiny blocks, so that they can share syncs.
 const MIN_BUFFERED_BLOCKS: usize = 256;
+const REFETCH_DELAY: Duration = ms(40);
 
 /// Who is writing what.
 #[derive(Clone)]
@@ -299,6 +302,11 @@ impl Writer {
         }
     }
 
+    /// A node lacks a found block. One that the scan found it on may still be syncing it, so the next try comes soon.
+    pub fn missing(&mut self, now: Time, frame: u64) {
+        self.fetching.entry(frame).and_modify(|next_try| *next_try = (now + REFETCH_DELAY).min(*next_try));
+    }
+
     pub fn advance(&mut self, agent: &mut Agent) -> Result<(), Failure> {
         let (first_frame, limit) = (agent.view().marks.first_frame, agent.view().marks.limit);
         if self.found.first_key_value().is_some_and(|(&frame, _)| frame < first_frame) {
@@ -433,7 +441,9 @@ impl Writer {
             let candidates =
                 if is_first { Default::default() } else { agent.resolved.holders(frame, self.id.source) };
             let nodes = self.found[&frame].nodes.iter().chain(&candidates).copied();
-            let nodes: Vec<_> = nodes.filter(|&node| !agent.peers.is_lost(node)).collect();
+            let mut nodes: Vec<_> = nodes.filter(|&node| !agent.peers.is_lost(node)).collect();
+            // A silent node is worth a wait only if it is known to have the block.
+            nodes.retain(|node| !agent.peers.is_silent(*node) || self.found[&frame].nodes.contains(node));
             if let Some(node) = agent.rng.pick(nodes.into_iter()) {
                 agent.send(Link::Node(node), Message::Fetch { run: self.id.run, key: self.id.key(frame) });
                 agent.watch(node);
