@@ -52,6 +52,7 @@ A window of twenty is no good either. Offered 280 MB/s, it filled the routers' q
 - **Each sender has its own window of grants.** One window for all needed the metering of idle senders, which is gone, with its keep-alives.
 - **A block is late only against later ones,** and one in 32 may then go to a spare. A node that is silent, or has long stored nothing, needs no budget. Otherwise a pause in a cluster of three would stall input.
 - **A ballot goes to the whole jury after twice the usual wait,** and no longer after 40 ms. We did not measure this again; a prototype cut the jurors that were asked from five to three.
+- **A successor asks again after 40 ms for a block that its scan found,** since a node may still be syncing it. With offers that was rare. It waited 0.5 s and could then pick a dead node, so one takeover took 2 s.
 
 ## Not built
 

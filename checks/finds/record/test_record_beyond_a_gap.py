@@ -17,7 +17,7 @@ outputs.y = "unpack"
 
 def feed_beside_a_feed(bed, file="other.npy"):
     """Repeats that until the second is refused. Returns a shell, the first feed, and the refusal."""
-    make_nodes_distant(bed, 0.05)
+    make_nodes_distant(bed, 0.4)
     shell = Shell.of_cluster(bed)
     (bed.folder / "p.toml").write_text(PROGRAM % 'bits = 2, coding = "odd"')
     frames = vdif_frames(voltages(2000 * FRAME, 1), samples=FRAME).values()
@@ -25,9 +25,10 @@ def feed_beside_a_feed(bed, file="other.npy"):
     np.save(bed.folder / "other.npy", voltages(500 * FRAME, 1).view(np.uint8))
     for _ in range(20):
         shell.does("submit p.toml")
-        feed = bed.processes["feed"] = shell.start("feed x --from x.vdif --rate 1MB/s")
+        feed = bed.processes["feed"] = shell.start("feed x --from x.vdif --rate 500kB/s")
+        # After its first receipts it sends unasked, while earlier blocks still wait for their grants.
         require(
-            eventually(lambda: any(it["acknowledged"] > 100 * FRAME for it in mark(bed, "sources")), 60),
+            eventually(lambda: any(it["acknowledged"] > 0 for it in mark(bed, "sources")), 60),
             "input",
         )
         is_fed, said = shell.tries(f"feed x --from {file}")
