@@ -129,6 +129,15 @@ impl ResolvedView {
             && plans.chain([new]).all(|it| !it.held && self.is_unchanged(job, it.epoch) != Some(true))
     }
 
+    /// Whether every plan after that of `epoch` has carry at `position`, as it does only between its units.
+    pub(crate) fn has_later_carry(&self, epoch: Epoch, position: Position) -> bool {
+        let later = self.view.plans.running().filter(|entry| entry.epoch > epoch);
+        later.filter_map(|entry| self.run.as_ref()?.plans.get(&entry.epoch)).all(|plan| {
+            let mut pieces = plan.plan.pieces.iter().enumerate();
+            pieces.all(|(index, piece)| !plan.is_sequential(index) || position.0.is_multiple_of(piece.span))
+        })
+    }
+
     fn next_epoch(&self, epoch: Epoch) -> Option<Epoch> {
         self.view.plans.log.iter().map(|entry| entry.epoch).find(|&other| other > epoch)
     }

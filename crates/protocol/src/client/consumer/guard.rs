@@ -15,6 +15,7 @@ use super::{Delivery, Tag, unit_end};
 use crate::agent::Agent;
 use crate::agent::pull::Puller;
 use crate::model::route::Origin;
+use crate::model::view::PlanEntry;
 use crate::{Epoch, Time, Urgency};
 
 /// A plan may be on time for a few frames by luck, as when its nodes happen to hold their input. So it must be for two
@@ -37,6 +38,10 @@ pub(super) struct Guard {
 fn tokens_in(graph: &Graph, stream: StreamId, positions: u64) -> u64 {
     let rate = graph[stream].rate;
     (u128::from(positions) * u128::from(rate.count)).div_ceil(u128::from(rate.per)) as u64
+}
+
+fn longest_span(entry: &PlanEntry) -> u64 {
+    entry.plan.pieces.iter().map(|piece| piece.span).max().unwrap_or(0)
 }
 
 impl Guard {
@@ -108,6 +113,11 @@ impl Guard {
                     unit,
                     has_input,
                     in_flight,
+                    longer_unit: tokens_in(
+                        graph,
+                        stream,
+                        longest_span(new).saturating_sub(longest_span(old)),
+                    ),
                     patience: self.probation.as_ref().map(Probation::patience).unwrap_or_default(),
                     is_leading: self.probation.as_ref().is_some_and(Probation::is_unaided),
                 };
