@@ -15,7 +15,7 @@ from witness import assert_in_time
 
 SWITCH_STALL_SECONDS = 0.5
 # The first and the third switch are to `unfused`.
-UNFUSED_IS_SLOW = "switch [13]: the switch was called off, because the new plan (kept needing|fell) "
+UNFUSED_IS_SLOW = "switch [13]: .*(the new plan (kept needing|fell)|that plan is expected to take) "
 
 
 def events(record, kind):

@@ -91,7 +91,7 @@ impl Guard {
             let frames = MAX_PROBATION_FRAMES.min(2 * view.plans.basis.len()) as u64;
             let (tokens, cold_time) =
                 (tokens_in(graph, stream, frames * graph.frame), self.pacing.cold_time(in_flight));
-            self.probation = Some(Probation::new(new.epoch, tokens, cold_time, self.pacing.longest_gap()));
+            self.probation = Some(Probation::new(new.epoch, tokens, cold_time, self.pacing.usual_gap()));
         }
         let cut = graph.written(&graph.front(new.cut, &run.bounds.ends), stream);
         let first = self.requests.back().map_or(0, |tokens| tokens.end).max(cut).max(delivered);

@@ -179,8 +179,9 @@ impl Planner {
         if let Some(why) = self.shortfall(&proposal.compiled).filter(|_| is_unguarded && !switch.force) {
             return Err(why.into());
         }
+        let stall = self.rare_frames(&proposal.compiled).filter(|_| is_unguarded);
         if let Some(why) =
-            self.rare_frames(&proposal.compiled).filter(|_| is_unguarded && !switch.stop_the_world)
+            stall.or_else(|| self.slow_frames(&proposal.compiled)).filter(|_| !switch.stop_the_world)
         {
             return Err(why.into());
         }

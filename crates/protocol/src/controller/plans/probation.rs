@@ -12,7 +12,6 @@ use super::old_plans::is_served_by;
 use super::refusals::{MIN_SHARE_OF_LOAD, MIN_SHARE_OF_PRESENT};
 use crate::controller::observed::Observed;
 use crate::controller::progress::reports::Reader;
-use crate::estimate::SLACK;
 use crate::machine::ms;
 use crate::model::succession::owners;
 use crate::model::view::{PlanEntry, Plans};
@@ -125,8 +124,7 @@ fn reports(seen: Observed<'_>) -> impl Iterator<Item = &NodeReport> {
 
 /// Whether work is waiting on any node, for a core or for what it needs.
 fn is_busy(seen: Observed) -> bool {
-    let waits_long = |it: &NodeReport| it.waiting.as_ref().is_some_and(|waiting| waiting.waited > SLACK);
-    reports(seen).any(|it| it.usage.queue > 0 || waits_long(it))
+    reports(seen).any(|it| it.usage.queue > 0 || it.waiting.is_some())
 }
 
 fn helps(seen: Observed) -> u64 {

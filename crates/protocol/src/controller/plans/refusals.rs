@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
-use retune_compiler::{Compiled, Crew, Machines, bytes_text, predict};
+use retune_compiler::{Compiled, Crew, Machines, bytes_text, predict, serial_seconds};
 use retune_graph::{Position, Slice, StageId};
 
 use super::planner::Planner;
 use crate::controller::progress::flow::Gauge;
 use crate::controller::progress::frontier::Frontier;
+use crate::estimate::SLACK;
 use crate::model::awaited::{Awaited, makers};
 use crate::model::frames::filling;
 use crate::model::view::Subscription;
@@ -157,6 +158,28 @@ impl Planner {
             format!(
                 "that plan is expected to make only one frame in {} ms, so output would stall",
                 new.as_millis()
+            )
+        })
+    }
+
+    /// By the cost model, how much longer the cores take over one output under `new` than they do now.
+    pub(super) fn forecast_step(&self, new: &Compiled) -> Duration {
+        let Some(present) = self.present_plan() else { return Duration::ZERO };
+        let before = serial_seconds(present, self.measured_basis.as_ref().unwrap_or(&self.measured));
+        Duration::try_from_secs_f64(serial_seconds(new, &self.measured) - before).unwrap_or_default()
+    }
+
+    /// Why `new` must not be chosen even by force, if it is slower over a frame than the present plan, and takes longer
+    /// than output may stall. With several frames under way it would stall by itself, long after its guard has gone.
+    pub(super) fn slow_frames(&self, new: &Compiled) -> Option<String> {
+        let (step, is_read) = (self.forecast_step(new), !self.traffic.consumers.is_empty());
+        let time = Duration::try_from_secs_f64(serial_seconds(new, &self.measured)).ok()?;
+        let is_uneven = time > MAX_STALL + SLACK && self.traffic.ingress.over(time) > 2 * new.graph.frame;
+        (is_read && self.measured_basis.is_some() && step > SLACK && is_uneven).then(|| {
+            format!(
+                "that plan is expected to take {} ms longer over a frame than the present one, so output would stall; \
+                 split each frame among more nodes, or switch with --stop-the-world",
+                step.as_millis()
             )
         })
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use retune_compiler::{Compiled, Layout, Plan, Proposal, Search, serial_seconds};
+use retune_compiler::{Compiled, Layout, Plan, Proposal, Search};
 use retune_graph::{Graph, Position, Writer};
 
 use super::planner::{Approved, Planner, Refusal};
@@ -53,14 +53,14 @@ pub(super) fn plan_replacement(
 /// A replacement cannot be undone, and the old program cannot guard it, so the cost model must judge that.
 fn made_prompt(planner: &Planner, best: Approved, force: bool) -> Result<Approved, Refusal> {
     let is_read = !planner.traffic.consumers.is_empty() && planner.view.marks.ingested > Position(0);
-    let step = forecast_step(planner, &best.plan);
+    let step = planner.forecast_step(&best.plan);
     if !is_read || step <= BEARABLE {
         return Ok(best);
     }
     let search = Search::new(planner.run.graph.clone(), planner.machines.clone());
     let within = |limit| {
         let suits = |new: &Proposal| {
-            forecast_step(planner, &new.compiled) <= limit
+            planner.forecast_step(&new.compiled) <= limit
                 && planner.obstacle(new).is_none()
                 && planner.shortfall(&new.compiled).is_none()
         };
@@ -75,13 +75,6 @@ fn made_prompt(planner: &Planner, best: Approved, force: bool) -> Result<Approve
             step.as_millis()
         ).into()),
     }
-}
-
-/// By the cost model, how much longer the cores take over one output under `new` than they do now.
-fn forecast_step(planner: &Planner, new: &Compiled) -> Duration {
-    let Some(present) = planner.present_plan() else { return Duration::ZERO };
-    let before = serial_seconds(present, planner.measured_basis.as_ref().unwrap_or(&planner.measured));
-    Duration::try_from_secs_f64(serial_seconds(new, &planner.measured) - before).unwrap_or_default()
 }
 
 /// The present plan followed by these pieces, if the nodes have the memory for that.
