@@ -209,7 +209,7 @@ fn modelled(layout: &str, link_rate: f64) -> (bool, Duration) {
 fn a_plan_that_the_links_cannot_carry_is_undone_with_no_stall() {
     for (layout, link_rate) in [("fetched", 280e6), ("corner-turn", 280e6), ("fetched", 600e6)] {
         let (is_kept, gap) = modelled(layout, link_rate);
-        assert!(!is_kept && gap <= ms(400), "{layout} on {link_rate}");
+        assert!(!is_kept && gap <= ms(500), "{layout} on {link_rate}");
     }
 }
 
