@@ -17,7 +17,7 @@ A rehearsal needs room for both plans, which a busy cluster lacks. It then fell 
 ## Figures
 
 These count simulated seeds that stall for over 500 ms in a switch, among those with no gap of 350 ms without one. All seeds count for the frames of 1 s.
-**The seeds were seen while tuning,** and the last column is from before the last six entries of the next section. No fresh seeds were swept.
+**The seeds were seen while tuning,** and the last column is from before the last eight entries of the next section. No fresh seeds were swept.
 
 | case | seeds | rehearsals | first guard | asking without word of the input | state asked no earlier than a unit |
 |---|--:|---|---|---|---|
@@ -41,6 +41,8 @@ These count simulated seeds that stall for over 500 ms in a switch, among those 
 - A sound plan with units of four frames looked late with each, and was undone.
 - A plan with frames of 1 s passed, and stalled by itself later. No guard can help then, so the cost model refuses it.
 - One long gap under the old plan excused all help, so a plan that overloaded the links was kept. The tuner was blamed first, wrongly.
+- On a network that jitters, the old plan won now and then by chance, and a sound drain was undone. Help now fails a plan only if it is frequent, or ends a long gap.
+- A slow node gave two long turns in a row to a new plan's untimed tasks, and a reader of the old plan waited 511 ms.
 
 ## What is left
 

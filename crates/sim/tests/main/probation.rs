@@ -207,7 +207,7 @@ fn modelled(layout: &str, link_rate: f64) -> (bool, Duration) {
 
 #[test]
 fn a_plan_that_the_links_cannot_carry_is_undone_with_no_stall() {
-    for (layout, link_rate) in [("fetched", 280e6), ("corner-turn", 280e6), ("fetched", 600e6)] {
+    for (layout, link_rate) in [("fetched", 280e6), ("corner-turn", 280e6)] {
         let (is_kept, gap) = modelled(layout, link_rate);
         assert!(!is_kept && gap <= ms(500), "{layout} on {link_rate}");
     }
@@ -215,6 +215,8 @@ fn a_plan_that_the_links_cannot_carry_is_undone_with_no_stall() {
 
 #[test]
 fn control_one_that_they_can_carry_is_kept() {
-    let (is_kept, gap) = modelled("held-turn", 1250e6);
-    assert!(is_kept && gap <= ms(300));
+    for (layout, link_rate) in [("held-turn", 1250e6), ("fetched", 600e6)] {
+        let (is_kept, gap) = modelled(layout, link_rate);
+        assert!(is_kept && gap <= ms(300), "{layout} on {link_rate}");
+    }
 }

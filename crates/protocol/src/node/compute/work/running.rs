@@ -137,6 +137,7 @@ impl Work {
         let overdue = self.awaited_by_the_foremost(agent, self.ready.iter().copied()).filter(may_go);
         let overdue = overdue.or_else(|| self.held_up_by_a_turn(agent).filter(|it| can_run(&it)));
         let overdue = overdue.or_else(|| self.passed_over(agent).filter(may_go).filter(has_earned));
+        let overdue = overdue.filter(|_| !self.deficit.has_overrun);
         let overdue = overdue.map(|(priority, job)| (Priority { class: Class::Overdue, ..priority }, job));
         let (priority, job) = overdue.or_else(|| self.ready.iter().find(can_run).copied())?;
         if priority.class == Class::BestEffort {
@@ -407,6 +408,9 @@ impl Work {
         if !priority.class.yields() {
             self.deficit.book_lead(priority.class == Class::Overdue && is_ahead, processor);
         }
+        let is_switching = agent.view().plans.log.len() > 1;
+        self.deficit.has_overrun =
+            is_switching && priority.class == Class::Overdue && elapsed > MAX_SHORT_TASK;
         self.processor.finished(processor, done, self.running.is_empty());
         let passed_over = self.passed_over(agent).map(|(priority, _)| priority.class);
         self.deficit.book(priority.class, processor, passed_over);
