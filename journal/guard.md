@@ -48,7 +48,7 @@ These count simulated seeds that stall for over 500 ms in a switch, among those 
 
 - A bad plan costs up to 6 s of delay, where a rehearsal cost none. On 24 model nodes whose links it overloads, the longest gap was 558 ms ([E29](bugs/E29-a-bad-plan-fills-the-links.md)), where a rehearsal kept it under 300. Links do not put the guard's bytes first.
 - The new plan's chain must redo all that the old one makes beyond the cut. It could borrow too, but the two might then wait for each other.
-- In the least memory with guests, 5 or more of 100 seeds stall, for up to 3 s, where the test of [C25](bugs/C25-chain-starts-again.md) allows 4. That was not traced.
+- In the least memory with guests, 5 to 8 of 100 seeds stall, for up to 3 s, where the test of [C25](bugs/C25-chain-starts-again.md) allows 4. That was not traced.
 - Nothing keeps readers together, so shared work can still be done twice.
 - A guest, a replacement and a plan for a lost node are guarded only until their first answer, and cannot be undone.
 - The tuner's own plans are not refused for frames that stall by themselves.
