@@ -1,0 +1,20 @@
+# E29: A plan that overloads links stalls output before it is undone, or is kept
+
+## Status
+
+Open. Nothing is lost, and no answer is wrong. It came with [the guard](../guard.md): a rehearsal withdrew these plans unnoticed.
+
+## How it showed
+
+- On 24 model nodes with links of 280 MB/s, `fetched` and `corner-turn` are undone, but leave gaps of 421 to 558 ms. Rehearsals kept them under 300.
+- The scene `bad_plan` of [the outside check](../../checks/outside/README.md) broke P33 and P141 in 7 of 7 runs, on a heavily loaded machine and with the first form of the guard.
+  With state moved onto a slow link, the first plan was undone, but the output from that state stopped for 2.2 to 6.0 s meanwhile. The next two plans were kept. With a stuttering node all three were kept, with gaps within 0.4 s.
+  One run stopped for 12.5 s after the undo, with a request that named no node. That looks like the carry between units, which has been mended since. The scene has not been run again.
+
+## Cause
+
+Not traced. Links do not put the guard's bytes first, and the old plan borrows its carry from the new owner, over the very link that is slow.
+
+## Tests
+
+`a_plan_that_the_links_cannot_carry_is_undone_with_no_stall` in [probation.rs](../../crates/sim/tests/main/probation.rs) is marked. On real processes: `python checks/outside --seed 1300411 --scene bad_plan`.
