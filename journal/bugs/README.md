@@ -43,6 +43,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F34](F34-slow-link-costs-more-than-silence.md) | A slow link under a node with state costs seconds more than a silent node |  | [test_privileged_a_slow_link_costs_no_more_than_a_silent_node](../../tests/large/test_slow_link_delay.py) | No fix was tried |
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
+| [F66](F66-slow-blocks-cross-twice.md) | Some blocks that take a second to cross their link are sent twice |  | [test_full_uplink.py](../../tests/ingest/test_full_uplink.py) | No fix was tried |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output is slow for too long when nodes with heavy state slow down |  | [tests.rs](../../crates/sim/examples/drift/tests.rs) | No fix was tried |
 | [F68](F68-a-source-far-ahead.md) | A source that is far ahead of the others blunts the dealer |  | [tests.rs](../../crates/protocol/src/controller/ingest/dealer/tests.rs) | The shares that were learned are kept |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |

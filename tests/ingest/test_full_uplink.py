@@ -49,6 +49,7 @@ def test_privileged_a_block_crosses_a_full_link_once(bed):
     feed_over_a_link(bed, MIB // 4)
 
 
+@pytest.mark.open_bug("F66", shows=r"each byte crossed the link 1\.[2-5]", timing=True)
 @pytest.mark.timed(anywhere=True)
 def test_privileged_a_large_block_crosses_once_at_three_quarters_of_the_links_rate(bed):
     feed_over_a_link(bed, 16 * MIB, "--rate", "9MB/s")
