@@ -1,0 +1,17 @@
+# E30: Guarded switches stall more often in the least memory
+
+## Who found it
+
+An existing test, which passed until [the guard](../guard.md) replaced rehearsals.
+
+## How it shows
+
+Three nodes have the least memory that `submit` accepts, and guests come and go. Of 100 seeds, 5 to 8 stall in a switch, for up to 3 s. The test allows 4, which are those of [C25](C25-chain-starts-again.md).
+
+## The cause
+
+It has not been traced, and no fix was tried. The old plan now stays beside the new one for longer, so both may compete for memory.
+
+## Tests
+
+`switches_do_not_stall_where_guests_have_filled_the_memory` in [state.rs](../../crates/sim/tests/main/state.rs)
