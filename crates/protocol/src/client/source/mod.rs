@@ -348,6 +348,8 @@ impl Source {
         nodes.rotate_left(first);
         view.roster.interleave_hosts(&mut nodes);
         for node in nodes.into_iter().take(WITNESSES) {
+            // One that is out of reach must be found silent, so that another takes its place.
+            self.agent.watch(node);
             self.agent.send(
                 Link::Node(node),
                 Message::Watch {
