@@ -60,7 +60,40 @@ The least delay is about 0.3 s: a frame's 55 MB over one link, and its computing
 Such a source's home is as weak as it is. So its block comes late, and often without the home's receipt, and the worker then waits as long again to hear that it has two copies. Look-ahead, which was the tail before, now adds nothing.
 
 A machine that lost 2.4 cores carried at most 120 MB/s, with no frames to compute: its source took 0.43 cores, its node 0.30 as a mere home, and the tunnel 0.4. Three antennas need 234 at 40 GB/s.
-Two such machines had had under 0.1 stolen in the test of raw TCP, half a minute before. **So no ranking beforehand can serve, and 40 GB/s needs sources that move.** That is necessary, and on this set it was not enough for the probe.
+Two such machines had had under 0.1 stolen in the test of raw TCP, half a minute before. **So no ranking beforehand can serve, and 40 GB/s needs sources that move.** On this set that was not enough for the probe.
+
+## The sixth set: Zen 5, raw TCP 52 to 57 GB/s
+
+The readers had 4 cores. The build was b70f9e4d without ee8878e3. Runs are in their order, and every output of those at one rate matched a run in one process.
+
+| build | job | GB/s | seconds | median, p99 delay | outcome | core-s a GB: nodes, sources |
+|---|---|--:|--:|--:|---|--:|
+| new | ladder | 16 to 36 | 72 | | worst delays of 1.3, 1.9, 2.3, 10.8, 13.7 and 10.4 s. One source stood 7 s behind from 28 on | |
+| new | drift | **20** | 60 | 0.90, 1.77 s | **sustained** | 4.89, 1.55 |
+| c374c22e | ladder | 12 to 24 | 48 | | worst delays of 2.1, 1.5, 2.9 and 5.7 s | |
+| new, with three antennas on the best 171 | drift | 26 | 60 | 1.38, 4.97 s | 1.3 GB too late. One source sent the last block of 221 of the slowest 233 frames | 4.78, 1.39 |
+| new | calm, five switches | 17 | 45 | 0.87, 2.67 s | the first was undone. Stalls of 817, 878, 878, 301 and 1,027 ms; with no switch up to 1,008 | 4.80, 1.67 |
+| c374c22e | drift, the second row's seed | **20** | 60 | 0.92, 1.997 s | **sustained** | 5.06, 2.22 |
+| new | drift | 22 | 180 | 1.66, 5.47 s | 6.4 GB too late, behind several sources in turn | 4.86, 1.56 |
+
+**So the new build sustained no more than c374c22e on this set.** Both stop where the weakest source does. The machines were over half idle.
+At 20 GB/s, frames were computed after 0.49 s at the median, 0.78 at 90%, 1.21 at 99% and 2.12 at last. A machine spent 0.27 cores computing, 0.17 in the node's loop, 0.04 writing, 0.17 in the source and 0.7 in the tunnel and the kernel.
+
+The probe ran on the same set, in steps of 20 s.
+
+| p99 delay, s | 26 GB/s | 33 | 40 |
+|---|--:|--:|--:|
+| sources trade places, 12 times in all | 0.85 | 1.64 | 0.96 |
+| sources stay | 1.21 | 2.18, and 2,500 blocks refused | 1.79, and one refused |
+
+So moving sources is not all that the product lacks. The probe nearly holds 40 GB/s without it, and its source and home cost a weak machine less. It also passes over a home that is 0.15 s behind, where the product keeps a home that is as slow as its source.
+
+## What stands in the way, most important first
+
+1. A late source keeps its home, which takes 0.3 of the 1.2 cores that a weak machine has left. Let the leader name the few that trail, and have those relay.
+2. A block that comes without its home's receipt waits 0.5 to 1.1 s more, in the slowest 1% of frames.
+3. Sources do not move.
+4. `memmove` takes a fifth of the time of the loop and the source.
 
 ## Why computing took 5.0 core-seconds a GB
 
@@ -76,7 +109,7 @@ On Zen 5, 0.35 of the 3.0 was the spin with which an idle node times its cores. 
 
 ## Submitting
 
-It took 24 to 32 s with every build. The tables are not the cause. A node spent 13 to 17 s of processor time touching its memory for the first time, and the first plan waited for the slowest.
+It took 24 to 32 s with c374c22e and on the fifth set, and 9 to 11 s with the new build on the sixth, whose nodes touch their memory with all cores. The tables were not the cause. A node spent 13 to 17 s of processor time touching its memory for the first time, and the first plan waited for the slowest.
 
 ## Wrong guesses
 

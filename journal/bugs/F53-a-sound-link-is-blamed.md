@@ -2,7 +2,7 @@
 
 ## Status
 
-Fixed, by deleting the gate and its probes: see [the guard](../guard.md). The tests below have lost their marks, and the first is now `messages_that_are_late_for_long_are_not_blamed_on_a_link`.
+Open. No link is blamed since [the guard](../guard.md) replaced the gate and its probes. But 4 switches were called off in the 16 seeds of `messages_that_are_late_for_long_are_not_blamed_on_a_link`, and 1 of 5 on [200 machines](../where-the-time-goes.md).
 
 ## Who found it
 

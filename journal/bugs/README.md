@@ -10,6 +10,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
+| [B110](B110-input-freed-with-no-output.md) | Input was freed with no output |  | [replacements.rs](../../crates/sim/tests/main/replacements.rs) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -29,8 +30,10 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [C123](C123-up-on-a-full-file-system.md) | `retune up` does not start a cluster again on a full file system |  | [test_storage_up_on_a_full_file_system.py](../../checks/finds/storage/test_storage_up_on_a_full_file_system.py) | `up` itself needs no room now. A controller's own store still does |
 | [C122](C122-large-blocks-on-a-small-node.md) | A small node that must hold large blocks goes beyond its `--memory` |  | [test_storage_large_blocks.py](../../checks/finds/storage/test_storage_large_blocks.py) | No fix was tried |
 | [F57](F57-no-repair-on-full-file-systems.md) | Copies are not restored on replaced disks if the file systems fill before `--disk` |  | [test_storage_repair_on_full_file_systems.py](../../checks/finds/storage/test_storage_repair_on_full_file_systems.py) | No fix was tried |
+| [C150](C150-given-up-more-often.md) | Accepting the loss of two holders gives up acknowledged input more often |  | [forgotten.rs](../../crates/sim/tests/main/forgotten.rs) | No fix was tried |
 | [C104](C104-cut-off-from-the-jurors.md) | A source with only the right to feed waits while it is cut off from most of its jurors |  | [a_source_goes_on_while_it_is_cut_off_from_most_of_its_jurors](../../crates/sim/tests/main/juries.rs) | Nothing. A node could carry its ballots |
 | [C112](C112-no-mend-on-full-disks.md) | Once kept input has filled the disks, a mend with more state than the failed scan is refused | f363b706 | [test_heirs.py](../../tests/guests/test_heirs.py) | A mend with no more state is taken |
+| [C151](C151-long-firings-on-full-disks.md) | A program with long firings stops on full disks |  | [long.rs](../../crates/sim/tests/main/long.rs) | No fix was tried |
 | [C109](C109-a-trigger-that-dumps-waits-for.md) | With `--dump`, the trigger prints no candidates while no controller leads |  | [test_trigger_without_leader.py](../../tests/clients/test_trigger_without_leader.py) | No fix was tried |
 | [C110](C110-a-standby-waits-for-the-election.md) | A standby waits for the election if the leader dies with the active gateway |  | [test_takeover_with_the_leader.py](../../tests/large/test_takeover_with_the_leader.py) | No fix was tried |
 | [D23](D23-floods-at-a-starved-controller.md) | Floods at the port of a controller that is short of processor time hold up orders and output | 9051c61f, 60a13217 | [test_a_flood_of_handshakes_at_a_starved_controller_keeps_no_new_caller_out](../../tests/large/test_attacks.py) | Three causes are mended, and connected callers get their turn. That does not help a new call in the kernel's queue |
@@ -38,6 +41,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E21](E21-links-with-long-delays.md) | A plan that moves few bytes is committed onto links with long delays, and stalls output |  | [a_switch_onto_slow_links_does_not_stall_whether_or_not_a_reader_vouches_for_it](../../crates/sim/tests/main/slow_plans.rs) | No fix was tried |
 | [E29](E29-a-bad-plan-fills-the-links.md) | A plan that overloads links stalls output before it is undone, or is kept |  | [probation.rs](../../crates/sim/tests/main/probation.rs) | Less help is excused |
 | [E30](E30-guarded-switches-in-little-memory.md) | Guarded switches stall more often in the least memory |  | [state.rs](../../crates/sim/tests/main/state.rs) | No fix was tried |
+| [E31](E31-a-step-to-a-much-later-plan.md) | A switch to a plan that answers much later stalls a little too long |  | [switches.rs](../../crates/sim/tests/main/switches.rs) | No fix was tried |
 | [E24](E24-a-drain-fills-slow-links.md) | The copies of a drain fill slow links, and stall output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
@@ -45,6 +49,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [F50](F50-a-reader-away-from-large-output.md) | A reader that was away from large output does not catch up, or delays the others |  | [test_reader_away_from_large_output.py](../../tests/large/test_reader_away_from_large_output.py) | No fix was tried |
 | [F51](F51-one-slow-source-costs-throughput.md) | One source that cannot keep up can cost a third of the throughput |  | [test_slow_source.py](../../tests/large/test_slow_source.py) | No fix was tried |
 | [F66](F66-slow-blocks-cross-twice.md) | Some blocks that take a second to cross their link are sent twice |  | [test_full_uplink.py](../../tests/ingest/test_full_uplink.py) | No fix was tried |
+| [F53](F53-a-sound-link-is-blamed.md) | A sound plan or a drain is called off |  | [probation.rs](../../crates/sim/tests/main/probation.rs) | The guard does not end it |
 | [F54](F54-heavy-state-on-slowed-nodes.md) | Output is slow for too long when nodes with heavy state slow down |  | [tests.rs](../../crates/sim/examples/drift/tests.rs) | No fix was tried |
 | [F68](F68-a-source-far-ahead.md) | A source that is far ahead of the others blunts the dealer |  | [tests.rs](../../crates/protocol/src/controller/ingest/dealer/tests.rs) | The shares that were learned are kept |
 | [G1](G1-overload-of-a-thousand-nodes.md) | 1,000 node processes on 7 cores did not recover from a partition | e0e97031 | [test_the_cluster_recovers_from_an_overload_before_the_next](../../tests/large/test_thousand_nodes.py) | Three waits now have a bound. Recovery is still slow, and was not traced |
@@ -84,7 +89,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A115](A115-a-second-source-zeroes-gains-of-few-antennas.md) | With few antennas and a very bright source, a second source took sound gains away | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | A noisy antenna among three takes `leave_out` |
 | [A112](A112-a-blind-majority-sets-the-gains.md) | With a faint source, `calibrate` let a blind majority set the gains | with its tests | [test_calibration.py](../../tests/python/test_calibration.py) | Solving takes 3 to 7 times as long with 512 antennas |
 | [B94](B94-the-only-copy-of-a-run.md) | A controller that was given `--dir` alone had the only copy of its run | with its tests | [test_only_copy.py](../../tests/control/test_only_copy.py) | It needs `--mirror` or `--no-mirror` |
-| [F53](F53-a-sound-link-is-blamed.md) | A sound plan or a drain was called off, and a sound link was blamed | with [the guard](../guard.md) | [probation.rs](../../crates/sim/tests/main/probation.rs) | None: no link is probed for a switch |
 | [E25](E25-probes-on-very-slow-links.md) | On very slow links, probes held up a frame | with [the guard](../guard.md) | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | None: no link is probed for a switch |
 | [E26](E26-no-probes-during-an-upgrade.md) | At cluster version 29, a switch onto slow links that were unused stalled output | none: no cluster runs at that version now | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | The upgrade needs a stop |
 | [F56](F56-a-reader-of-zeros-cannot-go-back.md) | An 8-bit reader could not go back to d8f0b98b while its file ended in zeros | none: no reader can go back now | none | The upgrade cannot be undone |

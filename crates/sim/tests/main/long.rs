@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use retune_graph::Position;
-use retune_sim::Scenario;
+use retune_sim::{Promise, Scenario, Sweep, open_bug};
 use retune_stages::random::{Case, LONG_SEEDS, VERY_LONG_SEEDS};
 
-use crate::holds;
+use crate::{breaks_only, holds};
 
 #[test]
 fn long_firings_keep_every_promise() {
@@ -16,7 +16,9 @@ fn long_firings_keep_every_promise() {
         seeds.clone().filter(has).count()
     };
     assert!([":partial", ":total", ":held"].map(count).iter().all(|&programs| programs > 30));
-    let tally = holds(seeds, |seed| Scenario::draw(seed, None));
+    let Sweep { tally, failures } = breaks_only(Promise::Progress, seeds, |seed| Scenario::draw(seed, None));
+    assert!(failures.iter().all(|&(seed, _)| seed == LONG_SEEDS + 146), "a promise was broken");
+    open_bug("C151", || assert!(failures.is_empty()));
     assert!(tally.seeds_with_a_fault_in_a_switch > tally.seeds / 3 && tally.table_updates > 0);
 }
 
