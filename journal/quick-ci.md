@@ -26,7 +26,9 @@ Other tests ran on the machine during the first minutes, and the tools of the sy
 | The simulator and the other Rust tests | 237 | 959 |
 | Timed Python tests | 959 | 1,367 |
 
-The run took 27,800 core-seconds, which is 870 s of the whole machine. So the first 959 s can shrink only with less work. These are untried:
+A later run at 346d8543 took 20 min 52 s, with the lints beside the build and no debug information. Its build ended at 172 s, the simulator at 840, and the timed tests at 1,252.
+
+The first run took 27,800 core-seconds, which is 870 s of the whole machine. So the first 959 s can shrink only with less work. These are untried:
 
 - `maturin develop` compiles 26 crates again, for about 800 core-seconds. `cargo build --workspace --lib` makes an extension that works as well.
 - A few long tests have one thread, such as `a_plan_that_the_links_cannot_carry_is_withdrawn_unnoticed` and those of `phases`. They start late, and end the simulator's job almost alone.
