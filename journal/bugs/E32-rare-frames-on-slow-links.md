@@ -6,7 +6,7 @@ An existing test, after sources began to [send unasked](../sending-unasked.md) a
 
 ## How it shows
 
-Eight nodes get a frame every 5 s, over links that take 1.4 s for one. A switch to `fetched` is made, and output stalls for 2.4 to 2.7 s. That happened in six runs of six.
+Eight nodes get a frame every 5 s, over links that take 1.4 s for one. A switch to `fetched` is made, and output stalls for 2.4 to 2.7 s. That happened in seven runs of eight.
 
 ## The cause
 

@@ -43,6 +43,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [E30](E30-guarded-switches-in-little-memory.md) | Guarded switches stall more often in the least memory |  | [state.rs](../../crates/sim/tests/main/state.rs) | No fix was tried |
 | [E31](E31-a-step-to-a-much-later-plan.md) | A switch to a plan that answers much later stalls a little too long |  | [switches.rs](../../crates/sim/tests/main/switches.rs) | No fix was tried |
 | [E32](E32-rare-frames-on-slow-links.md) | A switch between rare frames on slow links stalls for seconds |  | [test_slow_links.py](../../tests/switches/test_slow_links.py) | No fix was tried |
+| [E33](E33-a-drain-among-slow-frames.md) | A drain among slow frames sometimes stalls for seconds |  | [test_drain_stalls.py](../../tests/switches/test_drain_stalls.py) | No fix was tried |
 | [E24](E24-a-drain-fills-slow-links.md) | The copies of a drain fill slow links, and stall output |  | [test_switches_slow_links.py](../../checks/finds/switches/test_switches_slow_links.py) | No fix was tried |
 | [E13](E13-switches-on-a-thousand-nodes.md) | On 1,000 node processes and 16 cores, switches stalled for up to 3.1 s | e0e97031 | [test_switches_do_not_stall](../../tests/large/test_thousand_nodes.py) | The forecast, the trial and a bound on proposals did not cure it on 16 cores |
 | [F10](F10-scale-never-reached.md) | 40 GB/s was never reached |  | [test_the_standard_chain_keeps_up_with_the_whole_array](../../tests/large/test_full_rate.py) | 200 machines sustain 14 GB/s, and fall behind at 26. Its three faults: [a backlog](F10-switch-behind-terabytes.md), [a second run](F10-second-run-starts-late.md), [state on one core](F10-state-on-nodes-of-one-core.md) |
