@@ -10,7 +10,6 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 
 | bug | what happens | mended in part by | marked test | what was tried |
 |---|---|---|---|---|
-| [B110](B110-input-freed-with-no-output.md) | Input was freed with no output |  | [replacements.rs](../../crates/sim/tests/main/replacements.rs) | No fix was tried |
 | [C88](C88-members-of-etcd-do-not-start.md) | Members of etcd do not start beside one with a damaged database |  | [test_etcd_members.py](../../tests/control/test_etcd_members.py) | A damaged log is mended. To start without a member whose etcd had failed lost a commit |
 | [C115](C115-up-with-an-old-disk-after-a-rejoin.md) | `retune up --etcd` does not come up with an old disk just after another member has rejoined |  | [test_operating_old_etcd.py](../../checks/finds/operating/test_operating_old_etcd.py) | No fix was tried |
 | [C101](C101-a-client-that-missed-many-leaders.md) | A viewer or a Python `Cluster` that has missed about 300 leaders is refused |  | [test_absent_client.py](../../tests/control/test_absent_client.py) | No safe fix is known |
@@ -107,6 +106,7 @@ Under cost, "protocol" and "format" mean that messages or the control store have
 | [A145](A145-a-lagging-clock-beside-a-delay.md) | A lagging clock was believed once the rest of the array was delayed | with its tests | [lagging.rs](../../crates/gateway/tests/main/lagging.rs) | A path with a steady delay stays doubted if the others get it too |
 | [A146](A146-half-of-the-clocks.md) | If half of the clocks were wrong alike, they could be believed for good | with its tests | [lagging.rs](../../crates/gateway/tests/main/lagging.rs) | Protocol. The right half is doubted too |
 | [B106](B106-a-vote-from-inside-a-burst.md) | The leader kept a vote from inside a burst, and timely heaps were doubted | with its tests | [clocks.rs](../../crates/gateway/tests/main/clocks.rs) | None |
+| [B110](B110-input-freed-with-no-output.md) | The simulator took discarded input for lost | with its tests | [replacements.rs](../../crates/sim/tests/main/replacements.rs) | None |
 | [A121](A121-a-lagging-clock-beside-early-heaps.md) | A clock that lagged was believed while the other antennas' heaps looked early | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | A lone antenna that falls behind is salvaged |
 | [A120](A120-elections-widen-the-clock.md) | Each change of leader widened the tolerance for a clock that was ahead | with its tests | [adversary.rs](../../crates/gateway/tests/main/adversary.rs) | Protocol |
 | [A106](A106-a-clock-ahead-of-a-short-wait.md) | A gateway believed a clock that was up to 0.1 s ahead, even with a shorter `--wait` | with its tests | [test_short_wait.py](../../tests/gateway/test_short_wait.py) |  |

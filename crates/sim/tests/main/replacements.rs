@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use retune_sim::scenario::{Change, Step, When};
-use retune_sim::{Fault, Promise, Return, Scenario, Sweep, Target, open_bug};
+use retune_sim::{Fault, Return, Scenario, Target};
 
-use crate::{breaks_only, holds};
+use crate::holds;
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
@@ -62,7 +62,7 @@ fn the_promises_hold_under_faults_while_replaced_programs_are_forgotten() {
 
 #[test]
 fn the_promises_hold_under_faults_while_guests_that_read_each_other_are_forgotten() {
-    let Sweep { tally, failures } = breaks_only(Promise::NothingDiscarded, 0..8, |seed| {
+    let tally = holds(0..8, |seed| {
         let mut scenario = Scenario { faults: late_faults(seed, 45_000), ..night(seed, 16) };
         let removal = Change::Remove { discard_unread: seed % 2 == 0 };
         let turns =
@@ -71,7 +71,5 @@ fn the_promises_hold_under_faults_while_guests_that_read_each_other_are_forgotte
             (0..36).map(|turn| (ms(1000 + 1800 * turn), turns[turn as usize % 6])).collect();
         scenario
     });
-    assert!(failures.iter().all(|&(seed, _)| seed == 6), "a promise was broken");
-    open_bug("B110", || assert!(failures.is_empty()));
     assert!(tally.forgotten_guests >= 24 && tally.failed_guests > 0 && tally.faults >= 24, "{tally:?}");
 }
