@@ -197,3 +197,12 @@ The sixth is 200 machines again, with the build that has the mends from the fift
 5. Do guarded switches stall at that size?
 
 [Where the time goes](where-the-time-goes.md) has the answers.
+
+## The seventh set and those after it: the questions, written before the machines were borrowed
+
+Six small machines first try the scripts for a few minutes. Stolen cores, and tunnels that cost processor time, exist only on the large sets.
+
+1. If a weak machine only sends its samples, and neither stores nor computes, what rate holds with sources that stay?
+2. What rate holds when sources move, and how many move in a minute?
+3. Of the 0.7 cores that the tunnel and the kernel take, how much goes to small packets?
+4. Are sound plans kept at that size, and does a switch behind 2 TB stall?
