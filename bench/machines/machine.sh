@@ -196,7 +196,7 @@ check() {
 thin() {
     awk -F '[:,]' '
         /"sent"/ { next }
-        { slot = /"acknowledged"/ ? int($2 * 20) : "other" NR }
+        { slot = /"acknowledged"/ ? int($2 * 20) " of slice " $6 : "other" NR }
         NR > 1 && slot != held_slot && held != "" { print held }
         { held = $0; held_slot = slot }
         END { if (held != "") print held }'

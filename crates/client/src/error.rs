@@ -145,6 +145,11 @@ impl Error {
         matches!(self, Error::OutcomeUnknown(_) | Error::Failed(Failure::OutcomeUnknown))
     }
 
+    /// Whether a source has ended only because another now sends its slice.
+    pub fn is_slice_taken(&self) -> bool {
+        matches!(self, Error::Failed(Failure::Fenced))
+    }
+
     pub(crate) fn gap(end: u64, start: u64) -> Error {
         Error::Invalid(format!("the input has {end} tokens, so starting at {start} would leave a gap"))
     }

@@ -1,6 +1,7 @@
 //! The client library. A [`Client`] operates a cluster, and opens a [`Source`] to feed an input or a
 //! [`Consumer`] to read an output. A [`Feed`] and a [`Recording`] join those to files, and a
-//! [`gateway::Gateway`] to digitisers. A [`Retriever`] reads stored input back.
+//! [`gateway::Gateway`] to digitisers. A [`Retriever`] reads stored input back. A [`Supplier`] feeds whichever slices the
+//! cluster gives it.
 //!
 //! Each has a task of its own on the current tokio runtime, which rides out lost nodes and changes of
 //! leader unasked. Dropping a handle at any moment is as safe as a crash.
@@ -43,6 +44,7 @@ mod samples;
 mod source;
 mod stated;
 mod submit;
+mod supplier;
 mod viewer;
 
 pub use amend::{AddOptions, Added, RemoveOptions};
@@ -67,6 +69,7 @@ pub use samples::Samples;
 pub use source::{Receipts, Source, SourceOptions};
 pub use stated::Statements;
 pub use submit::SubmitOptions;
+pub use supplier::{Supplier, SupplierOptions};
 pub use viewer::Viewer;
 
 /// The subscription that holds every output unless others are asked for.

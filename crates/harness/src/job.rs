@@ -45,6 +45,12 @@ impl Job {
         let sources = taps(graph, &graph.inputs, &scenario.sources).context("in `sources`")?;
         let consumers = taps(graph, graph.outputs.kept(), &scenario.consumers).context("in `consumers`")?;
         ensure!(consumers.iter().any(Tap::is_punctual), "at least one consumer must not be `behind`");
+        let suppliers = scenario.cluster.suppliers;
+        ensure!(
+            suppliers == 0 || suppliers >= sources.len(),
+            "each of the {} sources needs a supplier to begin it; raise `cluster.suppliers`",
+            sources.len()
+        );
         for (index, input) in graph.inputs.iter().enumerate() {
             let whole = &graph[input.stream].shape;
             let own = || sources.iter().filter(|tap| tap.endpoint == index);

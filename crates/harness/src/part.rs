@@ -57,7 +57,7 @@ impl Part<'_> {
             if other_bytes {
                 sender.forge().await?;
             }
-            sender.run().await
+            if trial.scenario.cluster.suppliers > 0 { sender.supply().await } else { sender.run().await }
         };
         let outcome = self.runtime_for(who)?.block_on(work);
         outcome.inspect_err(|error| log.note(Event::Rejected { client: who, why: format!("{error:#}") }))
@@ -65,8 +65,15 @@ impl Part<'_> {
 
     /// A fast source sends on several links at once. A slow one is cheaper on one thread.
     fn runtime_for(&self, who: Who) -> std::io::Result<Runtime> {
-        let tap = self.trial.job.sources.get(who.number).filter(|_| who.role == Role::Source);
-        match tap.map_or(0, |tap| (self.trial.rate_of(tap) / RATE_A_THREAD).ceil() as usize) {
+        let may_send = |number| {
+            who.role == Role::Source && (number == who.number || self.trial.scenario.cluster.suppliers > 0)
+        };
+        let taps = self.trial.job.sources.iter().enumerate().filter(|&(number, _)| may_send(number));
+        match taps
+            .map(|(_, tap)| (self.trial.rate_of(tap) / RATE_A_THREAD).ceil() as usize)
+            .max()
+            .unwrap_or(0)
+        {
             0 | 1 => crate::runtime(),
             threads => {
                 Builder::new_multi_thread().worker_threads(threads.min(MAX_THREADS)).enable_all().build()

@@ -30,7 +30,7 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
-    /// Of a source, with counts of its input's tokens.
+    /// Of a source, with counts of its input's tokens. A supplier gives the number of the slice, and not its own.
     Sent {
         source: usize,
         upto: u64,
@@ -44,7 +44,7 @@ pub enum Event {
         source: usize,
         upto: u64,
     },
-    /// A restarted source was told how much of its slice the cluster has.
+    /// A restarted source, or a supplier that has taken it over, was told how much of its slice the cluster has.
     Adopted {
         source: usize,
         upto: u64,

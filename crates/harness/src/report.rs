@@ -130,6 +130,7 @@ impl Report {
         let without = summary(it.switches.iter().filter_map(|switch| switch.without_switch).collect());
         figures.extend(in_switches.map(|text| ("  in them", text)));
         figures.extend(without.map(|text| ("  without any", text)));
+        figures.extend(it.moved_slices.map(|moves| ("slices moved", moves.to_string())));
         figures.extend([
             (
                 "peak memory",

@@ -115,7 +115,7 @@ impl Trial {
             Role::Etcd if !self.scenario.cluster.etcd => 0,
             Role::Etcd | Role::Controller => self.scenario.controllers(),
             Role::Node => self.scenario.cluster.nodes,
-            Role::Source => self.job.sources.len(),
+            Role::Source => self.job.sources.len().max(self.scenario.cluster.suppliers),
             Role::Consumer => self.job.consumers.len(),
         })
     }

@@ -33,6 +33,8 @@ const OF_RUN: &[Figure<RunStatus>] = &[
     ("ingested_positions_total", "All input before this is acknowledged.", |it| it.ingested as f64),
     ("confirmed_positions_total", "All output before this is confirmed.", |it| it.floor as f64),
     ("store_used_ratio", "Of the room for input. At 1, ingress is held.", RunStatus::store_used),
+    ("suppliers", "Processes that send the slices which they are given.", |it| it.suppliers.len() as f64),
+    ("moved_slices_total", "Moves between suppliers under this leader.", |it| it.moved_slices as f64),
     ("tuning", "Whether the tuner is on.", |it| it.tuning.into()),
     ("switching", "Whether a plan is being prepared, or two overlap.", |it| {
         (it.preparing.or(it.undone).is_some() || it.plans.len() > 1).into()

@@ -89,6 +89,9 @@ struct Changes {
     /// Use so many nodes
     #[arg(long)]
     nodes: Option<usize>,
+    /// Have so many suppliers send the sources' slices, wherever the cluster places them. 0 pins the sources
+    #[arg(long)]
+    suppliers: Option<usize>,
     /// Start from this layout or plan file
     #[arg(long)]
     plan: Option<String>,
@@ -244,6 +247,7 @@ impl Changes {
         load.hold = self.hold.unwrap_or(load.hold);
         load.warm_up = self.warm_up.unwrap_or(load.warm_up);
         cluster.nodes = self.nodes.unwrap_or(cluster.nodes);
+        cluster.suppliers = self.suppliers.unwrap_or(cluster.suppliers);
         cluster.plan = self.plan.clone().or(cluster.plan.take());
         cluster.in_memory |= self.in_memory;
         cluster.encrypted |= self.encrypted;

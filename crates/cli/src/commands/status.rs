@@ -174,11 +174,14 @@ fn gateways(gateways: &[GatewayStatus]) -> String {
 
 fn clients(run: &RunStatus) -> Vec<String> {
     let presence = |connected| if connected { "connected" } else { "away" }.to_string();
-    let sources = run.sources.iter().map(|source| {
+    let sources = run.sources.iter().enumerate().map(|(index, source)| {
         let state = match source.end {
             Some(_) => "closed".into(),
             None if source.absent => "absent, filled with zeros".into(),
-            None => presence(source.connected),
+            None => match run.suppliers.iter().find(|it| it.sources.contains(&index)) {
+                Some(it) => format!("supplied from {}, {:.2} s late", it.host, it.late_seconds),
+                None => presence(source.connected),
+            },
         };
         [
             format!("{} {}..{}{}", source.input, source.range.0, source.range.1, source.other_axes),
@@ -209,6 +212,10 @@ fn clients(run: &RunStatus) -> Vec<String> {
     let tables = [
         is_amended.then(|| columns(["OUTPUT", "FROM", "UNTIL", "STATE"], outputs)),
         (!run.sources.is_empty()).then(|| columns(["SOURCE", "ACKNOWLEDGED", "STATE"], sources)),
+        (!run.suppliers.is_empty()).then(|| {
+            let (all, idle) = (run.suppliers.len(), run.suppliers.iter().filter(|it| it.sources.is_empty()));
+            format!("suppliers: {all}, idle: {}, slices moved: {}\n", idle.count(), run.moved_slices)
+        }),
         (!run.gateways.is_empty()).then(|| gateways(&run.gateways)),
         (!subscriptions.is_empty())
             .then(|| columns(["SUBSCRIPTION", "OUTPUT", "CONFIRMED", "STATE"], subscriptions)),

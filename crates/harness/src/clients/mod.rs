@@ -3,6 +3,7 @@
 pub mod consumer;
 pub mod gate;
 pub mod source;
+mod supplier;
 
 use std::path::Path;
 

@@ -24,6 +24,7 @@ const MOST_UNACKNOWLEDGED: f64 = 4e9;
 const MAKING_INTERVAL: f64 = 0.25;
 const FORGERS_PATIENCE: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Copy)]
 pub struct Sender<'a> {
     pub trial: &'a Trial,
     pub number: usize,
@@ -38,7 +39,11 @@ impl Sender<'_> {
         let source = self.number;
         let (_client, mut handle) = self.open().await?;
         self.log.note(Event::Adopted { source, upto: handle.position() });
-        let receipts = handle.receipts();
+        self.send_and_close(&mut handle).await
+    }
+
+    pub(super) async fn send_and_close(&self, handle: &mut Source) -> Result<()> {
+        let (source, receipts) = (self.number, handle.receipts());
         let mut noted = None;
         let mut note = |upto| {
             if noted.replace(upto) != Some(upto) {
@@ -56,14 +61,15 @@ impl Sender<'_> {
             }
         };
         let send = async {
-            self.send_all(&mut handle).await?;
+            self.send_all(handle).await?;
             anyhow::Ok(handle.close().await?)
         };
-        tokio::select! {
-            () = listen => {}
-            sent = send => sent?,
-        }
+        let sent = tokio::select! {
+            never = listen => never,
+            sent = send => sent,
+        };
         note(receipts.acknowledged());
+        sent?;
         self.log.note(Event::Closed { source });
         Ok(())
     }
@@ -117,7 +123,7 @@ impl Sender<'_> {
         let (job, source) = (&self.trial.job, self.number);
         let acknowledged =
             recollect(self.records, Role::Source.number(source))?.filter_map(|event| match event {
-                Event::Acknowledged { upto, .. } => upto.checked_sub(1),
+                Event::Acknowledged { source: slice, upto } if slice == source => upto.checked_sub(1),
                 _ => None,
             });
         let Some(last) = acknowledged.max() else { return Ok(()) };
@@ -140,25 +146,27 @@ impl Sender<'_> {
 
     async fn open(&self) -> Result<(Client, Source)> {
         let Trial { job, scenario, .. } = self.trial;
-        let tap = self.tap();
-        // The library must not hold the source up before the deadline would count against it anyway.
-        let room = (self.trial.rate_of(tap) * DEADLINE).min(MOST_UNACKNOWLEDGED) as usize;
         persist(self.log, scenario.load.window().end, async || {
             let client = Client::connect(self.cluster).await?;
-            let options = SourceOptions {
-                range: tap.range(),
-                slice: Default::default(),
-                unacknowledged_bytes: Some(room.max(MIN_WINDOW)),
-                packing: if scenario.cluster.packing { Packing::IfShorter } else { Packing::Never },
-                host: self.host.map(String::from),
-            };
-            let handle = client.source(&job.graph().inputs[tap.endpoint].name, options).await?;
+            let handle = client.source(&job.graph().inputs[self.tap().endpoint].name, self.options()).await?;
             Ok((client, handle))
         })
         .await
     }
 
-    fn tap(&self) -> &Tap {
+    pub(super) fn options(&self) -> SourceOptions {
+        // The library must not hold the source up before the deadline would count against it anyway.
+        let room = (self.trial.rate_of(self.tap()) * DEADLINE).min(MOST_UNACKNOWLEDGED) as usize;
+        SourceOptions {
+            range: self.tap().range(),
+            unacknowledged_bytes: Some(room.max(MIN_WINDOW)),
+            packing: if self.trial.scenario.cluster.packing { Packing::IfShorter } else { Packing::Never },
+            host: self.host.map(String::from),
+            ..SourceOptions::default()
+        }
+    }
+
+    pub(super) fn tap(&self) -> &Tap {
         &self.trial.job.sources[self.number]
     }
 }

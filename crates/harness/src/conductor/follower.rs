@@ -22,9 +22,10 @@ pub struct Follower<'a> {
 
 impl<'a> Follower<'a> {
     pub fn new(trial: &'a Trial, records: &Path) -> Follower<'a> {
+        let taps = Role::Source.first(trial.job.sources.len()).chain(trial.everyone(Role::Consumer));
+        let tokens: BTreeMap<Who, u64> = taps.map(|who| (who, 0)).collect();
         let clients = trial.everyone(Role::Source).chain(trial.everyone(Role::Consumer));
-        let tokens: BTreeMap<Who, u64> = clients.map(|who| (who, 0)).collect();
-        let files = tokens.keys().map(|who| file_of(records, who)).chain([file_of(records, CONDUCTOR)]);
+        let files = clients.map(|who| file_of(records, who)).chain([file_of(records, CONDUCTOR)]);
         Follower { trial, tails: files.map(Tail::new).collect(), tokens, finished: vec![], moved: 0.0 }
     }
 
@@ -34,7 +35,11 @@ impl<'a> Follower<'a> {
         for tail in &mut self.tails {
             for entry in tail.news()? {
                 let reached = match entry.event {
-                    Event::Acknowledged { source, upto } => Some((Role::Source.number(source), upto)),
+                    // Two suppliers may speak of one slice, in any order.
+                    Event::Acknowledged { source, upto } => {
+                        let who = Role::Source.number(source);
+                        Some((who, upto.max(self.tokens[&who])))
+                    }
                     Event::Received { consumer, ref tokens } => {
                         Some((Role::Consumer.number(consumer), tokens.end))
                     }

@@ -56,9 +56,10 @@ impl<'a> History<'a> {
             end: 0.0,
             abandoned: None,
         };
+        let mut acknowledgements = vec![];
         for &Entry { at, ref event } in entries {
             match *event {
-                Event::Acknowledged { source, upto } => history.acknowledged[source].raise(at, upto as f64),
+                Event::Acknowledged { source, upto } => acknowledgements.push((at, source, upto)),
                 Event::Received { consumer, ref tokens } => {
                     history.received[consumer].raise(at, tokens.end as f64)
                 }
@@ -68,6 +69,11 @@ impl<'a> History<'a> {
                 _ => {}
             }
             history.end = history.end.max(at);
+        }
+        // Those of a slice that has moved are in several files.
+        acknowledgements.sort_by(|a, b| a.0.total_cmp(&b.0));
+        for (at, source, upto) in acknowledgements {
+            history.acknowledged[source].raise(at, upto as f64);
         }
         history
     }

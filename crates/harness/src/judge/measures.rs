@@ -28,6 +28,8 @@ pub struct Measures {
     pub refused_bytes: f64,
     pub refused_in_warm_up: f64,
     pub rejections: usize,
+    /// How often a supplier took a slice over, in the whole trial. `None` if there are no suppliers.
+    pub moved_slices: Option<usize>,
     pub switches: Vec<SwitchMeasure>,
     pub updates: Vec<UpdateMeasure>,
     pub faults: Vec<FaultMeasure>,
@@ -95,6 +97,12 @@ impl Measures {
             refused_bytes: history.refused(&window),
             refused_in_warm_up: history.refused(&(0.0..window.start)),
             rejections: history.events().filter(|(_, event)| matches!(event, Event::Rejected { .. })).count(),
+            moved_slices: (history.trial.scenario.cluster.suppliers > 0).then(|| {
+                history
+                    .events()
+                    .filter(|(_, event)| matches!(event, Event::Adopted { upto: 1.., .. }))
+                    .count()
+            }),
             updates: history.updates(),
             faults: history.faults(&switches),
             switches,

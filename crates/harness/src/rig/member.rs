@@ -5,6 +5,7 @@ use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::rc::Rc;
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
@@ -25,7 +26,7 @@ pub struct Member {
     /// Where its data really lies, beneath any layer.
     pub data: PathBuf,
     pub host: Option<Host>,
-    pub quota: Option<Quota>,
+    pub quota: Option<Rc<Quota>>,
     pub disk: Option<FaultyDisk>,
     pub clock: Option<FalseClock>,
     /// Whether a fault has given it reason to stop by itself.

@@ -153,20 +153,19 @@ impl<'a> Rig<'a> {
     }
 
     fn enrol(&mut self) -> Result<()> {
-        let job = &self.trial.job;
         for process in self.lineup.processes() {
             let who = process.name.parse().map_err(anyhow::Error::msg)?;
             let member = self.server(who, process)?;
             self.members.insert(who, RefCell::new(member));
         }
-        for who in Role::Source.first(job.sources.len()).chain(Role::Consumer.first(job.consumers.len())) {
+        for who in self.trial.everyone(Role::Source).chain(self.trial.everyone(Role::Consumer)) {
             let mut member = self.blank_member(who);
             member.cores = self.seating.clients.clone();
             self.members.insert(who, RefCell::new(member));
         }
         let scenario = &self.trial.scenario;
         for who in Role::Node.first(scenario.most_nodes()).filter(|_| scenario.cluster.core_share < 1.0) {
-            self.member(who).quota = Some(Quota::new().context("`core_share` needs control groups")?);
+            self.member(who).quota = Some(Quota::new().context("`core_share` needs control groups")?.into());
             self.throttle(who, 1.0)?;
         }
         for drift in scenario.drifts(self.trial.seed).iter().filter(|_| scenario.cluster.core_share == 1.0) {
@@ -175,7 +174,15 @@ impl<'a> Rig<'a> {
             if quota.is_none() && !self.notes.contains(&note) {
                 self.notes.push(note);
             }
-            self.member(drift.node).quota = quota;
+            self.member(drift.node).quota = quota.map(Into::into);
+        }
+        for drift in scenario.drifts(self.trial.seed).iter().filter(|it| it.is_of_whole_host()) {
+            let quota = self.member(drift.node).quota.clone().context("`whole_host` needs control groups")?;
+            let beside = self
+                .trial
+                .everyone(Role::Source)
+                .filter(|&it| self.shared_host(it) == Some(drift.node.number));
+            beside.for_each(|source| self.member(source).quota = Some(quota.clone()));
         }
         let mut named = self.trial.scenario.faults.iter().flat_map(|fault| fault.targets());
         named.try_for_each(|target| match target {

@@ -108,6 +108,10 @@ pub struct Cluster {
     // Halves the bytes between hosts. Off because the main job's sources are on other machines. Turn it on if
     // yours run beside nodes. See journal/harness.md.
     pub sources_beside_nodes: bool,
+    /// If not zero, so many suppliers take the sources' place and names, and the cluster moves the slices among them.
+    // Keeps a weak machine from holding up all output. Off because it needs samples that several machines can get.
+    // Turn it on if yours can, and your machines are unequal. See journal/placing-sources.md.
+    pub suppliers: usize,
     // Gives three controllers, of which a rival takes over in about 2.2 s. Off because etcd must be
     // installed. Turn it on for faults of the leader or of etcd. See journal/control-store.md.
     pub etcd: bool,
@@ -141,6 +145,7 @@ impl Default for Cluster {
             encrypted: false,
             least_rights: false,
             sources_beside_nodes: false,
+            suppliers: 0,
             etcd: false,
             tuner: true,
             hedging: true,
@@ -308,6 +313,10 @@ impl Scenario {
         ensure!(self.consumers.iter().all(|it| (0.0..1e6).contains(&it.behind)), "`behind` is in seconds");
         self.load.validate()?;
         self.slowdowns.iter().try_for_each(Slowdown::validate)?;
+        ensure!(
+            self.cluster.sources_beside_nodes || self.slowdowns.iter().all(|it| !it.whole_host),
+            "a slowdown of a `whole_host` needs `cluster.sources_beside_nodes`"
+        );
         self.pauses.iter().try_for_each(Pauses::validate)?;
         let mut unnamed = Vec::from_iter(Role::Node.first(self.cluster.nodes));
         for who in self.slowdowns.iter().flat_map(|slowdown| &slowdown.on) {

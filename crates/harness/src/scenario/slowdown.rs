@@ -27,6 +27,10 @@ pub struct Slowdown {
     #[serde(default)]
     pub from: f64,
     pub until: Option<f64>,
+    /// Whether the sources beside each node share its quota, as on a machine whose cores are being stolen.
+    // It has no gain: it stages another trouble. Off because it needs control groups. See journal/placing-sources.md.
+    #[serde(default)]
+    pub whole_host: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,6 +108,10 @@ impl Scenario {
 }
 
 impl Drift {
+    pub fn is_of_whole_host(&self) -> bool {
+        self.slowdown.whole_host
+    }
+
     pub fn speed(&self, time: f64) -> f64 {
         let Slowdown { shape, speed, period, from, until, .. } = self.slowdown;
         if time < from || until.is_some_and(|until| time >= until) {

@@ -215,6 +215,8 @@ impl Controller {
             fault: view.marks.fault.as_ref().map(ToString::to_string),
             outputs: outputs.collect(),
             gateways: self.ingest.gateways().status(self.now, graph),
+            suppliers: self.ingest.supply().status(self.now, run),
+            moved_slices: self.ingest.supply().moves(),
         }
     }
 

@@ -135,6 +135,7 @@ impl Request {
             }
             Submitting { .. } | FinishUpgrade { .. } => Ok(()),
             Gateway(report) => report.check_bounds(),
+            Supply(report) => report.check_bounds(),
             Fill { gaps, .. } => {
                 at_most("the number of gaps to fill", gaps.len(), MAX_FILLS)?;
                 let bounds = gaps.iter().flat_map(|gap| [gap.start, gap.end]);

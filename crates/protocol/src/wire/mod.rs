@@ -11,3 +11,4 @@ pub mod request;
 mod request_error;
 pub(crate) mod secret;
 pub mod status;
+pub mod supply;

@@ -13,6 +13,7 @@ use crate::model::block::SourceId;
 use crate::model::view::{Adopted, ClusterVersion, HostId, Run, RunId, TableEntry};
 use crate::wire::gateway::{GatewayReply, GatewayReport};
 use crate::wire::status::{Decision, Status};
+use crate::wire::supply::{SupplierReply, SupplierReport};
 use crate::{Epoch, Incarnation, Right, Secret, ViewVersion};
 
 pub use super::request_error::RequestError;
@@ -208,6 +209,8 @@ pub enum Request {
     LeaveHistory {
         name: String,
     },
+    /// A supplier's report, which replaces its last. It is cheap enough to send often.
+    Supply(Box<SupplierReport>),
 }
 
 /// What a new incarnation of a source concludes from its recovery scan.
@@ -333,6 +336,7 @@ pub enum Reply {
     Stored {
         tokens: u64,
     },
+    Supply(SupplierReply),
 }
 
 impl Request {
@@ -344,6 +348,7 @@ impl Request {
                 | Request::LatestStatus
                 | Request::Why
                 | Request::Gateway(_)
+                | Request::Supply(_)
                 | Request::Stored { .. }
         )
     }
@@ -366,6 +371,7 @@ impl Request {
         FIXED_BYTES
             + match self {
                 Request::Gateway(report) => report.memory_bytes(),
+                Request::Supply(report) => report.memory_bytes(),
                 Request::Adopt { adoption, .. } => size_of_val(adoption.found.strays.as_slice()),
                 Request::Fill { gaps, .. } => size_of_val(gaps.as_slice()),
                 Request::Mark { note, .. } => note.len(),
@@ -378,7 +384,7 @@ impl Request {
         use Request::*;
         match self {
             Status | LatestStatus | Why | Stored { .. } => Right::Watch,
-            Gateway(_) => Right::Feed,
+            Gateway(_) | Supply(_) => Right::Feed,
             Open { .. } | Renew { .. } | Adopt { .. } | Fill { .. } | Rejoin { .. } | Mark { .. } => {
                 Right::Feed
             }

@@ -137,6 +137,20 @@ pub struct RunStatus {
     pub outputs: Vec<OutputStatus>,
     /// The SPEAD gateways that are connected to the controller.
     pub gateways: Vec<GatewayStatus>,
+    pub suppliers: Vec<SupplierStatus>,
+    /// How often a supplier has taken a slice over, since this controller began to lead.
+    pub moved_slices: u64,
+}
+
+/// A process that sends whichever slices of an input the leader gives it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SupplierStatus {
+    pub input: String,
+    pub host: String,
+    /// Its slices, as indices into [`RunStatus::sources`]. An idle one has none.
+    pub sources: Vec<usize>,
+    /// By how much it trails the median supplier.
+    pub late_seconds: f64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

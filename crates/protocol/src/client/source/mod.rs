@@ -17,6 +17,7 @@ mod opening;
 mod recovery_scan;
 mod released;
 mod renewal;
+mod standby;
 mod writer;
 
 use std::ops::Range;
@@ -75,6 +76,8 @@ pub struct Source {
     host: Option<HostId>,
     run: RunId,
     secret: Secret,
+    /// Whether it waits to be given a slice.
+    is_standby: bool,
     phase: Phase,
     /// The request for a renewal, when the next may be made, and the writer that the caller uses until it is over.
     renewal: Option<u64>,
@@ -121,6 +124,7 @@ impl Source {
             host: None,
             run,
             secret,
+            is_standby: false,
             phase: Phase::Opening(None),
             renewal: None,
             next_renewal: Time::ZERO,
@@ -363,7 +367,7 @@ impl Source {
     }
 
     fn advance(&mut self) -> Result<(), Failure> {
-        let Some(run) = check_run(&self.agent, self.run)? else { return Ok(()) };
+        let Some(run) = check_run(&self.agent, self.run)?.filter(|_| !self.is_standby) else { return Ok(()) };
         self.take_over(run)?;
         if self.renewal.is_none()
             && self.fenced_at.is_some_and(|since| self.agent.now > since + FENCE_VIEW_TIMEOUT)
@@ -468,6 +472,8 @@ impl Client for Source {
     fn watch(&mut self) {
         if let Phase::Writing(writer) = &mut self.phase {
             writer.copies.tick(&mut self.agent);
+        }
+        if self.is_standby || matches!(self.phase, Phase::Writing(_)) {
             self.keep_alive.tick(&mut self.agent, |agent| agent.view().roster.serving().collect());
         }
     }

@@ -205,6 +205,11 @@ impl Writer {
         !self.sealed.is_empty() || self.is_storing(self.last_frame())
     }
 
+    /// See [`Source::stored_frames`](super::Source::stored_frames).
+    pub fn stored_frames(&self) -> u64 {
+        self.last_frame().saturating_sub((self.copies.block_count() + self.sealed.len()) as u64)
+    }
+
     fn is_storing(&self, last_frame: u64) -> bool {
         self.copies.oldest().is_some_and(|(frame, _)| frame <= last_frame)
     }

@@ -50,7 +50,7 @@ pub fn check_room(view: &View, request: &Request) -> Checked {
         Submitting { .. } | Stop { .. } | Tune { .. } | SetTable { .. } | Drain { .. } | Forget { .. } => {
             Ok(())
         }
-        Status | LatestStatus | Why | Stored { .. } | Gateway(_) | FinishUpgrade { .. } => Ok(()),
+        Status | LatestStatus | Why | Stored { .. } | Gateway(_) | Supply(_) | FinishUpgrade { .. } => Ok(()),
         Confirm { .. } | Unsubscribe { .. } | Rejoin { .. } | Renew { .. } => Ok(()),
     }
 }

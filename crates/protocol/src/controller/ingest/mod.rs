@@ -13,6 +13,7 @@ mod gateways;
 mod inventory_poll;
 mod silence;
 pub mod sources;
+mod supply;
 
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use self::dealer::Dealer;
 use self::gateways::Gateways;
 use self::inventory_poll::InventoryPolls;
 use self::silence::Silences;
+use self::supply::Supply;
 use crate::model::block::SourceId;
 use crate::model::deals::DealLog;
 use crate::model::view::View;
@@ -35,6 +37,7 @@ pub struct Ingest {
     silences: Silences,
     inventory_polls: InventoryPolls,
     gateways: Gateways,
+    supply: Supply,
 }
 
 impl Ingest {
@@ -46,12 +49,13 @@ impl Ingest {
             silences: Silences::of_new_leader(now),
             inventory_polls: InventoryPolls::default(),
             gateways: Gateways::default(),
+            supply: Supply::default(),
         }
     }
 
     /// Forgets what belongs to the run that has been stopped. The dealer goes on until the stop is committed.
     pub fn end_run(&mut self) {
-        (self.absences, self.silences, self.inventory_polls, self.gateways) = Default::default();
+        (self.absences, self.silences, self.inventory_polls, self.gateways, self.supply) = Default::default();
     }
 
     /// Records a source's report. `has_advanced` says that more of its tokens are acknowledged than before.

@@ -59,8 +59,8 @@ impl Controller {
 
     pub(in crate::controller) fn hold_query(&mut self, query: Pending) {
         let version = match query.request {
-            // Gateways ask many times a second, also while the store hangs, and act only through other requests.
-            Request::Gateway(_) => self.log.term_began,
+            // These ask many times a second, also while the store hangs, and act only through other requests.
+            Request::Gateway(_) | Request::Supply(_) => self.log.term_began,
             _ => self.confirmation(),
         };
         let (right, is_due) = (self.callers.right_of(query.link), version <= self.log.committed.version());

@@ -141,6 +141,13 @@ impl Controller {
                 let reply = self.ingest.hear_gateway(observed!(self), pending.link, *report)?;
                 return Ok(Reply::Gateway(Box::new(reply)));
             }
+            Request::Supply(report) => {
+                return self
+                    .ingest
+                    .hear_supplier(observed!(self), pending.arrived, *report)
+                    .map(Reply::Supply)
+                    .map_err(Into::into);
+            }
             Request::Stored { input, range } => {
                 return self.ingest.stored(observed!(self), input, &range, pending);
             }

@@ -197,6 +197,16 @@ impl Dealer {
         shares.filter(|_| total > 0.0).collect()
     }
 
+    /// How long before `now` a frame set out. Zero if it had not.
+    pub fn age(&self, now: Time, frame: u64) -> Duration {
+        now.saturating_sub(self.frontier.passed(frame).unwrap_or(now))
+    }
+
+    /// How well a node keeps up with its frames, from 0 to 1.
+    pub fn fitness(&self, node: NodeId) -> Option<f64> {
+        self.nodes.get(&node).map(|seat| seat.weight.fitness())
+    }
+
     /// Returns whether the node waits for a deal that has been made already.
     pub fn hear(&mut self, now: Time, node: NodeId, load: Load) -> bool {
         if load.run != self.run {

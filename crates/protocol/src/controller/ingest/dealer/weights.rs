@@ -85,6 +85,10 @@ impl Weight {
         self.tried * self.observed.unwrap_or(1.0)
     }
 
+    pub fn fitness(&self) -> f64 {
+        self.share * self.health()
+    }
+
     /// Its claim to the next frame, if it has `waited` for so many. A node's turn comes at about the `total` of the shares.
     ///
     /// Waiting makes up for any low weight in the end, and that is how a node is tried again. It makes up for little of
