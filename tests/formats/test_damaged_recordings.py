@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from made_files import (
+from files_kit import (
     RATE,
     SAMPLES,
     Shell,

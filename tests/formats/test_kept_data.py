@@ -6,7 +6,7 @@ import tomllib
 
 import numpy as np
 import pytest
-from made_files import Shell, copying, read_filterbank
+from files_kit import Shell, copying, read_filterbank
 from testbed import eventually
 
 TOKEN = '{ token = "f32[beam=3, channel=8]", band = { middle = 1400e6, width = 8e6, order = "falling" } }'

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from astropy.time import Time
-from made_files import Shell, copying, dada, filterbank, guppi_block, read_dada, vdif_frames, voltages
+from files_kit import Shell, copying, dada, filterbank, guppi_block, read_dada, vdif_frames, voltages
 
 import retune
 
