@@ -20,6 +20,7 @@ and [words.md](words.md) explains the words of older entries. In reading order:
 - [The correlator](correlate.md): its kernel, windows that skip spectra, and calibration.
 - [Calibration that knows when it does not know](knowing-the-gains.md): one test for each antenna, two skies that look alike, and the delays.
 - [Real hardware's inputs](hardware-inputs.md): declared bands, sources of rectangles, packed samples, and spectra in any order.
+- [Reprocessing](reprocessing.md): many recordings in one command, sorted by their headers, with files that are whole or absent.
 - [The schedule](the-schedule.md): scans as labelled versions of tables, so that a dead scheduler mislabels nothing; calibration scans, and UVH5.
 - [The signal's health](signal-levels.md): each feed's power and clipping, from a fixed amount of samples a second.
 - [A real sky](real-sky.md): other samples, two polarisations and tracking as options of the one fused kernel, and one source of times and frequencies.

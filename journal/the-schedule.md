@@ -71,3 +71,9 @@ The test of the manual's night takes 74 core-seconds. Twice, a night of 24 scans
 - The check that no token mixes two scans compared the outputs' times exactly, and refused night.toml's own visibilities. Their flags reach to the end of a stretch, so they are up to half a spectrum later.
 - Stretches are decided up to the horizon, which runs ahead of the samples. So a scan that a closed stream had cut short was reported as complete. Each recorder now notes where its output ended.
 - A restarted scheduler refused a file with a mistake that the running one had only logged. A crash after a bad edit would have cost the rest of the night.
+
+## Tried from the manual alone
+
+Somebody who had not written the scheduler followed [the guide](../docs/night.md) with a release build of 185a0c16, and found nothing wrong.
+During that night a scan was shortened, and an active gateway, the scheduler and a node were killed. The scheduler was away for 6 s. All four scans were complete at their new times, and the guide's script opened their files and found the line in its channel.
+Twelve mistakes in the two files were each refused with their cause. A file with a byte-order mark and CRLF, and times with an offset or with no zone, gave the same scans.

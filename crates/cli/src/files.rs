@@ -65,7 +65,8 @@ impl FileArgs {
             paths(&self.inputs, &graph.inputs, "input")?,
             paths(&self.outputs, graph.outputs.kept(), "output")?,
         );
-        files.inputs = self.open_inputs(loaded, &inputs)?;
+        let inputs = Vec::from_iter(inputs.iter().map(|path| Vec::from_iter(path.map(PathBuf::from))));
+        files.inputs = open_inputs(loaded, &inputs, &self.flags, self.count)?;
         if self.count.is_some() && !files.inputs.iter().any(|input| matches!(input, Reader::Count(_))) {
             bail!(help = "leave out --count", "the program runs for as long as its input files last");
         }
@@ -76,7 +77,7 @@ impl FileArgs {
         if self.outputs.is_empty() {
             note!("note: nothing will be saved; add --output {}=FILE.npy", graph.outputs[0].name);
         }
-        let inputs = inputs.into_iter().flatten().map(PathBuf::from);
+        let inputs = inputs.into_iter().flatten();
         let tables = (0..graph.tables.len()).filter_map(|table| loaded.table_file(TableId(table)));
         self.check_outputs(inputs.chain(tables).chain([loaded.program.file.clone().into()]).collect())?;
         let claim = |path: &str| claim(path.as_ref(), self.force || is_recomputable(path.as_ref()));
@@ -87,50 +88,6 @@ impl FileArgs {
             files.outputs.push(file.transpose()?);
         }
         Ok(files)
-    }
-
-    fn open_inputs(&self, loaded: &Loaded, paths: &[Option<&str>]) -> Result<Vec<Reader>> {
-        let (graph, stated) = (&loaded.graph, Stated::of(&loaded.program)?);
-        let mut readers = Vec::from_iter(paths.iter().map(|_| None));
-        let mut free_flags = graph.input(&self.flags).filter(|&it| paths[it].is_none());
-        for (input, path) in paths.iter().enumerate().filter_map(|(input, path)| Some((input, (*path)?))) {
-            let Endpoint { name, stream, .. } = &graph.inputs[input];
-            let reader = Reader::open(
-                &[path],
-                &graph[*stream].shape,
-                &expected_of(graph, input, Position(0), &stated),
-            );
-            let reader = reader.into_diagnostic()?;
-            if let Some((band, contents)) = graph[*stream].band.zip(reader.contents()) {
-                let shape = &graph[*stream].shape;
-                let channels = shape.axis(CHANNEL).map_or(1, |it| shape.axes[it].len);
-                refuse_other_band(contents.contradiction(&band, 0..channels, channels), name, &band)?;
-            }
-            let flags = flag_grid(graph, input, &self.flags).and_then(|grid| reader.flags(&grid));
-            match free_flags.take_if(|_| flags.is_some()) {
-                Some(free) => readers[free] = flags,
-                None => refuse_damage(reader.contents(), name, &self.flags)?,
-            }
-            for omission in reader.contents().iter().flat_map(|it| &it.notes) {
-                note!("note: {omission}");
-            }
-            readers[input] = Some(reader);
-        }
-        let or_count = |(reader, Endpoint { name, stream, .. }): (Option<Reader>, &Endpoint)| {
-            let counted =
-                Reader::count(self.count.unwrap_or(0), &graph[*stream].shape).filter(|_| name == COUNT);
-            match (reader, counted) {
-                (Some(reader), _) => Ok(reader),
-                (None, Some(counted)) if self.count.is_some() => Ok(counted),
-                (None, Some(_)) => {
-                    bail!(help = "add --count 1000", "nothing says how long the program is to run")
-                }
-                (None, None) => {
-                    bail!(help = format!("add --input {name}=FILE.npy"), "the input `{name}` has no file")
-                }
-            }
-        };
-        readers.into_iter().zip(&graph.inputs).map(or_count).collect()
     }
 
     /// `used` are the files that are read. Not even `--force` overwrites one of those.
@@ -147,10 +104,67 @@ impl FileArgs {
     }
 }
 
+/// Takes the files of each of the graph's inputs. Flags and a count need none.
+pub fn open_inputs(
+    loaded: &Loaded,
+    paths: &[Vec<PathBuf>],
+    flags_input: &str,
+    count: Option<u64>,
+) -> Result<Vec<Reader>> {
+    let (graph, stated) = (&loaded.graph, Stated::of(&loaded.program)?);
+    let mut readers = Vec::from_iter(paths.iter().map(|_| None));
+    let mut free_flags = graph.input(flags_input).filter(|&it| paths[it].is_empty());
+    for (input, paths) in paths.iter().enumerate().filter(|(_, paths)| !paths.is_empty()) {
+        let Endpoint { name, stream, .. } = &graph.inputs[input];
+        let reader =
+            Reader::open(paths, &graph[*stream].shape, &expected_of(graph, input, Position(0), &stated));
+        let reader = reader.into_diagnostic()?;
+        if let Some((band, contents)) = graph[*stream].band.zip(reader.contents()) {
+            let shape = &graph[*stream].shape;
+            let channels = shape.axis(CHANNEL).map_or(1, |it| shape.axes[it].len);
+            refuse_other_band(contents.contradiction(&band, 0..channels, channels), name, &band)?;
+        }
+        let flags = flag_grid(graph, input, flags_input).and_then(|grid| reader.flags(&grid));
+        match free_flags.take_if(|_| flags.is_some()) {
+            Some(free) => readers[free] = flags,
+            None => refuse_damage(reader.contents(), name, flags_input)?,
+        }
+        for omission in reader.contents().iter().flat_map(|it| &it.notes) {
+            note!("note: {omission}");
+        }
+        readers[input] = Some(reader);
+    }
+    let or_count = |(reader, Endpoint { name, stream, .. }): (Option<Reader>, &Endpoint)| {
+        let counted = Reader::count(count.unwrap_or(0), &graph[*stream].shape).filter(|_| name == COUNT);
+        match (reader, counted) {
+            (Some(reader), _) => Ok(reader),
+            (None, Some(counted)) if count.is_some() => Ok(counted),
+            (None, Some(_)) => {
+                bail!(help = "add --count 1000", "nothing says how long the program is to run")
+            }
+            (None, None) => {
+                bail!(help = format!("add --input {name}=FILE.npy"), "the input `{name}` has no file")
+            }
+        }
+    };
+    readers.into_iter().zip(&graph.inputs).map(or_count).collect()
+}
+
 /// `found` is what the files' headers have that contradicts the input's band.
 pub fn refuse_other_band(found: Option<String>, input: &str, band: &DeclaredBand) -> Result<()> {
     let Some(found) = found else { return Ok(()) };
     bail!(help = "correct the input's `band`", "these files have {found}, but `{input}` is {band}")
+}
+
+/// For an input that declares no band.
+pub fn refuse_unusual_band(contents: Option<&Contents>, stated: &Stated) -> Result<()> {
+    let Some(keys) = contents.and_then(|it| it.unusual_band).filter(|_| stated.frequency.is_some()) else {
+        return Ok(());
+    };
+    bail!(
+        help = "mirror or shift the spectrum and correct the header, or take `frequency` out of the program",
+        "these files have {keys}, but the program's `frequency` is the middle of an upper sideband"
+    )
 }
 
 pub fn flag_grid(graph: &Graph, input: usize, flags: &str) -> Option<FlagGrid> {
@@ -193,7 +207,7 @@ impl Output {
 }
 
 /// The path given for each endpoint.
-fn paths<'a>(
+pub fn paths<'a>(
     given: &'a [(String, String)],
     endpoints: &[Endpoint],
     what: &str,

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod commands;
+mod computing;
 mod display;
 mod draft;
 mod etcd;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use miette::{Result, bail};
 use retune_graph::{Rectangle, Shape, Slice};
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct SliceArgs {
     /// Only this part of an axis, such as antenna=0..64 or beam=7
     #[arg(long, value_name = "AXIS=FIRST..END", value_parser = axis_range)]

@@ -60,7 +60,7 @@ pub use flags::check_fill;
 pub use history::SavedHistory;
 pub use packers::MIN_WINDOW;
 pub use record::check_notes;
-pub use recording::{Format, Recording, RecordingEvent, SpeadOptions, Transport};
+pub use recording::{Format, OutputFiles, OutputWriter, Recording, RecordingEvent, SpeadOptions, Transport};
 pub use retriever::{Retrieval, Retriever};
 pub use retune_net::ClusterFile;
 pub use retune_protocol::request::{NodeSelection, Switch, Target};

@@ -26,6 +26,8 @@ pub struct Contents {
     /// Its rate is that of tokens. Its start is that of the token `tokens_since_start` before the first.
     pub stated: Stated,
     pub tokens_since_start: u64,
+    /// The name of what was observed.
+    pub source_name: Option<String>,
     /// A name on which all files of the observation agree, and which of that observation's tokens is our first.
     pub place: Option<(String, u64)>,
     /// The same in the headers' own terms, which also places a file that is too short to show its rate.

@@ -25,6 +25,7 @@ struct Header {
     numbers: BTreeMap<String, f64>,
     /// Each channel's `fchannel`, in megahertz. It takes the place of `fch1` and `foff`.
     table: Vec<f64>,
+    source_name: Option<String>,
 }
 
 impl Reader {
@@ -56,6 +57,7 @@ impl Reader {
             tokens,
             token_bytes: shape.bytes(),
             stated: header.stated(),
+            source_name: header.source_name.clone(),
             counter: header.counter(),
             is_inverted: bandwidth.filter(|it| it.is_normal()).map(|it| it < 0.0),
             bandwidth: bandwidth.filter(|it| it.is_normal()),
@@ -80,13 +82,17 @@ impl Header {
             b"\0\0\0\x0cHEADER_START" => return unfit("it is big-endian; rewrite it as little-endian"),
             _ => return unfit("this is not a SIGPROC filterbank, which begins with HEADER_START"),
         }
-        let (mut numbers, mut table) = (BTreeMap::new(), Vec::new());
+        let (mut numbers, mut table, mut source_name) = (BTreeMap::new(), Vec::new(), None);
         loop {
             let key = text(file)?;
             let number = match &key[..] {
-                "HEADER_END" => return Ok(Header { numbers, table }),
+                "HEADER_END" => return Ok(Header { numbers, table, source_name }),
                 "FREQUENCY_START" | "FREQUENCY_END" => continue,
-                "source_name" | "rawdatafile" => {
+                "source_name" => {
+                    source_name = Some(text(file)?);
+                    continue;
+                }
+                "rawdatafile" => {
                     text(file)?;
                     continue;
                 }

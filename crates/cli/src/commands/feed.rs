@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use indicatif::ProgressBar;
 use miette::{IntoDiagnostic, Result, bail};
 use retune_client::{
     Client, Error, Failure, Feed as Feeding, FeedOptions, FeedPosition, Flags, Samples, SourceOptions,
@@ -11,7 +12,7 @@ use retune_formats::{Observation, Stated};
 use retune_graph::{Graph, Position, Slice};
 
 use crate::cluster::ClusterArgs;
-use crate::files::{FLAGS, flag_grid, refuse_damage, refuse_other_band};
+use crate::files::{FLAGS, flag_grid, refuse_damage, refuse_other_band, refuse_unusual_band};
 use crate::log::note;
 use crate::moment::Moment;
 use crate::progress::{byte_counter, explaining_stalls, waiting};
@@ -75,7 +76,7 @@ fn refuse_other_labels(samples: &Samples, stated: Stated, graph: &Graph, input: 
     Ok(())
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 #[command(group = clap::ArgGroup::new("samples"))]
 pub struct Feed {
     input: String,
@@ -181,91 +182,108 @@ impl Feed {
     }
 
     pub fn run(self, cluster: &ClusterArgs) -> Result<()> {
-        cluster.with_sender(self.rate, async |client| {
-            let graph = client.graph().await.into_diagnostic()?;
-            let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
-            let slice = self.slice.slice()?;
-            let options = SourceOptions { slice: slice.clone(), host: self.host.clone(), ..SourceOptions::default() };
-            if self.from.is_empty() && self.sky.is_none() && self.count.is_none() {
-                return waiting(&client, retune_client::close_input(&client, &self.input, options)).await.into_diagnostic();
+        cluster.with_sender(self.rate, async |client| self.send(client, byte_counter).await)
+    }
+
+    /// The whole of an input, from files whose headers the caller has dealt with.
+    pub fn of_all(input: &str, from: &[PathBuf], flags: &str) -> Feed {
+        let (input, from, flags) = (input.into(), from.into(), flags.into());
+        Feed { input, from, flags, close: true, relabel: true, ..Feed::default() }
+    }
+
+    /// `counter` makes the bar, given the bytes that are left.
+    pub async fn send(self, client: Client, counter: impl FnOnce(Option<u64>) -> ProgressBar) -> Result<()> {
+        let graph = client.graph().await.into_diagnostic()?;
+        let (input, shape) = retune_client::find_input(&graph, &self.input).into_diagnostic()?;
+        let slice = self.slice.slice()?;
+        let options =
+            SourceOptions { slice: slice.clone(), host: self.host.clone(), ..SourceOptions::default() };
+        if self.from.is_empty() && self.sky.is_none() && self.count.is_none() {
+            return waiting(&client, retune_client::close_input(&client, &self.input, options))
+                .await
+                .into_diagnostic();
+        }
+        let statements = client.statements().into_diagnostic()?;
+        let at = match self.at {
+            Some(Moment::Time(time)) => {
+                Some(graph.input_before(input, statements.position_at(time).into_diagnostic()?))
             }
-            let statements = client.statements().into_diagnostic()?;
-            let at = match self.at {
-                Some(Moment::Time(time)) => Some(graph.input_before(input, statements.position_at(time).into_diagnostic()?)),
-                Some(Moment::Sample(token)) => Some(token),
-                None => None,
-            };
-            let first = self.first_position(&client, &graph, input, at).await?;
-            let mut stated = statements.of_input(input, first);
-            // A file that will not do must not cost a running source its place.
-            let samples = match (self.sky, self.count.map(|count| Samples::count(count, shape))) {
-                (_, Some(Some(counted))) => Ok(counted),
-                (_, Some(None)) => {
-                    bail!(help = "use --from or --sky", "`{}` is {shape}, not a count", self.input)
-                }
-                (None, None) => self.files(&statements, &graph, input, &slice, first),
-                (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
-            };
-            let mut samples = samples.into_diagnostic()?;
-            let grid = flag_grid(&graph, input, &self.flags);
-            let flags = grid.as_ref().map(|it| samples.flags(it, &slice)).transpose().into_diagnostic()?;
-            let flags = flags.flatten().zip(grid);
-            if flags.is_none() {
-                refuse_damage(samples.contents(), &self.input, &self.flags)?;
+            Some(Moment::Sample(token)) => Some(token),
+            None => None,
+        };
+        let first = self.first_position(&client, &graph, input, at).await?;
+        let mut stated = statements.of_input(input, first);
+        // A file that will not do must not cost a running source its place.
+        let samples = match (self.sky, self.count.map(|count| Samples::count(count, shape))) {
+            (_, Some(Some(counted))) => Ok(counted),
+            (_, Some(None)) => {
+                bail!(help = "use --from or --sky", "`{}` is {shape}, not a count", self.input)
             }
-            if !self.burst.is_empty() {
-                samples = samples.with_bursts(&self.burst, &stated).into_diagnostic()?;
-            }
-            let has_labels = stated.sample_rate.is_some() && stated.frequency.is_some();
-            if let Some(band) = statements.band(input, first) {
-                refuse_other_band(samples.contradiction(&band), &self.input, &band)?;
-                // The checks that follow are for a band that is not declared.
-                stated.frequency = None;
-            }
-            if let Some(keys) = samples.contents().and_then(|it| it.unusual_band).filter(|_| stated.frequency.is_some()) {
-                bail!(
-                    help = "mirror or shift the spectrum and correct the header, or take `frequency` out of the program",
-                    "these files have {keys}, but the program's `frequency` is the middle of an upper sideband"
-                );
-            }
-            if has_labels && !self.relabel {
-                refuse_other_labels(&samples, stated, &graph, input)?;
-            }
-            let position = match at {
-                Some(at) if self.skip_released => FeedPosition::AtSkippingReleased(at),
-                Some(at) => FeedPosition::At(at),
-                // A count that is run again goes on with its own numbers.
-                None if self.count.is_some() => FeedPosition::AtSkippingReleased(0),
-                None if self.again => FeedPosition::AppendAgain,
-                None => FeedPosition::Append,
-            };
-            let flags = flags.map(|(rows, grid)| Flags { input: self.flags.clone(), grid, rows });
-            let clock = statements.expected(input, first).token_rate.zip(stated.start).filter(|_| !self.relabel);
-            let clock = clock.map(|(sample_rate, start)| Observation { sample_rate, frequency: 0.0, start });
-            let opening = Feeding::open(&client, &self.input, options, (samples, flags), FeedOptions { position, clock, close: self.close });
-            let feeding = with_help(waiting(&client, opening).await)?;
-            if let Some(filled) = feeding.ended_fill() {
-                note!("note: tokens {filled:?} were filled with zeros while this source was absent");
-            }
-            for omission in feeding.samples().contents().iter().flat_map(|it| &it.notes) {
-                note!("note: {omission}");
-            }
-            if let filled @ 1.. = feeding.tokens_filled() {
-                let start = feeding.start();
-                note!("note: these samples begin at token {start}, and zeros have taken the place of {filled} of them");
-            }
-            if feeding.bytes_left() == Some(0) && feeding.tokens_filled() == 0 {
-                note!("note: the stream has all these samples already, so nothing is added");
-            }
-            let corrections = feeding.samples().corrections(&stated, feeding.start());
-            if !corrections.is_empty() {
-                let corrections = corrections.join(" -D ");
-                note!("note: for headers that agree with these files, submit with -D {corrections}");
-            }
-            let bar = byte_counter(feeding.bytes_left());
-            let feed = feeding.run(self.rate, |bytes| bar.inc(bytes));
-            with_help(explaining_stalls(&client, &bar, feed).await)
-        })
+            (None, None) => self.files(&statements, &graph, input, &slice, first),
+            (Some(seed), None) => Samples::sky(seed, input, shape, &slice, self.until),
+        };
+        let mut samples = samples.into_diagnostic()?;
+        let grid = flag_grid(&graph, input, &self.flags);
+        let flags = grid.as_ref().map(|it| samples.flags(it, &slice)).transpose().into_diagnostic()?;
+        let flags = flags.flatten().zip(grid);
+        if flags.is_none() {
+            refuse_damage(samples.contents(), &self.input, &self.flags)?;
+        }
+        if !self.burst.is_empty() {
+            samples = samples.with_bursts(&self.burst, &stated).into_diagnostic()?;
+        }
+        let has_labels = stated.sample_rate.is_some() && stated.frequency.is_some();
+        if let Some(band) = statements.band(input, first) {
+            refuse_other_band(samples.contradiction(&band), &self.input, &band)?;
+            // The checks that follow are for a band that is not declared.
+            stated.frequency = None;
+        }
+        refuse_unusual_band(samples.contents(), &stated)?;
+        if has_labels && !self.relabel {
+            refuse_other_labels(&samples, stated, &graph, input)?;
+        }
+        let position = match at {
+            Some(at) if self.skip_released => FeedPosition::AtSkippingReleased(at),
+            Some(at) => FeedPosition::At(at),
+            // A count that is run again goes on with its own numbers.
+            None if self.count.is_some() => FeedPosition::AtSkippingReleased(0),
+            None if self.again => FeedPosition::AppendAgain,
+            None => FeedPosition::Append,
+        };
+        let flags = flags.map(|(rows, grid)| Flags { input: self.flags.clone(), grid, rows });
+        let clock = statements.expected(input, first).token_rate.zip(stated.start).filter(|_| !self.relabel);
+        let clock = clock.map(|(sample_rate, start)| Observation { sample_rate, frequency: 0.0, start });
+        let opening = Feeding::open(
+            &client,
+            &self.input,
+            options,
+            (samples, flags),
+            FeedOptions { position, clock, close: self.close },
+        );
+        let feeding = with_help(waiting(&client, opening).await)?;
+        if let Some(filled) = feeding.ended_fill() {
+            note!("note: tokens {filled:?} were filled with zeros while this source was absent");
+        }
+        for omission in feeding.samples().contents().iter().flat_map(|it| &it.notes) {
+            note!("note: {omission}");
+        }
+        if let filled @ 1.. = feeding.tokens_filled() {
+            let start = feeding.start();
+            note!(
+                "note: these samples begin at token {start}, and zeros have taken the place of {filled} of them"
+            );
+        }
+        if feeding.bytes_left() == Some(0) && feeding.tokens_filled() == 0 {
+            note!("note: the stream has all these samples already, so nothing is added");
+        }
+        let corrections = feeding.samples().corrections(&stated, feeding.start());
+        if !corrections.is_empty() {
+            let corrections = corrections.join(" -D ");
+            note!("note: for headers that agree with these files, submit with -D {corrections}");
+        }
+        let bar = counter(feeding.bytes_left());
+        let feed = feeding.run(self.rate, |bytes| bar.inc(bytes));
+        with_help(explaining_stalls(&client, &bar, feed).await)
     }
 }
 

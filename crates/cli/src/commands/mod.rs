@@ -21,6 +21,7 @@ mod read;
 mod reference;
 mod rejoin;
 mod remove;
+mod reprocess;
 mod run;
 mod set;
 mod sim;
@@ -64,6 +65,8 @@ enum Command {
     Plan(plan::Plan),
     /// Run a program on files, compiled, on all cores of this machine
     Run(run::Run),
+    /// Run a program on each of many recordings, here or on a cluster, with the times and band of their headers
+    Reprocess(reprocess::Reprocess),
     /// Run a program on files, plainly and sequentially
     Reference(reference::Reference),
     /// Start a cluster on this machine, or whatever part of it is down
@@ -144,6 +147,7 @@ impl Cli {
             Command::Check(command) => command.run(),
             Command::Plan(command) => command.run(),
             Command::Run(command) => command.run(),
+            Command::Reprocess(command) => command.run(&self.cluster),
             Command::Reference(command) => command.run(),
             Command::Up(command) => command.run(),
             Command::Down(command) => command.run(),

@@ -1,6 +1,7 @@
 //! Writing a consumer's tokens to files, a pipe or the network. Nothing is confirmed until it is safe there.
 
 mod datagrams;
+mod direct;
 mod provenance;
 mod sink;
 mod spead;
@@ -10,7 +11,6 @@ use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use retune_formats::beam_files::{FileSet, Kind};
 use retune_formats::overwrite::Lock;
 use retune_formats::spead::Packetizer;
 use retune_formats::{Labels, Observation, Source, has_extension};
@@ -19,6 +19,7 @@ use retune_protocol::status::Filled;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
+pub use self::direct::{OutputFiles, OutputWriter};
 use self::provenance::{Fingerprint, Provenance};
 use self::sink::{Sink, Target};
 use self::spead::Sender;
@@ -136,28 +137,8 @@ impl Recording {
         }
         let (run, graph) = client.run().await?;
         let client = &client.for_run(run);
-        let (index, whole) = find_output(&graph, output)?;
-        check_slice(whole, &options.slice)?;
         let (run, slice) = (run.to_string(), options.slice.clone());
-        let beams = |kind, observation| {
-            FileSet::new(
-                kind,
-                path,
-                whole,
-                &slice,
-                Labels::new(&graph, graph.outputs[index].stream, observation),
-            )
-        };
-        let target = match format {
-            Format::Npy => Target::Npy(path.into(), whole.sliced(&slice)),
-            Format::Dada { observation, source } => {
-                Target::Beams(beams(Kind::Dada, observation)?.of_source(source)?)
-            }
-            Format::Filterbank { observation, source, has_eight_bits } => {
-                let files = beams(Kind::Filterbank, observation)?.of_source(source)?;
-                Target::Beams(if has_eight_bits { files.with_eight_bits() } else { files })
-            }
-        };
+        let target = Target::new(&graph, output, &slice, path, format)?;
         // The provenance of the first file stands for all.
         let path = target.paths()[0];
         let ours = |first| Provenance {
@@ -170,7 +151,7 @@ impl Recording {
             filled: Vec::new(),
         };
 
-        let locks = target.paths().into_iter().map(Lock::take).collect::<std::result::Result<Vec<_>, _>>()?;
+        let locks = target.lock()?;
         let is_ours = |found: &Provenance| found.run == run && found.output == output && found.slice == slice;
         let found = match Provenance::read(path)? {
             _ if locks.iter().all(Lock::is_file_empty) => None,

@@ -3,20 +3,22 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use retune_formats::beam_files::{FileSet, Kind};
 use retune_formats::overwrite::{Lock, holds_data, provenance_path};
-use retune_formats::{Problem, beam_files, npy};
-use retune_graph::Shape;
+use retune_formats::{Labels, Problem, beam_files, npy};
+use retune_graph::{Graph, Shape, Slice};
 use tokio::task::spawn_blocking;
 
-use super::failed;
 use super::provenance::{Fingerprint, Provenance, Synced};
 use super::spead::Sender;
+use super::{Format, failed};
+use crate::endpoint::{check_slice, find_output};
 use crate::{Error, Result};
 
 /// Files that are yet to be opened.
 pub(super) enum Target {
     Npy(PathBuf, Shape),
-    Beams(beam_files::FileSet),
+    Beams(FileSet),
 }
 
 pub(super) enum Sink {
@@ -27,6 +29,34 @@ pub(super) enum Sink {
 }
 
 impl Target {
+    pub fn new(graph: &Graph, output: &str, slice: &Slice, path: &Path, format: Format) -> Result<Target> {
+        let (index, whole) = find_output(graph, output)?;
+        check_slice(whole, slice)?;
+        let beams = |kind, observation| {
+            FileSet::new(
+                kind,
+                path,
+                whole,
+                slice,
+                Labels::new(graph, graph.outputs[index].stream, observation),
+            )
+        };
+        Ok(match format {
+            Format::Npy => Target::Npy(path.into(), whole.sliced(slice)),
+            Format::Dada { observation, source } => {
+                Target::Beams(beams(Kind::Dada, observation)?.of_source(source)?)
+            }
+            Format::Filterbank { observation, source, has_eight_bits } => {
+                let files = beams(Kind::Filterbank, observation)?.of_source(source)?;
+                Target::Beams(if has_eight_bits { files.with_eight_bits() } else { files })
+            }
+        })
+    }
+
+    pub fn lock(&self) -> Result<Vec<Lock>> {
+        self.paths().into_iter().map(|path| Ok(Lock::take(path)?)).collect()
+    }
+
     pub fn paths(&self) -> Vec<&Path> {
         match self {
             Target::Npy(path, _) => vec![path],

@@ -16,7 +16,7 @@ pub(super) struct Observed {
     /// What the header has that says that the band is not an upper sideband around `FREQ`.
     pub unusual_band: Option<&'static str>,
     pub bandwidth: Option<f64>,
-    source: Option<String>,
+    pub source: Option<String>,
 }
 
 impl Observed {

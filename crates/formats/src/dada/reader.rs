@@ -104,6 +104,7 @@ impl Reader {
             token_bytes: self.token_bytes as usize,
             stated,
             tokens_since_start: bytes.start / self.token_bytes,
+            source_name: first.and_then(|it| it.observed.source.clone()),
             place: Some((stated.observation_name(), bytes.start / self.token_bytes)),
             unusual_band: first.and_then(|it| it.observed.unusual_band),
             is_inverted: bandwidth.map(|it| it < 0.0),

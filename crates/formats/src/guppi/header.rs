@@ -88,6 +88,10 @@ impl Header {
         Ok(first)
     }
 
+    pub fn source_name(&self) -> Option<String> {
+        self.text("SRC_NAME").ok().flatten().map(String::from)
+    }
+
     pub fn number(&self, key: &str) -> Result<Option<f64>, Problem> {
         let parse = |text: &str| match text.replace('D', "E").parse::<f64>() {
             Ok(number) if number.is_finite() => Ok(number),

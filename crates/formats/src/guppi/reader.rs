@@ -50,6 +50,7 @@ struct Block {
 #[derive(Default)]
 struct Scan {
     format: Option<Format>,
+    source_name: Option<String>,
     blocks: Vec<Block>,
     notes: Vec<String>,
 }
@@ -60,6 +61,7 @@ impl Scan {
         let (file_bytes, mut start) = (file.metadata()?.len(), 0);
         while let Some(header) = Header::read(&file, start)? {
             let format = header.format()?;
+            self.source_name = self.source_name.take().or_else(|| header.source_name());
             if let Some(keys) = self.format.get_or_insert_with(|| format.clone()).difference(&format) {
                 return unfit(format!("its block at byte {start} has another {keys} than the first block"));
             }
@@ -121,6 +123,7 @@ impl Reader {
             token_bytes: shape.bytes(),
             stated,
             tokens_since_start: since_start.unwrap_or(0),
+            source_name: scan.source_name,
             place,
             counter: Some(reader.counter()),
             is_inverted,
