@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use crate::LinkError;
 use crate::arena::Arena;
 use crate::handshake::is_loopback;
-use crate::tls::{Session, TlsStream};
+use crate::tls::TlsStream;
 
 /// The most that gathers in a socket before its reader is woken.
 const BATCH_BYTES: usize = 4 << 20;
@@ -55,7 +55,7 @@ impl Stream for TcpStream {
     }
 }
 
-impl<C: Session> Stream for TlsStream<C, TcpStream> {
+impl<Side: Unpin + Send> Stream for TlsStream<Side, TcpStream> {
     fn socket(&self) -> (&TcpStream, usize) {
         (self.socket(), self.partial_bytes())
     }
