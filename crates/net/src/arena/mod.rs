@@ -9,14 +9,13 @@
 mod setup;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{Ordering, fence};
 use std::sync::{Arc, Mutex};
 
 use memmap2::{MmapMut, MmapRaw};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::setup::{offer, request};
-use crate::LinkError;
+use crate::{LinkError, cold};
 
 /// Only the pages that have been used take memory.
 const ARENA_BYTES: usize = 16 << 20;
@@ -89,17 +88,16 @@ impl Arena {
         Ok(())
     }
 
-    /// If the dialler changes the bytes meanwhile, `into` gets a mixture, which is no worse than any other that it could send.
+    /// Copies bytes out, and shows the copy to `see` piece by piece. If the dialler changes them meanwhile, both get the
+    /// same mixture, which is no worse than any other that it could send.
     #[allow(unsafe_code)]
-    pub fn read(&self, offset: usize, into: &mut [u8]) -> Result<(), LinkError> {
+    pub fn read(&self, offset: usize, into: &mut [u8], see: impl FnMut(&[u8])) -> Result<(), LinkError> {
         let Arena::Reader { memory, .. } = self else { return Err(MISUSE) };
         if offset.saturating_add(into.len()) > memory.len() {
             return Err(MISUSE);
         }
-        // SAFETY: the bytes lie within the mapping, whose file cannot shrink. No reference to them is ever made.
-        unsafe { memory.as_ptr().add(offset).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) };
-        // Later reads of the copy must not be turned into reads of the arena.
-        fence(Ordering::SeqCst);
+        // SAFETY: the bytes lie within the mapping, whose file cannot shrink.
+        unsafe { cold::copy_shared(memory.as_ptr().add(offset), into, see) };
         Ok(())
     }
 }
@@ -128,7 +126,7 @@ mod tests {
         assert_eq!([put(3, 3), put(4, 2)], [Some(3), Some(0)]);
         assert_eq!([put(0, 0), put(0, ARENA_BYTES / MIN_BODY_BYTES)], [None; 2]);
         let mut body = [0; MIN_BODY_BYTES];
-        reader.read(2 * MIN_BODY_BYTES, &mut body).unwrap();
+        reader.read(2 * MIN_BODY_BYTES, &mut body, |_| {}).unwrap();
         assert!(body == [2; MIN_BODY_BYTES]);
     }
 
@@ -136,7 +134,10 @@ mod tests {
     async fn misuse_is_an_error() {
         let (writer, reader) = pair().await;
         assert!(writer.release().is_err() && reader.release().is_err());
-        assert!(writer.read(0, &mut [0]).is_err() && reader.read(ARENA_BYTES - 1, &mut [0; 2]).is_err());
+        assert!(
+            writer.read(0, &mut [0], |_| {}).is_err()
+                && reader.read(ARENA_BYTES - 1, &mut [0; 2], |_| {}).is_err()
+        );
     }
 
     #[tokio::test]

@@ -24,6 +24,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use self::cipher::{Cipher, Library, OVERHEAD, RECORD_BYTES, record_len};
 use self::session::{Session, shake_hands};
+use crate::cold;
 
 const SEALED_RECORD_BYTES: usize = RECORD_BYTES + OVERHEAD;
 /// The most ciphertext in one system call. A link whose socket is full holds up to this much.
@@ -142,6 +143,9 @@ impl<Side, S: AsyncRead + AsyncWrite + Unpin> TlsStream<Side, S> {
             let (most, kept) = (record.len() - OVERHEAD + 1, excess.len());
             let fits = most <= into.remaining();
             excess.resize(if fits { kept } else { kept + most }, 0);
+            if fits {
+                cold::draw_near(&into.initialize_unfilled()[most..], RECORD_BYTES);
+            }
             let room = if fits { into.initialize_unfilled_to(most) } else { &mut excess[kept..] };
             match self.opener.open(record, room)? {
                 (ContentType::ApplicationData, len) if fits => into.advance(len),
